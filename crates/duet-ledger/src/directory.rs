@@ -39,10 +39,15 @@ pub struct Member {
     pub id: WorkerId,
     /// The worker's addresses.
     pub info: WorkerInfo,
-    /// The worker's relative speed, or 0 while it is drained.
+    /// The worker's relative speed, or 0 while it is drained or on standby.
     pub weight: u32,
     /// Whether its disk has room for more uploads.
     pub has_space: bool,
+}
+
+impl Member {
+    /// The weight of a worker of median speed. Other weights are between a quarter of it and twice it.
+    pub const MEDIAN_WEIGHT: u32 = 8;
 }
 
 /// The live workers of one operator, ordered by ID.
@@ -56,6 +61,11 @@ impl Directory {
     /// Returns the member `id`.
     pub fn get_member(&self, id: WorkerId) -> Option<&Member> {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
+    }
+
+    /// Returns whether the member `id` has been told to take no new work.
+    pub fn is_inactive(&self, id: WorkerId) -> bool {
+        self.get_member(id).is_some_and(|member| member.weight == 0)
     }
 
     /// Returns the members that take new work.

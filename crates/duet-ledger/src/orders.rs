@@ -79,6 +79,8 @@ pub enum Event {
     EvaluationFailed(Round, u32),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
+    /// The worker has been unable to connect to this other worker of its operator for a long time.
+    Unreachable(WorkerId),
 }
 
 /// An instruction to a worker.

@@ -3,6 +3,7 @@
 //! Only a primary executes a [`PrimaryMethod`]. Other coordinators answer `None`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{
@@ -14,10 +15,14 @@ use duet_protocol::{
     Digest, InclusionProof, Payload, Round, SealingKey, SealingKeyId, Secret, Signed, SignedVersion, UploadId, Version,
     WorkerSecrets,
 };
-use duet_transport::{Method, Role, Side};
+use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
 
 use crate::Failure;
+pub use crate::gateway::{Call, Replies, Reply};
+
+/// How long a [`PollOrders`] call is held.
+pub(crate) const POLL_DURATION: Duration = Duration::from_secs(5);
 
 const WORKER: (Side, Role) = (Side::Own, Role::Worker);
 const COORDINATOR: (Side, Role) = (Side::Own, Role::Coordinator);
@@ -80,6 +85,8 @@ define_methods! {
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns a published version whose record is retained.
     Primary GetVersion { version: Version } -> Option<SignedVersion>, callers: [WORKER, ADMIN];
+    /// Executes a gateway's batch. A [`PollOrders`] call in it is answered at once.
+    Primary ExecuteCalls { calls: Vec<Call> } -> Replies, callers: [WORKER];
 
     /// Helper: commits and signs the leader's next block.
     Primary Cosign { proposal: Proposal } -> CosignReply, callers: [PEER_COORDINATOR];
@@ -103,6 +110,10 @@ define_methods! {
     /// Leader: seals the open round, if it has the minimum size.
     Primary SealRound {} -> (), callers: [ADMIN];
 
+    /// Passes a call to the primary in this worker's next batch.
+    Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
+    /// Shows that this worker is alive.
+    Worker Ping {} -> (), callers: [WORKER];
     /// Helper: checks and durably stores a segment. `tokens` and `openings` have one element for each upload.
     Worker RelaySegment { segment: Payload, tokens: Vec<String>, openings: Vec<CheckOpening> }
         -> Result<RelayReply, Failure>, callers: [PEER_WORKER], bulk: true;

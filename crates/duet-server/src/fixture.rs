@@ -1,5 +1,6 @@
-//! A deployment and requests for unit tests.
+//! A deployment, a directory and requests for unit tests.
 
+use duet_ledger::{Directory, Member, WorkerInfo};
 use duet_protocol::{
     Deployment, OperatorSecret, PROFILE_VERSION, Parameters, Profile, Request, RequestHeader, RequestKind, Secret,
     Version, encode,
@@ -16,6 +17,16 @@ pub(crate) fn create_deployment() -> Deployment {
         parameters: Parameters::new(1024, 1, 100),
     };
     Deployment::new(create_profile(1), create_profile(2)).unwrap()
+}
+
+pub(crate) fn create_directory(worker_count: usize) -> Directory {
+    let create_member = |index| {
+        let info = WorkerInfo { address: format!("worker-{index}"), url: String::new(), zone: String::new() };
+        Member { id: info.get_id(), info, weight: Member::MEDIAN_WEIGHT, has_space: true }
+    };
+    let mut members: Vec<Member> = (0..worker_count).map(create_member).collect();
+    members.sort_by_key(|member| member.id);
+    Directory { members }
 }
 
 /// Returns an upload that has a valid header with `version`, and zeros for its shares and its signature.

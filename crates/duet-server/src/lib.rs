@@ -12,6 +12,7 @@ mod coordinator;
 mod failure;
 #[cfg(test)]
 mod fixture;
+mod gateway;
 mod monitor;
 mod options;
 mod primary;

@@ -61,15 +61,7 @@ impl PrimaryClient {
         request: M,
         total_timeout: Duration,
     ) -> Result<M::Output, RpcError> {
-        let deadline = Instant::now() + total_timeout;
-        loop {
-            match self.call(request.clone(), deadline - Instant::now()).await {
-                Err(RpcError::NotSent(_) | RpcError::NoAnswer(_)) if Instant::now() + RETRY_DELAY < deadline => {
-                    sleep(RETRY_DELAY).await;
-                }
-                result => return result,
-            }
-        }
+        retry_call(total_timeout, |timeout| self.call(request.clone(), timeout)).await
     }
 
     /// Returns the primary's index. A search asks all coordinators at once, so an unresponsive one delays nothing.
@@ -114,5 +106,21 @@ impl PrimaryClient {
         let Some(index) = probes.next().await else { return std::future::pending().await };
         self.primary.send_replace(Some(index));
         index
+    }
+}
+
+/// Repeats `call`, which is given the remaining time, until it is answered or `total_timeout` ends.
+pub(crate) async fn retry_call<T, F>(total_timeout: Duration, call: impl Fn(Duration) -> F) -> Result<T, RpcError>
+where
+    F: Future<Output = Result<T, RpcError>>,
+{
+    let deadline = Instant::now() + total_timeout;
+    loop {
+        match call(deadline - Instant::now()).await {
+            Err(RpcError::NotSent(_) | RpcError::NoAnswer(_)) if Instant::now() + RETRY_DELAY < deadline => {
+                sleep(RETRY_DELAY).await;
+            }
+            result => return result,
+        }
     }
 }

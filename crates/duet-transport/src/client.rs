@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Why a call returned no response.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum RpcError {
     /// The request certainly never reached the handler.
     #[error("request not sent: {0}")]

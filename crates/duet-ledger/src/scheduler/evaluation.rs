@@ -275,8 +275,8 @@ impl Queues {
             let finish_microseconds = (f64::from(worker.queued_upload_count + 1) / self.get_rate(worker) * 1e6) as u64;
             self.has_room(worker, is_stealing).then_some(Reverse((finish_microseconds, id)))
         };
-        let mut available: BinaryHeap<_> =
-            membership.workers.iter().filter_map(|(id, worker)| get_key(*id, worker)).collect();
+        let workers = membership.workers.iter().filter(|(id, _)| !membership.directory.is_inactive(**id));
+        let mut available: BinaryHeap<_> = workers.filter_map(|(id, worker)| get_key(*id, worker)).collect();
         while !work.unassigned.is_empty()
             && let Some(Reverse((_, id))) = available.pop()
         {

@@ -1,7 +1,6 @@
 //! The workers that are registered with this primary, and the orders that await each.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +8,16 @@ use duet_protocol::Version;
 
 use crate::{Directory, Member, Order, Session, Task, WorkerId, WorkerInfo, WorkerLoad};
 
-/// The weight of a worker of median speed. Weights are clamped to between a quarter of it and twice it.
-const MEDIAN_WEIGHT: u32 = 8;
+const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
+/// A reduce waits for its slowest member, which must send a whole accumulator however little it has evaluated. So a
+/// worker that is this many times slower than the median is put on standby, where it gets no work.
+const STANDBY_SLOWDOWN: u32 = 3;
+/// At most one worker in this many is on standby, which costs at most 2% of the operator's speed.
+const WORKERS_PER_STANDBY: usize = 16;
 /// Every worker of both operators downloads a changed directory, so weights alone change it this rarely.
 const WEIGHT_INTERVAL: Duration = Duration::from_secs(5);
-/// The bytes of one change grow with the square of the number of workers: 25 MB for 400.
-const PACES_PER_WEIGHT_CHANGE: u32 = 64;
+/// The bytes of one change grow with the square of the number of workers: 25 MB for 400, which the gateways send.
+const PACES_PER_WEIGHT_CHANGE: u32 = 32;
 
 pub(super) struct Worker {
     pub(super) nonce: u64,
@@ -59,11 +62,6 @@ impl Worker {
         self.has_urgent_order = true;
     }
 
-    /// Drops the queued orders that `order` replaces.
-    pub(super) fn cancel_superseded(&mut self, order: &Order) {
-        self.orders.retain(|earlier| discriminant(earlier) != discriminant(order));
-    }
-
     pub(super) fn start_task(&mut self, task: Task) {
         self.tasks.insert(task);
         self.send_now(Order::Run(task));
@@ -97,9 +95,10 @@ impl Membership {
         self.workers.get(&id).is_some_and(|worker| !worker.is_draining)
     }
 
-    /// Two milliseconds for each worker limit each kind of routine call to 500 a second, which one core can serve.
+    /// Two milliseconds for each worker limit each kind of routine call to 500 a second, which one core can serve. Beyond
+    /// 200 workers the gateways' batches keep the primary's load down, and a longer pace would only add latency.
     pub(super) fn get_pace(&self) -> Duration {
-        Duration::from_millis((2 * self.workers.len()).next_multiple_of(8).clamp(8, 800) as u64)
+        Duration::from_millis((2 * self.workers.len()).next_multiple_of(8).clamp(8, 400) as u64)
     }
 
     /// Returns the newest version that 9 in 10 workers have in memory.
@@ -128,11 +127,12 @@ impl Membership {
             self.weight_time = now;
         }
         let median_rate = self.get_median_rate();
+        let standby_ids = self.list_standby_workers(median_rate);
         let get_member = |(&id, worker): (&WorkerId, &Worker)| {
             let previous_weight =
                 self.directory.get_member(id).map(|member| member.weight).filter(|weight| *weight > 0);
             let weight = match (worker.load.uploads_per_second, previous_weight) {
-                _ if worker.is_draining => 0,
+                _ if worker.is_draining || standby_ids.contains(&id) => 0,
                 (_, Some(weight)) if !is_weight_due => weight,
                 (0, _) => MEDIAN_WEIGHT,
                 (rate, _) => (rate.saturating_mul(MEDIAN_WEIGHT).saturating_add(median_rate / 2) / median_rate)
@@ -145,5 +145,15 @@ impl Membership {
             self.directory = Arc::new(directory);
             self.directory.clone()
         })
+    }
+
+    /// A worker forgets a rate that it has not measured for some minutes, which ends its standby.
+    fn list_standby_workers(&self, median_rate: u32) -> Vec<WorkerId> {
+        let workers = self.workers.iter().filter(|(_, worker)| !worker.is_draining);
+        let mut rates: Vec<_> = workers.map(|(&id, worker)| (worker.load.uploads_per_second, id)).collect();
+        let max_count = rates.len() / WORKERS_PER_STANDBY;
+        rates.retain(|(rate, _)| (1..median_rate / STANDBY_SLOWDOWN).contains(rate));
+        rates.sort_unstable();
+        rates.into_iter().take(max_count).map(|(_, id)| id).collect()
     }
 }

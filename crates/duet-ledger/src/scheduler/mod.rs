@@ -5,6 +5,7 @@
 
 mod build;
 mod evaluation;
+mod isolation;
 mod membership;
 mod storage;
 
@@ -18,6 +19,7 @@ use build::{Build, find_stored_manifest};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, Version};
 use evaluation::Evaluation;
+use isolation::Isolation;
 use membership::{Membership, Worker};
 use serde::Serialize;
 use storage::Storage;
@@ -91,6 +93,7 @@ pub struct Scheduler {
     /// When a worker last registered that was not known.
     join_time: Duration,
     membership: Membership,
+    isolation: Isolation,
     storage: Storage,
     evaluation: Evaluation,
     build: Build,
@@ -112,6 +115,7 @@ impl Scheduler {
             start_time: now,
             join_time: now,
             membership: Membership::default(),
+            isolation: Isolation::default(),
             storage: Storage::default(),
             evaluation: Evaluation::default(),
             build: Build::default(),
@@ -122,6 +126,12 @@ impl Scheduler {
             spread_version: None,
             last_scan: None,
         }
+    }
+
+    /// Returns whether the worker `id` must not register, because other workers could not reach it and there are enough
+    /// of them.
+    pub fn is_excluded(&self, now: Duration, id: WorkerId) -> bool {
+        self.isolation.is_excluded(now, id) && self.count_workers() >= self.policy.copy_count.max(2)
     }
 
     /// Starts a session, which replaces the worker's earlier one.
@@ -163,6 +173,14 @@ impl Scheduler {
                 }
                 Event::TaskEnded(task) => {
                     _ = self.membership.workers.entry(id).and_modify(|worker| _ = worker.tasks.remove(&task))
+                }
+                Event::Unreachable(target) => {
+                    if target != id
+                        && self.membership.workers.contains_key(&target)
+                        && self.isolation.handle_report(now, id, target)
+                    {
+                        self.remove_worker(now, target);
+                    }
                 }
             }
         }
@@ -288,15 +306,14 @@ impl Scheduler {
     }
 
     fn is_drained(&self, id: WorkerId) -> bool {
-        let is_announced = self.membership.directory.get_member(id).is_some_and(|member| member.weight == 0);
-        is_announced && !self.storage.is_needed(id) && !self.evaluation.is_needed(id)
+        self.membership.directory.is_inactive(id) && !self.storage.is_needed(id) && !self.evaluation.is_needed(id)
     }
 
     fn remove_silent_workers(&mut self, now: Duration) -> Vec<WorkerInfo> {
-        // In a large cluster reports are rarer, and the primary may be slow to read them.
+        // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
         let slack = 4 * self.get_pace();
         let is_silent = |worker: &Worker| {
-            now >= worker.report_time + self.policy.worker_timeout.max(2 * slack)
+            now >= worker.report_time + self.policy.worker_timeout.max(3 * slack)
                 || worker.disconnect_time.is_some_and(|time| now >= time + RECONNECT_TIMEOUT + slack)
         };
         let silent: Vec<WorkerId> =
@@ -312,15 +329,7 @@ impl Scheduler {
     }
 
     fn broadcast(&mut self, order: Order) {
-        for worker in self.membership.workers.values_mut() {
-            // Directories are large, and sending them to all workers at once would delay Raft's heartbeats.
-            if matches!(order, Order::SetDirectory(_) | Order::SetPeerDirectory(_)) {
-                worker.cancel_superseded(&order);
-                worker.send_later(order.clone());
-            } else {
-                worker.send_now(order.clone());
-            }
-        }
+        self.membership.workers.values_mut().for_each(|worker| worker.send_now(order.clone()));
         self.broadcasts.retain(|earlier| discriminant(earlier) != discriminant(&order));
         self.broadcasts.push(order);
     }

@@ -162,9 +162,9 @@ impl Storage {
         let (head, tail) = candidates.split_at(self.repair_count.checked_rem(candidates.len()).unwrap_or(0));
         let target =
             tail.iter().chain(head).filter(|(_, worker)| worker.tasks.len() < MAX_TASKS_PER_WORKER).min_by_key(
-                |(_, worker)| {
+                |(id, worker)| {
                     let shares_zone = copies.iter().any(|(_, holder)| holder.info.shares_zone(&worker.info));
-                    (!worker.load.has_space, shares_zone, worker.tasks.len())
+                    (!worker.load.has_space, shares_zone, membership.directory.is_inactive(**id), worker.tasks.len())
                 },
             );
         let Some(target) = target.map(|(id, _)| **id) else { return false };

@@ -395,3 +395,41 @@ fn weights_follow_the_evaluation_rate_within_bounds() {
     let weights = harness.workers.values().map(|worker| directory.get_member(worker.session.worker).unwrap().weight);
     assert_eq!(weights.collect::<Vec<_>>(), [2, 4, 8, 8, 12, 16, 8]);
 }
+
+#[test]
+fn the_slowest_workers_are_on_standby_until_they_forget_their_rates() {
+    let mut harness = Harness::new(2);
+    for number in 0..16 {
+        let uploads_per_second = [10, 20].get(number as usize).copied().unwrap_or(100);
+        let load = WorkerLoad { uploads_per_second, ..WorkerLoad::default() };
+        let blobs = harness.pair.get_chain().list_required_blobs().filter(|_| number < 2).collect();
+        harness.add_worker(number, Registration { load, blobs, ..create_registration(number) });
+    }
+    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(1, 0), (1, 1)]);
+    assert_eq!(harness.scheduler.get_directory().list_active().len(), 15);
+    for number in [0, 1] {
+        harness.workers.get_mut(&number).unwrap().load.uploads_per_second = 0;
+    }
+    harness.report_events(1, vec![Event::EvaluationFailed(Round(0), 0)]);
+    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0)]);
+    assert_eq!(harness.scheduler.get_directory().list_active().len(), 16);
+}
+
+#[test]
+fn a_worker_that_two_others_cannot_reach_is_excluded_while_they_suffice() {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[0]);
+    (1..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    assert_eq!(find_plan_members(&harness.run_for(SETTLING_MS)), get_ids(&[0]));
+    let ids = [0, 1, 2].map(|number| create_registration(number).session.worker);
+    harness.report_events(0, vec![Event::Unreachable(ids[1]), Event::Unreachable(ids[2])]);
+    harness.report_events(1, vec![Event::Unreachable(ids[0]), Event::Unreachable(ids[0])]);
+    assert_eq!(harness.scheduler.count_workers(), 3);
+    harness.report_events(2, vec![Event::Unreachable(ids[0])]);
+    harness.workers.remove(&0);
+    assert_eq!(ids.map(|id| harness.scheduler.is_excluded(harness.now, id)), [true, false, false]);
+    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)).len(), 1);
+    harness.workers.remove(&1);
+    harness.run_for(2 * SETTLING_MS);
+    assert!(!harness.scheduler.is_excluded(harness.now, ids[0]));
+}

@@ -20,7 +20,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each block costs two Raft commits however small it is. This bounds their share of a core in a large cluster, and adds
 /// little to the pace for which a worker gathers a segment.
-const MAX_BLOCKS_PER_PACE: u32 = 16;
+const MAX_BLOCKS_PER_PACE: u32 = 8;
 const COSIGN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A checkpoint at full scale has about 60 MB.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);

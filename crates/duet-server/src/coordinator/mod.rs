@@ -1,5 +1,6 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
+mod batches;
 mod cosigning;
 mod peer;
 mod queries;
@@ -86,6 +87,7 @@ impl Coordinator {
             .merge(self.route(Term::handle_register))
             .merge(self.route(Term::handle_report))
             .merge(self.route(Term::handle_poll_orders))
+            .merge(self.route(Term::handle_execute_calls))
             .merge(self.route(Term::handle_locate_blob))
             .merge(self.route(Term::handle_get_opening_seed))
             .merge(self.route(Term::handle_read_list))

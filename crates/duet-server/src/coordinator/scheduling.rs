@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use duet_ledger::{Admission, Attestation, Order, Publication, WorkerId, WorkerInfo};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Signed, WorkerSecrets};
@@ -12,14 +12,12 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::term::{Term, wait_for_signal};
-use crate::api::{LocateBlob, PollOrders, Register, Report};
+use crate::api::{LocateBlob, POLL_DURATION, PollOrders, Register, Report};
 
 /// The longest time between two steps of the scheduler.
 const IDLE_INTERVAL: Duration = Duration::from_millis(40);
 /// Bounds the steps in one pace, and so the scheduler's share of a core.
 const MAX_STEPS_PER_PACE: u32 = 8;
-/// How long a `PollOrders` call is held.
-const POLL_DURATION: Duration = Duration::from_secs(5);
 
 impl Term {
     pub(super) async fn run_scheduler(&self) {
@@ -58,8 +56,13 @@ impl Term {
     pub(super) async fn handle_register(self: Arc<Self>, request: Register) -> Result<(Admission, WorkerSecrets)> {
         let coordinator = &self.coordinator;
         let secrets = coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party);
-        tracing::info!(address = request.registration.info.address, "a worker registered");
         let mut scheduler = self.scheduler.lock();
+        let address = &request.registration.info.address;
+        ensure!(
+            !scheduler.is_excluded(self.get_time(), request.registration.session.worker),
+            "this worker is excluded for up to 2 minutes, because other workers could not connect to {address}"
+        );
+        tracing::info!(address, "a worker registered");
         let admission =
             coordinator.read_chain(|chain| scheduler.handle_registration(self.get_time(), chain, request.registration));
         self.scheduler_signal.notify_one();

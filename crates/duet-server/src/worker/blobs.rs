@@ -100,7 +100,7 @@ impl Worker {
             return Ok(bytes);
         }
         let list = match id {
-            BlobId::List { round, .. } => self.primary.call(ReadList { round }, READ_TIMEOUT).await?,
+            BlobId::List { round, .. } => self.primary.direct.call(ReadList { round }, READ_TIMEOUT).await?,
             _ => None,
         };
         check_hash(id, list.with_context(|| format!("no worker has a readable copy of {id:?}"))?)

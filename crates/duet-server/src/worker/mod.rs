@@ -34,6 +34,8 @@ use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, s
 use tokio::task::JoinSet;
 
 pub use self::events::EventQueue;
+use crate::api::{Forward, Ping};
+use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
 use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 
@@ -63,11 +65,14 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let (fetch_queue, fetches) = batching::create_queue();
     let backend = Backend::detect();
     tracing::info!(?party, address = info.address, %backend, "starting a worker");
+    let coordinators = deployment.get_profile(party).coordinators.clone();
+    let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));
     let worker = Arc::new(Worker {
         party,
         id: info.get_id(),
+        primary: Uplink::new(primary.clone(), client.clone(), info.get_id()),
+        forwarder: Arc::new(Forwarder::new(primary)),
         info,
-        primary: PrimaryClient::new(client.clone(), Side::Own, deployment.get_profile(party).coordinators.clone()),
         client,
         evaluator: Evaluator::new(deployment.get_catalog().clone(), backend),
         deployment,
@@ -91,6 +96,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), worker.create_rpc_router()));
     loops.spawn(serve_https(https_listener, tls, worker.create_https_router(), MAX_PHONE_CONNECTIONS));
     loops.spawn(worker.clone().run_sessions());
+    loops.spawn(worker.clone().run_gateway_loops());
     loops.spawn(worker.clone().run_uploads(uploads));
     loops.spawn(worker.clone().run_fetches(fetches));
     loops.spawn(worker.clone().run_evaluation());
@@ -105,7 +111,8 @@ struct Worker {
     info: WorkerInfo,
     deployment: Deployment,
     client: Client,
-    primary: PrimaryClient,
+    primary: Uplink,
+    forwarder: Arc<Forwarder>,
     evaluator: Evaluator,
     compute: compute::Compute,
     store: Arc<store::BlobStore>,
@@ -125,9 +132,17 @@ struct Worker {
 }
 
 impl Worker {
+    /// Runs both sides of the gateway protocol. Any worker may be chosen as a gateway.
+    async fn run_gateway_loops(self: Arc<Self>) -> Result<()> {
+        let get_interval = || get_batch_interval(&self.view.get_directory(Side::Own));
+        tokio::try_join!(self.forwarder.run(get_interval), self.primary.run_pings()).map(|_| ())
+    }
+
     fn create_rpc_router(self: &Arc<Self>) -> Router {
         let router = self
             .route(Self::handle_get_total)
+            .merge(self.route(|worker, Forward { call }| async move { Ok(worker.forwarder.forward(call).await) }))
+            .merge(self.route(|_, Ping {}| std::future::ready(Ok(()))))
             .merge(self.route(Self::handle_sum_accumulators))
             .merge(self.route(Self::handle_store_blob))
             .merge(self.route(Self::handle_read_blob))

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use duet_ledger::{Member, WorkerId, WorkerInfo};
+use duet_ledger::{Event, Member, WorkerId, WorkerInfo};
 use duet_protocol::http::ErrorCode;
 use duet_transport::{Method, RpcError, Side};
 use futures::StreamExt;
@@ -27,6 +27,10 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A worker that failed or was overtaken is chosen last for this long, by when the primary has timed it out.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
+/// A worker that no call has reached for this long is reported. The primary times out a dead one sooner.
+const UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
+/// Connection failures that are further apart than this, which exceeds the timeout of one, are unrelated.
+const MAX_FAILURE_GAP: Duration = Duration::from_secs(9);
 
 #[derive(Default)]
 pub(super) struct Peers {
@@ -39,6 +43,20 @@ pub(super) struct Peers {
 struct PeerState {
     call_count: u32,
     failure_time: Option<Instant>,
+    /// The first and the last of the consecutive failures to connect.
+    connection_failure_times: Option<(Instant, Instant)>,
+}
+
+impl PeerState {
+    /// Records whether a call could connect, and returns whether the worker is to be reported as unreachable.
+    fn record_connection(&mut self, is_connected: bool) -> bool {
+        let now = Instant::now();
+        let earlier = self.connection_failure_times.filter(|(_, last_time)| now - *last_time < MAX_FAILURE_GAP);
+        let first_time = earlier.map_or(now, |(first_time, _)| first_time);
+        let is_due = !is_connected && now - first_time >= UNREACHABLE_DELAY;
+        self.connection_failure_times = (!is_connected).then_some((if is_due { now } else { first_time }, now));
+        is_due
+    }
 }
 
 /// Counts a call as in progress until it is dropped.
@@ -103,12 +121,18 @@ impl Worker {
             directory.get_member(id).ok_or_else(|| RpcError::NotSent(format!("{id:?} is not in the directory")))?;
         let address = &member.info.address;
         let _guard = self.peers.start_call((side, id));
-        tokio::select! {
+        let result = tokio::select! {
             result = self.client.call(side, address, request, timeout) => result,
             () = wait_for_value(self.view.select_directory(side), |directory| directory.get_member(id).is_none().then_some(())) => {
                 Err(RpcError::NoAnswer(format!("{address} has left the directory")))
             }
+        };
+        let is_connected = !matches!(result, Err(RpcError::NotSent(_)));
+        if side == Side::Own && self.peers.update((side, id), |state| state.record_connection(is_connected)) {
+            tracing::warn!(address, "reporting an unreachable worker");
+            self.events.push(Event::Unreachable(id), true);
         }
+        result
     }
 
     /// Sends an idempotent `request` to the first of `candidates`, and to the next whenever one fails or is slow.
@@ -155,6 +179,23 @@ impl Worker {
                 },
                 () = sleep(hedge_delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)) => {}
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_unbroken_series_of_connection_failures_is_reported() {
+        let mut state = PeerState::default();
+        // Each step is the seconds since the last call, whether the call connects, and whether a report is expected.
+        let steps = [(0, false, false), (60, false, false), (6, false, false), (1, true, false), (6, false, false)];
+        let series = [(6, false, false), (6, false, true), (6, false, false), (6, false, true)];
+        for (index, (seconds, is_connected, expected)) in steps.into_iter().chain(series).enumerate() {
+            sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(state.record_connection(is_connected), expected, "step {index}");
         }
     }
 }

@@ -90,7 +90,10 @@ impl Worker {
             for order in self.primary.call(PollOrders { session }, POLL_TIMEOUT).await? {
                 match order {
                     Order::SetStatus(status) => self.set_status(status),
-                    Order::SetDirectory(directory) => _ = self.view.directory.send_replace(directory),
+                    Order::SetDirectory(directory) => {
+                        self.primary.set_directory(&directory);
+                        self.view.directory.send_replace(directory);
+                    }
                     Order::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     Order::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
                     Order::LoadModel(order) => self.models.announce(order),

@@ -133,7 +133,7 @@ impl Worker {
             tokio::select! {
                 biased;
                 refusal = self.view.wait_for_outage() => break refusal,
-                _ = self.primary.find_primary() => {}
+                () = self.primary.wait_for_route() => {}
             }
             let result = tokio::select! {
                 result = self.primary.call(Submit { submission: submission.clone() }, deadline - Instant::now()) => result,

@@ -25,6 +25,7 @@ test_scenarios! {
     every_phase,
     example,
     full_disk,
+    gateways,
     helper_disks_lost,
     helper_unreachable,
     leader_disks_lost,

@@ -1,0 +1,34 @@
+//! Executes the batches of calls that gateways send.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use duet_protocol::Party;
+use futures::future::join_all;
+
+use super::term::Term;
+use crate::api::{Call, ExecuteCalls, PollOrders, Replies, Reply};
+
+impl Term {
+    pub(super) async fn handle_execute_calls(self: Arc<Self>, ExecuteCalls { calls }: ExecuteCalls) -> Result<Replies> {
+        let results = join_all(calls.into_iter().map(|call| self.clone().execute_call(call))).await;
+        Ok(Replies::pack(results.into_iter().map(|result| result.map_err(|error| format!("{error:#}"))).collect()))
+    }
+
+    async fn execute_call(self: Arc<Self>, call: Call) -> Result<Reply> {
+        Ok(match call {
+            Call::Register(request) => Reply::Register(self.handle_register(request).await?),
+            Call::Report(request) => Reply::Report(self.handle_report(request).await?),
+            Call::PollOrders(PollOrders { session }) => {
+                Reply::PollOrders(self.scheduler.lock().poll_orders(self.get_time(), session)?)
+            }
+            Call::Submit(request) => {
+                ensure!(self.coordinator.party == Party::Leader, "only the leader takes submissions");
+                Reply::Submit(self.handle_submit(request).await?)
+            }
+            Call::GetOpeningSeed(request) => Reply::GetOpeningSeed(self.handle_get_opening_seed(request).await?),
+            Call::LocateBlob(request) => Reply::LocateBlob(self.handle_locate_blob(request).await?),
+            Call::GetVersion(request) => Reply::GetVersion(self.handle_get_version(request).await?),
+        })
+    }
+}

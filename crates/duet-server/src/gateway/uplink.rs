@@ -1,0 +1,179 @@
+//! The calling side: chooses a worker's route to its primary.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_ledger::{Directory, WorkerId};
+use duet_protocol::{encode, hash_bytes};
+use duet_transport::{Client, RpcError, Side};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use super::batch::ForwardedMethod;
+use super::list_gateways;
+use crate::PrimaryClient;
+use crate::api::{Forward, Ping};
+use crate::primary::retry_call;
+
+/// The gateways that a worker tries before it calls the primary itself.
+const CANDIDATE_COUNT: usize = 3;
+/// A gateway that has answered nothing for this long is pinged, which tells its failure from a slow primary. Reports are
+/// normally answered more often.
+const PING_DELAY: Duration = Duration::from_millis(800);
+/// Leaves the worker time to register through another gateway before the primary times it out.
+const PING_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A gateway that failed is avoided for this long, by when a dead one has left the directory.
+const SUSPICION_DURATION: Duration = Duration::from_secs(10);
+
+/// Calls the primary through a gateway if the operator has a working one, and otherwise directly.
+pub(crate) struct Uplink {
+    pub(crate) direct: Arc<PrimaryClient>,
+    client: Client,
+    id: WorkerId,
+    routes: watch::Sender<Routes>,
+    answer_time: Mutex<Instant>,
+}
+
+#[derive(Default)]
+struct Routes {
+    /// The addresses of this worker's gateways, best first.
+    candidates: Vec<String>,
+    failure_times: HashMap<String, Instant>,
+}
+
+impl Routes {
+    fn is_suspect(&self, address: &str) -> bool {
+        self.failure_times.get(address).is_some_and(|time| time.elapsed() < SUSPICION_DURATION)
+    }
+}
+
+impl Uplink {
+    pub(crate) fn new(direct: Arc<PrimaryClient>, client: Client, id: WorkerId) -> Self {
+        Self { direct, client, id, routes: watch::Sender::default(), answer_time: Mutex::new(Instant::now()) }
+    }
+
+    pub(crate) fn set_directory(&self, directory: &Directory) {
+        self.routes.send_modify(|routes| {
+            routes.candidates = rank_gateways(directory, self.id);
+            routes.failure_times.retain(|_, time| time.elapsed() < SUSPICION_DURATION);
+        });
+    }
+
+    /// See [`PrimaryClient::call`].
+    pub(crate) async fn call<M: ForwardedMethod>(&self, request: M, timeout: Duration) -> Result<M::Output, RpcError> {
+        let deadline = Instant::now() + timeout;
+        match self.forward(&request, deadline).await {
+            Some(result) => result,
+            None => self.direct.call(request, deadline - Instant::now()).await,
+        }
+    }
+
+    /// See [`PrimaryClient::call_as_heartbeat`].
+    pub(crate) async fn call_as_heartbeat<M: ForwardedMethod>(
+        &self,
+        request: M,
+        timeout: Duration,
+    ) -> Result<M::Output, RpcError> {
+        let deadline = Instant::now() + timeout;
+        match self.forward(&request, deadline).await {
+            Some(result) => result,
+            None => self.direct.call_as_heartbeat(request, deadline - Instant::now()).await,
+        }
+    }
+
+    /// See [`PrimaryClient::call_with_retry`].
+    pub(crate) async fn call_with_retry<M: ForwardedMethod>(
+        &self,
+        request: M,
+        total_timeout: Duration,
+    ) -> Result<M::Output, RpcError> {
+        retry_call(total_timeout, |timeout| self.call(request.clone(), timeout)).await
+    }
+
+    /// Resolves when a call has somewhere to go.
+    pub(crate) async fn wait_for_route(&self) {
+        if self.find_gateway().is_none() {
+            self.direct.find_primary().await;
+        }
+    }
+
+    /// Detects a gateway that has become silent, until the future is dropped.
+    pub(crate) async fn run_pings(&self) -> anyhow::Result<()> {
+        loop {
+            let answer_time = *self.answer_time.lock();
+            sleep_until(answer_time + PING_DELAY).await;
+            if *self.answer_time.lock() != answer_time {
+                continue;
+            }
+            if let Some(address) = self.find_gateway()
+                && let Err(error) = self.client.call(Side::Own, &address, Ping {}, PING_TIMEOUT).await
+                && *self.answer_time.lock() == answer_time
+            {
+                self.record_failure(address, &error);
+            }
+            *self.answer_time.lock() = Instant::now();
+        }
+    }
+
+    /// Returns `None` if no gateway has passed `request` on.
+    async fn forward<M: ForwardedMethod>(&self, request: &M, deadline: Instant) -> Option<Result<M::Output, RpcError>> {
+        while let Some(address) = self.find_gateway() {
+            let forward = Forward { call: request.clone().into_call() };
+            let mut routes = self.routes.subscribe();
+            let result = tokio::select! {
+                result = self.client.call(Side::Own, &address, forward, deadline - Instant::now()) => result,
+                _ = routes.wait_for(|routes| routes.is_suspect(&address)) => {
+                    Err(RpcError::NoAnswer(format!("the gateway {address} has failed")))
+                }
+            };
+            match result.inspect(|_| *self.answer_time.lock() = Instant::now()).flatten() {
+                Err(error @ RpcError::NotSent(_)) if Instant::now() < deadline => self.record_failure(address, &error),
+                result => {
+                    let create_error = || RpcError::NoAnswer(format!("{address} returned another method's reply"));
+                    return Some(result.and_then(|reply| M::extract_output(reply).ok_or_else(create_error)));
+                }
+            }
+        }
+        None
+    }
+
+    fn find_gateway(&self) -> Option<String> {
+        let routes = self.routes.borrow();
+        routes.candidates.iter().find(|address| !routes.is_suspect(address)).cloned()
+    }
+
+    fn record_failure(&self, address: String, error: &RpcError) {
+        tracing::warn!(address, %error, "avoiding a gateway");
+        self.routes.send_modify(|routes| _ = routes.failure_times.insert(address, Instant::now()));
+    }
+}
+
+/// Returns the gateways of the worker `id`, best first. With rendezvous hashing, the loss of one gateway moves only its
+/// own workers, and spreads them over the others.
+fn rank_gateways(directory: &Directory, id: WorkerId) -> Vec<String> {
+    let mut gateways = list_gateways(directory);
+    gateways.sort_by_cached_key(|gateway| hash_bytes(&encode(&(id, gateway.id))));
+    gateways.iter().take(CANDIDATE_COUNT).map(|gateway| gateway.info.address.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::fixture::create_directory;
+
+    #[test]
+    fn the_workers_of_a_failed_gateway_spread_over_the_others() {
+        let directory = create_directory(400);
+        let routes: Vec<_> = directory.members.iter().map(|member| rank_gateways(&directory, member.id)).collect();
+        for gateway in list_gateways(&directory) {
+            let served: Vec<_> = routes.iter().filter(|route| route[0] == gateway.info.address).collect();
+            let successors: BTreeSet<_> = served.iter().map(|route| &route[1]).collect();
+            assert!((10..=50).contains(&served.len()), "a gateway serves {} of 400 workers", served.len());
+            assert!(successors.len() >= 7, "the workers move to {} gateways", successors.len());
+        }
+    }
+}
