@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::ConnectionOptions;
 use super::socket::{RequestBody, Traffic, build_connector};
@@ -24,6 +24,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(750);
 const MAX_DISCOVERED_READ_COUNT: usize = 3;
 /// One read tries at most this many workers.
 const MAX_READ_COUNT: usize = 8;
+/// A worker's load doubles with each such time for which it answers none of its requests. A machine that has vanished
+/// thus stops getting requests well before `probe_delay + connect_timeout` shows its failure.
+const SILENCE_DOUBLING_TIME: Duration = Duration::from_millis(500);
 
 pub(super) type DecodeError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -38,6 +41,19 @@ pub(super) struct Directory {
 struct WeightedWorker {
     worker: Worker,
     weight: f64,
+    /// When service discovery last listed the worker.
+    listed_at: Instant,
+}
+
+impl WeightedWorker {
+    fn new(worker: Worker, weight: u32) -> Self {
+        Self { worker, weight: weight.into(), listed_at: Instant::now() }
+    }
+
+    fn get_load(&self) -> f64 {
+        let penalty = self.worker.get_silence().div_duration_f64(SILENCE_DOUBLING_TIME).exp2();
+        f64::from(self.worker.get_request_count()) * penalty / self.weight
+    }
 }
 
 impl Directory {
@@ -50,18 +66,25 @@ impl Directory {
         Ok(Self { dialer, seeds, discovered: Mutex::default(), last_choice: Mutex::default() })
     }
 
-    /// Replaces the discovered workers with a sample of `endpoints`. Those that remain keep their connections.
+    /// Replaces the discovered workers with a sample of `endpoints` and of those within `worker_retention`. It prefers
+    /// known workers, which keep their connections.
     pub(super) fn set_endpoints(&self, mut endpoints: Vec<Endpoint>) {
         let mut discovered = self.discovered.lock();
         let known_workers = || discovered.iter().map(|entry| &entry.worker);
+        let is_retained = |entry: &&WeightedWorker| {
+            entry.listed_at.elapsed() < self.dialer.options.worker_retention
+                && !entry.worker.has_failed_recently()
+                && endpoints.iter().all(|endpoint| endpoint.url != entry.worker.get_url())
+        };
+        let retained: Vec<_> = discovered.iter().filter(is_retained).cloned().collect();
         endpoints.shuffle(&mut rand::rng());
         endpoints.sort_by_cached_key(|endpoint| known_workers().all(|worker| worker.get_url() != endpoint.url));
         let entries = endpoints.into_iter().filter(|endpoint| endpoint.weight > 0).filter_map(|endpoint| {
             let known_worker = known_workers().chain(&self.seeds).find(|worker| worker.get_url() == endpoint.url);
             let worker = known_worker.cloned().or_else(|| Worker::new(&endpoint.url, self.dialer.clone()).ok())?;
-            Some(WeightedWorker { worker, weight: endpoint.weight.into() })
+            Some(WeightedWorker::new(worker, endpoint.weight))
         });
-        *discovered = entries.take(self.dialer.options.max_worker_count).collect();
+        *discovered = retained.into_iter().chain(entries).take(self.dialer.options.max_worker_count).collect();
         *self.last_choice.lock() = None;
     }
 
@@ -74,12 +97,11 @@ impl Directory {
     /// Requests that do not overlap stay on one worker, so that a phone's session needs one connection.
     pub(super) fn choose_worker(&self, excluded: Option<&Worker>) -> Result<Worker, Error> {
         let candidates = self.list_candidates(excluded);
-        let get_load = |entry: &WeightedWorker| f64::from(entry.worker.get_request_count()) / entry.weight;
         let mut last_choice = self.last_choice.lock();
         let is_idle = candidates.iter().all(|entry| entry.worker.get_request_count() == 0);
         let repeated = candidates.iter().find(|entry| is_idle && Some(&entry.worker) == last_choice.as_ref());
         let draws = (0..2).filter_map(|_| candidates.choose_weighted(&mut rand::rng(), |entry| entry.weight).ok());
-        let choice = repeated.or_else(|| draws.min_by(|left, right| get_load(left).total_cmp(&get_load(right))));
+        let choice = repeated.or_else(|| draws.min_by(|left, right| left.get_load().total_cmp(&right.get_load())));
         *last_choice = choice.map(|entry| entry.worker.clone());
         last_choice.clone().ok_or_else(create_no_endpoint_error)
     }
@@ -121,7 +143,7 @@ impl Directory {
             let mut matches: Vec<_> = discovered.iter().filter(|entry| filter(&entry.worker)).cloned().collect();
             if matches.is_empty() {
                 let seeds = self.seeds.iter().filter(|worker| filter(worker));
-                matches.extend(seeds.map(|worker| WeightedWorker { worker: worker.clone(), weight: 1.0 }));
+                matches.extend(seeds.map(|worker| WeightedWorker::new(worker.clone(), 1)));
             }
             matches
         };

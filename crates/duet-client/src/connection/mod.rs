@@ -44,6 +44,12 @@ pub struct ConnectionOptions {
     pub max_idle_connections: usize,
     /// Requests go to a sample of at most this many workers. A smaller sample reuses connections more often.
     pub max_worker_count: usize,
+    /// A healthy worker stays in the sample for this long after service discovery last listed it. A process with many
+    /// phones then keeps its connections in a large cluster, but also uses a drained worker for that much longer.
+    pub worker_retention: Duration,
+    /// The most bytes that one write passes to the kernel. A larger value needs fewer packets on a fast link, and
+    /// shows progress less often on a slow one.
+    pub send_buffer_bytes: usize,
 }
 
 impl Default for ConnectionOptions {
@@ -54,6 +60,8 @@ impl Default for ConnectionOptions {
             response_timeout: Duration::from_secs(30),
             max_idle_connections: 512,
             max_worker_count: 32,
+            worker_retention: Duration::ZERO,
+            send_buffer_bytes: socket::BUFFER_BYTES,
         }
     }
 }

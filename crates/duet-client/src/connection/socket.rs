@@ -21,8 +21,8 @@ use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-/// The limit of the HTTP and TLS buffers: two TLS records.
-const BUFFER_BYTES: usize = 32 << 10;
+/// The limit of the HTTP buffers: two TLS records.
+pub(super) const BUFFER_BYTES: usize = 32 << 10;
 /// The kernel accepts no more unsent bytes than this, so that a completed write shows progress on a slow uplink.
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
@@ -76,7 +76,7 @@ pub(super) struct Socket {
 
 impl Socket {
     /// Connects to `address`, which is `host:port`.
-    pub(super) async fn connect(connector: &TlsConnector, address: &str) -> io::Result<Self> {
+    pub(super) async fn connect(connector: &TlsConnector, address: &str, send_buffer_bytes: usize) -> io::Result<Self> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         // Sandboxed kernels may lack this option. Without it, a slow uplink is only probed more often.
@@ -85,7 +85,7 @@ impl Socket {
         let traffic = Arc::<Mutex<Traffic>>::default();
         let name = ServerName::try_from(WORKER_SERVER_NAME).map_err(io::Error::other)?;
         let mut stream = connector.connect(name, stream).await?;
-        stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));
+        stream.get_mut().1.set_buffer_limit(Some(send_buffer_bytes.max(1)));
         let stream = MeteredStream { stream, traffic: traffic.clone() };
         let handshake = http1::Builder::new().max_buf_size(BUFFER_BYTES).handshake(TokioIo::new(stream));
         let (mut sender, connection) = handshake.await.map_err(io::Error::other)?;

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -47,7 +46,6 @@ struct Inner {
     idle_sockets: Mutex<VecDeque<IdleSocket>>,
     health: Mutex<Health>,
     probe_lock: tokio::sync::Mutex<()>,
-    request_count: AtomicU32,
 }
 
 struct IdleSocket {
@@ -60,6 +58,9 @@ struct IdleSocket {
 struct Health {
     responded_at: Option<Instant>,
     failed_at: Option<Instant>,
+    request_count: u32,
+    /// When `request_count` last rose from 0.
+    busy_since: Option<Instant>,
 }
 
 impl Worker {
@@ -84,12 +85,18 @@ impl Worker {
             idle_sockets: Mutex::default(),
             health: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
-            request_count: AtomicU32::new(0),
         })))
     }
 
     pub(super) fn get_request_count(&self) -> u32 {
-        self.0.request_count.load(Ordering::Relaxed)
+        self.0.health.lock().request_count
+    }
+
+    /// Returns how long requests have been in progress without any response.
+    pub(super) fn get_silence(&self) -> Duration {
+        let health = self.0.health.lock();
+        let since = health.busy_since.max(health.responded_at).filter(|_| health.request_count > 0);
+        since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(super) fn has_failed_recently(&self) -> bool {
@@ -110,7 +117,7 @@ impl Worker {
         max_body_bytes: usize,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
-        let _guard = RequestGuard::new(&self.0.request_count);
+        let _guard = RequestGuard::new(&self.0.health);
         let url = || self.0.url.clone();
         let mut socket = match self.take_idle_socket() {
             Some(socket) => socket,
@@ -175,7 +182,8 @@ impl Worker {
             let result = if self.0.health.lock().failed_at > waiting_since {
                 Err(io::Error::other("a concurrent request failed"))
             } else {
-                self.connect(progressed_at.saturating_duration_since(started_at)).await.map(drop)
+                let result = self.connect(progressed_at.saturating_duration_since(started_at)).await;
+                result.map(|socket| self.release_socket(socket))
             };
             // Any progress during the handshake also shows that the worker is alive.
             if let Err(error) = result
@@ -189,7 +197,7 @@ impl Worker {
     async fn connect(&self, extra_time: Duration) -> io::Result<Socket> {
         let dialer = &self.0.dialer;
         let limit = dialer.options.connect_timeout + extra_time;
-        timeout(limit, Socket::connect(&dialer.connector, &self.0.address))
+        timeout(limit, Socket::connect(&dialer.connector, &self.0.address, dialer.options.send_buffer_bytes))
             .await
             .unwrap_or_else(|_| Err(create_timeout_error("connect_timeout", limit)))
             .inspect(|_| self.record_response())
@@ -250,17 +258,21 @@ fn create_timeout_error(name: &str, limit: Duration) -> io::Error {
 }
 
 /// Counts a request as in progress until it is dropped.
-struct RequestGuard<'a>(&'a AtomicU32);
+struct RequestGuard<'a>(&'a Mutex<Health>);
 
 impl<'a> RequestGuard<'a> {
-    fn new(request_count: &'a AtomicU32) -> Self {
-        request_count.fetch_add(1, Ordering::Relaxed);
-        Self(request_count)
+    fn new(health: &'a Mutex<Health>) -> Self {
+        let mut state = health.lock();
+        if state.request_count == 0 {
+            state.busy_since = Some(Instant::now());
+        }
+        state.request_count += 1;
+        Self(health)
     }
 }
 
 impl Drop for RequestGuard<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
+        self.0.lock().request_count -= 1;
     }
 }

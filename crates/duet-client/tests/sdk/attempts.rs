@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use duet_client::*;
 use duet_protocol::{Request, RequestKind};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 
 use crate::mock::*;
 
@@ -159,6 +159,34 @@ async fn responsive_worker_has_until_the_response_timeout() {
     let options = ConnectionOptions { response_timeout: Duration::from_millis(200), ..options };
     let error = send_outbox(&phone, &Connection::new(cluster.deployment.clone(), options).unwrap()).await.unwrap_err();
     assert!(error.get_outcome() == Outcome::Unknown && error.to_string().contains("response_timeout"), "{error}");
+}
+
+#[tokio::test]
+async fn worker_with_a_longer_silence_is_chosen_less_often() {
+    let cluster = MockCluster::start(2);
+    let (mut phone, _) = cluster.create_phone();
+    prepare_upload(&mut phone).await;
+    let request = phone.get_outbox().await.unwrap().unwrap();
+    let limit = Duration::from_secs(3600);
+    let options = ConnectionOptions { connect_timeout: limit, probe_delay: limit, ..Default::default() };
+    let connection = Connection::new(cluster.deployment.clone(), options).unwrap();
+    let silent_worker = connection.choose_worker(None).await.unwrap();
+    let busy_worker = connection.choose_worker(Some(&silent_worker)).await.unwrap();
+    let start_upload = |worker| {
+        let mut upload = Box::pin(connection.send_upload(worker, TOKEN, &request));
+        // The attempt is in progress from its first poll, and is not polled again.
+        assert!((&mut upload).now_or_never().is_none());
+        upload
+    };
+    let _first_upload = start_upload(&silent_worker);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let _later_uploads = [start_upload(&busy_worker), start_upload(&busy_worker)];
+
+    let mut silent_count = 0;
+    for _ in 0..1000 {
+        silent_count += usize::from(connection.choose_worker(None).await.unwrap() == silent_worker);
+    }
+    assert!(silent_count < 500, "the better of two draws is the silent worker {silent_count} times, expected 250");
 }
 
 enum Uplink {

@@ -8,6 +8,9 @@ use duet_protocol::{Party, SealingKeyId};
 
 use crate::mock::*;
 
+/// A connection refreshes at most twice a second.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
 #[tokio::test]
 async fn nothing_is_sealed_to_a_key_that_the_helper_did_not_sign() {
     let cluster = MockCluster::start(1);
@@ -53,12 +56,10 @@ async fn expired_keys_are_refreshed_and_outlive_a_failed_refresh() {
     let new_id = SealingKeyId([1; 16]);
     assert_ne!(connection.get_sealing_keys().await.unwrap().helper.value.id, new_id);
     cluster.lock().rotate_sealing_keys(new_id);
-    // A connection refreshes at most twice a second.
-    let refresh_interval = Duration::from_millis(500);
-    tokio::time::sleep(refresh_interval).await;
+    tokio::time::sleep(REFRESH_INTERVAL).await;
     assert_eq!(connection.get_sealing_keys().await.unwrap().helper.value.id, new_id);
     cluster.workers[0].stop();
-    tokio::time::sleep(refresh_interval).await;
+    tokio::time::sleep(REFRESH_INTERVAL).await;
     assert_eq!(connection.get_sealing_keys().await.unwrap().helper.value.id, new_id);
 }
 
@@ -88,6 +89,21 @@ async fn choices_stay_in_a_sample_of_the_weighted_workers() {
         urls.insert(worker.get_url().to_owned());
     }
     assert!(urls.len() == 2 && !urls.contains(&cluster.workers[0].url), "{urls:?}");
+}
+
+#[tokio::test]
+async fn unlisted_worker_is_used_only_within_the_retention() {
+    for (worker_retention, expected_index) in [(Duration::ZERO, 1), (Duration::from_secs(3600), 0)] {
+        let cluster = MockCluster::start(2);
+        cluster.lock().service.max_age_seconds = 0;
+        let second_sample = cluster.lock().service.endpoints.split_off(1);
+        let options = ConnectionOptions { max_worker_count: 1, worker_retention, ..Default::default() };
+        let connection = Connection::new(cluster.deployment.clone(), options).unwrap();
+        assert_eq!(connection.choose_worker(None).await.unwrap().get_url(), cluster.workers[0].url);
+        cluster.lock().service.endpoints = second_sample;
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        assert_eq!(connection.choose_worker(None).await.unwrap().get_url(), cluster.workers[expected_index].url);
+    }
 }
 
 #[tokio::test]
