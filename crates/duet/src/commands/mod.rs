@@ -18,6 +18,7 @@ mod pause;
 mod recover;
 mod remove;
 mod rotate;
+mod seal;
 mod simulate;
 mod status;
 mod token;
@@ -51,6 +52,7 @@ pub enum Command {
     /// End this operator's pause
     #[command(after_help = "Example:\n  duet resume --config leader/duet.toml")]
     Resume(ConfigArgument),
+    Seal(seal::Arguments),
     Drain(drain::Arguments),
     Remove(remove::Arguments),
     Rotate(rotate::Arguments),
@@ -81,6 +83,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Pause(config) => pause::run(&config, true),
             Self::Resume(config) => pause::run(&config, false),
+            Self::Seal(arguments) => seal::run(arguments),
             Self::Drain(arguments) => drain::run(arguments),
             Self::Remove(arguments) => remove::run(arguments),
             Self::Rotate(arguments) => rotate::run(arguments),
