@@ -8,7 +8,7 @@ use duet_protocol::Round;
 use crate::{BlockBody, Chain, Policy, Publication, Submission};
 
 /// With three open epochs, a worker has 20 to 30 s to submit a segment, and an orphan is deleted after that.
-const EPOCH_DURATION: Duration = Duration::from_secs(10);
+pub const EPOCH_DURATION: Duration = Duration::from_secs(10);
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
 const MAX_BLOCK_UPLOADS: usize = 16_384;
 const MAX_QUEUED_UPLOADS: usize = 8 * MAX_BLOCK_UPLOADS;

@@ -9,14 +9,14 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use duet_client::Connection;
 use duet_config::files::check_format_version;
-use duet_protocol::{Digest, Party};
+use duet_protocol::{Digest, Party, Round, Version};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::download::collect_evidence;
+use crate::download::{Scope, collect_evidence};
 use crate::history::History;
 use crate::load::{Load, LoadTarget, Shard};
-use crate::operators::{Operators, PROGRESS_TIMEOUT};
+use crate::operators::{Operators, PROGRESS_TIMEOUT, retry_request};
 use crate::recorder::{Recorder, wait_until};
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -24,8 +24,9 @@ use crate::simulation::create_directory;
 
 /// The first value in a record file. A [`LoadRecord`] follows it, both in the postcard format.
 const RECORD_FORMAT_VERSION: u32 = 1;
-/// The resolution of publication times on one machine. The earliest of all machines counts.
-const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// All shards together ask the leader's workers for the latest version this often, on average. The earliest answer of
+/// all shards is the publication time.
+const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The settings of one load machine.
 #[derive(Clone, Debug)]
@@ -36,7 +37,7 @@ pub struct LoadOptions {
     pub record_path: PathBuf,
     /// Sessions that still run after this time are cancelled.
     pub timeout: Duration,
-    /// How long the machine waits after its last ack to see that round published.
+    /// How long the machine waits after its last ack to see the last full round published.
     pub publication_timeout: Duration,
 }
 
@@ -70,22 +71,25 @@ pub async fn run_load(scenario: &Scenario, target: LoadTarget, options: &LoadOpt
     let write_record = |bytes| fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()));
     write_record(Vec::new())?;
 
+    if let Some(sender) = target.one_sided_sender.as_ref().filter(|_| scenario.phones.one_sided > 0.0) {
+        sender.load_statuses().await.context("cannot list the workers for one-sided uploads")?;
+    }
+
+    let last_version = Version(target.first_round.0 + u64::from(scenario.rounds));
     let recorder = Arc::new(Recorder::new(scenario, None));
     let origin_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
     let deadline = Instant::now() + options.timeout;
     let load = Load::new(scenario, options.shard, target, recorder.clone())?;
     let connection = load.get_connection().clone();
     let run = async {
-        ensure!(load.run(Some(deadline)).await?, "not all uploads were acked within {:?}", options.timeout);
-        let version = recorder.get_last_acked_round().map(|round| round.get_output_version()).unwrap_or_default();
-        let publication = wait_until(&recorder.published_version, |published| *published >= version);
-        // The round may be short, and then only the check seals it.
+        ensure!(load.run(Some(deadline)).await?, "the load was not complete within {:?}", options.timeout);
+        let publication = wait_until(&recorder.published_version, |published| *published >= last_version);
         let _ = timeout_at(deadline.min(Instant::now() + options.publication_timeout), publication).await;
         Ok(*recorder.acked_count.borrow())
     };
     let result = tokio::select! {
         result = run => result,
-        never = poll_versions(&connection, &recorder) => match never {},
+        never = poll_versions(&connection, options.shard, &recorder) => match never {},
     };
     let record =
         LoadRecord { deployment_id, seed: scenario.seed, shard: options.shard, origin_us, history: recorder.finish()? };
@@ -93,7 +97,7 @@ pub async fn run_load(scenario: &Scenario, target: LoadTarget, options: &LoadOpt
     result
 }
 
-/// Merges the records of all shards, has their last round published, and checks them against both operators.
+/// Merges the records of all shards, has their last round published, and checks their rounds against both operators.
 ///
 /// It must be called on a multi-threaded Tokio runtime. The report lists any broken promise.
 pub async fn check_records(
@@ -106,13 +110,10 @@ pub async fn check_records(
         read_record(path, scenario, operators).with_context(|| format!("cannot use the record {}", path.display()))
     };
     let history = merge_records(record_paths.iter().map(read).collect::<Result<_>>()?)?;
-    let first_version = history.fetches.iter().map(|fetch| fetch.version).min().context("the records hold no fetch")?;
     let last_round = history.list_acks().map(|(_, round)| round).max().context("the records hold no ack")?;
-    timeout(PROGRESS_TIMEOUT, operators.finish_round(last_round, &Recorder::new(scenario, None)))
-        .await
-        .with_context(|| format!("round {last_round} was not published within {PROGRESS_TIMEOUT:?}"))?;
-    let report =
-        Report::new(scenario, &collect_evidence(operators, scenario, history, first_version, None).await?, None);
+    publish_round(scenario, operators, last_round).await?;
+    let scope = Scope::find(operators, &history).await?;
+    let report = Report::new(scenario, &collect_evidence(operators, scenario, history, scope, None).await?, None);
     if let Some(directory) = output_directory {
         create_directory(directory)?;
         report.save(directory)?;
@@ -120,12 +121,25 @@ pub async fn check_records(
     Ok(report)
 }
 
-async fn poll_versions(connection: &Connection, recorder: &Recorder) -> Infallible {
+async fn publish_round(scenario: &Scenario, operators: &Operators, round: Round) -> Result<()> {
+    let status = retry_request(|| operators.get_admin(Party::Leader).get_ledger_status()).await?;
+    let (upload_count, min_round_size) =
+        (status.open_upload_count, operators.deployment.get_parameters().min_round_size);
+    ensure!(
+        status.open_round != round || upload_count >= min_round_size,
+        "round {round} cannot be sealed: it has {upload_count} uploads, and min_round_size={min_round_size}"
+    );
+    timeout(PROGRESS_TIMEOUT, operators.finish_round(round, &Recorder::new(scenario, None)))
+        .await
+        .with_context(|| format!("round {round} was not published within {PROGRESS_TIMEOUT:?}"))
+}
+
+async fn poll_versions(connection: &Connection, shard: Shard, recorder: &Recorder) -> Infallible {
     loop {
+        sleep((VERSION_POLL_INTERVAL * shard.count).mul_f64(rand::random_range(0.5..1.5))).await;
         if let Ok(signed) = connection.get_version(Party::Leader, None).await {
             recorder.record_publication(signed.record.version);
         }
-        sleep(VERSION_POLL_INTERVAL).await;
     }
 }
 

@@ -1,41 +1,81 @@
 //! Downloads what both operators published, and reduces it to what the checkers need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use duet_model::Row;
-use duet_protocol::{Digest, Parameters, Party, Version, VersionRecord, hash_bytes};
+use duet_protocol::{Digest, Parameters, Party, Round, Version, VersionRecord, hash_bytes};
+use duet_server::Admin;
+use itertools::Itertools;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use crate::check::{Download, Evidence, SourceRound};
+use crate::checksum::RowChecksums;
 use crate::fingerprint::FingerprintKey;
-use crate::history::{History, compute_crc32};
+use crate::history::History;
 use crate::operators::{Operators, retry_request};
 use crate::ratings::RatingGenerator;
 use crate::record::VersionWriter;
 use crate::scenario::Scenario;
 
-/// Downloads every version from `first_version` to each operator's head, and writes them to `record_directory` if it
-/// is given. It holds two models at a time.
+/// The part of a deployment's history that is checked.
+pub(crate) struct Scope {
+    first_version: Version,
+    /// The default is each operator's head.
+    last_version: Option<Version>,
+    /// The rounds whose lists and sums are checked. Their input and output versions are in the scope.
+    rounds: RangeInclusive<Round>,
+}
+
+impl Scope {
+    /// Everything that either operator has published.
+    pub const ALL: Self = Self { first_version: Version(0), last_version: None, rounds: Round(0)..=Round(u64::MAX) };
+
+    /// Returns the rounds from the first to the last that acks or lists an upload of `history`, and every fetched
+    /// version. It reads every list up to the leader's head, so no published round outside the scope has such an upload.
+    pub async fn find(operators: &Operators, history: &History) -> Result<Self> {
+        let fetched_versions = history.fetches.iter().map(|fetch| fetch.version);
+        let (first_fetched, last_fetched) = fetched_versions.minmax().into_option().context("there is no fetch")?;
+        let ids: HashSet<_> = history.uploads.iter().map(|upload| upload.id).collect();
+        let mut rounds: Vec<_> = history.list_acks().map(|(_, round)| round).dedup().collect();
+        let admin = operators.get_admin(Party::Leader);
+        for round in (first_fetched.0..get_head(admin).await?.0).map(Round) {
+            let list = retry_request(|| admin.download_list(round)).await;
+            if list.with_context(|| format!("cannot download list {round}"))?.iter().any(|id| ids.contains(id)) {
+                rounds.push(round);
+            }
+        }
+        let (first_round, last_round) = rounds.into_iter().minmax().into_option().context("there is no ack")?;
+        Ok(Self {
+            first_version: first_fetched.min(first_round.get_input_version()),
+            last_version: Some(last_fetched.max(last_round.get_output_version())),
+            rounds: first_round..=last_round,
+        })
+    }
+}
+
+/// Downloads every version in `scope` from each operator, and writes them to `record_directory` if it is given. It
+/// holds two models at a time.
 pub(crate) async fn collect_evidence(
     operators: &Operators,
     scenario: &Scenario,
     history: History,
-    first_version: Version,
+    scope: Scope,
     record_directory: Option<&Path>,
 ) -> Result<Evidence> {
     let ratings = RatingGenerator::new(scenario);
     let mut expected_crc32s = vec![None; history.fetches.len()];
     let compute_crc32s = |version, rows: &[Row]| {
+        let checksums = RowChecksums::new(rows);
         let fetches = expected_crc32s.par_iter_mut().zip(&history.fetches);
         fetches.filter(|(_, fetch)| fetch.version == version).for_each(|(expected, fetch)| {
-            let ratings = ratings.generate_ratings(fetch.phone);
-            *expected = Some(compute_crc32(ratings.iter().map(|rating| &rows[rating.row as usize])));
+            *expected = Some(checksums.combine_rows(&ratings.generate_rows(fetch.phone)));
         });
     };
-    let downloader = Downloader { operators, key: FingerprintKey::new(scenario.seed), first_version, record_directory };
+    let downloader = Downloader { operators, key: FingerprintKey::new(scenario.seed), scope, record_directory };
     let leader_versions = downloader.download_versions(Party::Leader, compute_crc32s).await?;
     let helper_versions = downloader.download_versions(Party::Helper, |_, _| {}).await?;
     Ok(Evidence { history, expectations: scenario.expect.clone(), leader_versions, helper_versions, expected_crc32s })
@@ -44,7 +84,7 @@ pub(crate) async fn collect_evidence(
 struct Downloader<'a> {
     operators: &'a Operators,
     key: FingerprintKey,
-    first_version: Version,
+    scope: Scope,
     record_directory: Option<&'a Path>,
 }
 
@@ -56,16 +96,19 @@ impl Downloader<'_> {
     ) -> Result<BTreeMap<Version, Download>> {
         let (admin, deployment) = (self.operators.get_admin(party), &self.operators.deployment);
         let writer = self.record_directory.map(|directory| VersionWriter::create(directory, party)).transpose()?;
-        let head = retry_request(|| admin.get_head()).await?.context("no version is published")?;
+        let last_version = match self.scope.last_version {
+            Some(version) => version,
+            None => get_head(admin).await?,
+        };
         let mut downloads = BTreeMap::new();
         let mut previous_rows = Vec::new();
-        for version in (self.first_version.0..=head.record.version.0).map(Version) {
+        for version in (self.scope.first_version.0..=last_version.0).map(Version) {
             let describe = || format!("cannot download version {version} from {party:?}");
             let signed = retry_request(|| admin.get_version(version)).await.with_context(describe)?;
             let record = signed.verify(deployment).with_context(describe)?.clone();
             let rows = retry_request(|| admin.download_model(version)).await.with_context(describe)?;
             let mut source = None;
-            if let Some(round) = version.get_source_round().filter(|_| version > self.first_version) {
+            if let Some(round) = version.get_source_round().filter(|round| self.scope.rounds.contains(round)) {
                 let list = retry_request(|| admin.download_list(round)).await.with_context(describe)?;
                 writer.iter().try_for_each(|writer| writer.write_list(round, &list))?;
                 let difference = block_in_place(|| self.key.hash_difference(&previous_rows, &rows));
@@ -81,6 +124,10 @@ impl Downloader<'_> {
         }
         Ok(downloads)
     }
+}
+
+async fn get_head(admin: &Admin) -> Result<Version> {
+    Ok(retry_request(|| admin.get_head()).await?.context("no version is published")?.record.version)
 }
 
 fn hash_model(parameters: &Parameters, rows: &[Row]) -> Digest {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use duet_local::NodeId;
-use duet_model::Row;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Party, Round, UploadId, Version};
 use serde::{Deserialize, Serialize};
@@ -200,11 +199,4 @@ impl fmt::Display for FaultInterval {
             _ => Ok(()),
         }
     }
-}
-
-/// Returns zlib's CRC-32 of `rows` as little-endian `i32`.
-pub(crate) fn compute_crc32<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    rows.into_iter().for_each(|row| hasher.update(bytemuck::cast_slice(row)));
-    hasher.finalize()
 }

@@ -5,6 +5,7 @@
 //! one [`Shard`] of the phones on each machine, and [`check_records`] checks all their records together.
 
 mod check;
+mod checksum;
 mod distributed;
 mod download;
 mod faults;

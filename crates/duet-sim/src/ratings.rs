@@ -1,11 +1,11 @@
 //! Generated ratings. They are a function of the seed and the phone, so a checker can regenerate the fetched rows.
 
-use std::collections::BTreeSet;
-
 use duet_model::{MAX_RATING_COUNT, Rating};
+use itertools::Itertools;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 use rand_distr::Zipf;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::history::PhoneId;
 use crate::random::{Stream, create_rng, hash_index};
@@ -50,13 +50,19 @@ impl RatingGenerator {
         rows.into_iter().map(rate).collect()
     }
 
-    fn draw_rows(&self, rng: &mut impl Rng) -> BTreeSet<u32> {
+    /// Returns the rows of [`Self::generate_ratings`].
+    pub fn generate_rows(&self, phone: PhoneId) -> Vec<u32> {
+        self.draw_rows(&mut create_rng(self.seed, Stream::Ratings, phone.0.into()))
+    }
+
+    fn draw_rows(&self, rng: &mut impl Rng) -> Vec<u32> {
         let Ratings { min_count, max_count, hot_row_count, layout, .. } = self.settings;
         let row_count = self.rows_by_rank.len();
         let count = (rng.random_range(min_count..=max_count).max(hot_row_count) as usize).min(MAX_RATING_COUNT);
         let count = count.min(row_count);
         let mut popular_rows = self.rows_by_rank.iter().copied();
-        let mut rows: BTreeSet<u32> = popular_rows.by_ref().take(count.min(hot_row_count as usize)).collect();
+        let mut rows = FxHashSet::with_capacity_and_hasher(2 * count, FxBuildHasher);
+        rows.extend(popular_rows.by_ref().take(count.min(hot_row_count as usize)));
         while rows.len() < count {
             let first_row =
                 std::iter::repeat_with(|| self.rows_by_rank[(rng.sample(self.ranks) as usize - 1) % row_count])
@@ -67,7 +73,7 @@ impl RatingGenerator {
             let run_length = if layout == Layout::Clustered { rng.random_range(1..=MAX_RUN_LENGTH) } else { 1 };
             rows.extend((first_row..row_count as u32).take((count - rows.len()).min(run_length as usize)));
         }
-        rows
+        rows.into_iter().sorted_unstable().collect()
     }
 }
 
@@ -98,7 +104,7 @@ mod tests {
             let rows = list_rows(&scenario, phone);
             prop_assert_eq!(rows.len() as u32, count.min(catalog_rows).min(300));
             prop_assert!(rows.is_sorted_by(|left, right| left < right) && rows.iter().all(|&row| row < catalog_rows));
-            prop_assert_eq!(rows, list_rows(&scenario, phone));
+            prop_assert_eq!(rows, RatingGenerator::new(&scenario).generate_rows(PhoneId(phone)));
         }
     }
 

@@ -11,8 +11,9 @@ use duet_protocol::{Round, UploadId, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
+use crate::checksum::compute_crc32;
 use crate::fingerprint::FingerprintKey;
-use crate::history::{Fetch, History, Interval, PhoneId, Upload, UploadKind, compute_crc32};
+use crate::history::{Fetch, History, Interval, PhoneId, Upload, UploadKind};
 use crate::record::HistoryWriter;
 use crate::scenario::Scenario;
 

@@ -64,10 +64,14 @@ pub struct RoundReport {
     pub round: Round,
     /// The length of its list.
     pub update_count: usize,
+    /// The time from the preceding seal, or from the first fetch, to its seal.
+    pub open_seconds: f64,
     /// When it was seen to be sealed.
     pub sealed_seconds: f64,
     /// When its version was seen to be published, if it was seen.
     pub published_seconds: Option<f64>,
+    /// The time from its seal to that publication.
+    pub seal_to_publish_seconds: Option<f64>,
     /// The fetches that ended while it was open.
     pub fetch_ms: Percentiles,
     /// The uploads that it holds.
@@ -102,15 +106,18 @@ impl Report {
             fetches_us[index].push(fetch.interval.get_duration_us());
         }
         let mut seal_to_publish_us = Vec::new();
-        let mut rounds = Vec::new();
+        let mut rounds: Vec<RoundReport> = Vec::new();
         for ((source, seal_us), fetches_us) in evidence.list_rounds().zip(seals_us).zip(&fetches_us) {
             let publication_us = history.publications_us.get(&source.round.get_output_version()).copied();
-            seal_to_publish_us.extend(publication_us.map(|time_us| time_us.saturating_sub(seal_us)));
+            let publishing_us = publication_us.map(|time_us| time_us.saturating_sub(seal_us));
+            seal_to_publish_us.extend(publishing_us);
             rounds.push(RoundReport {
                 round: source.round,
                 update_count: source.list.len(),
+                open_seconds: to_seconds(seal_us) - rounds.last().map_or(0.0, |previous| previous.sealed_seconds),
                 sealed_seconds: to_seconds(seal_us),
                 published_seconds: publication_us.map(to_seconds),
+                seal_to_publish_seconds: publishing_us.map(|duration_us| duration_us as f64 / 1e6),
                 fetch_ms: Percentiles::new(fetches_us.iter().copied()),
                 upload_ms: Percentiles::new(source.list.iter().filter_map(|id| get_upload_us(*indices.get(id)?))),
             });
@@ -153,13 +160,20 @@ impl fmt::Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         /// Longer runs show their last rounds. `report.json` has all.
         const MAX_ROUND_COUNT: usize = 20;
-        writeln!(output, "round   updates   sealed s  published s  fetch p99 ms  upload p99 ms")?;
+        writeln!(
+            output,
+            "round  updates  open s  sealed s  published s  publishing s  fetch p50, p99 ms  upload p50, p99 ms"
+        )?;
+        let format_seconds = |seconds: Option<f64>| seconds.map_or("-".into(), |seconds| format!("{seconds:.2}"));
         for round in &self.rounds[self.rounds.len().saturating_sub(MAX_ROUND_COUNT)..] {
-            let published = round.published_seconds.map_or("-".into(), |seconds| format!("{seconds:.2}"));
+            let RoundReport { update_count, open_seconds, sealed_seconds, fetch_ms, upload_ms, .. } = round;
+            write!(output, "{:>5} {update_count:>8} {open_seconds:>7.2} {sealed_seconds:>9.2}", round.round.0)?;
+            let [published, publishing] = [round.published_seconds, round.seal_to_publish_seconds].map(format_seconds);
+            write!(output, " {published:>12} {publishing:>13}")?;
             writeln!(
                 output,
-                "{:>5} {:>9} {:>10.2} {published:>12} {:>13.0} {:>14.0}",
-                round.round.0, round.update_count, round.sealed_seconds, round.fetch_ms.p99, round.upload_ms.p99
+                " {:>10.0} {:>7.0} {:>11.0} {:>7.0}",
+                fetch_ms.p50, fetch_ms.p99, upload_ms.p50, upload_ms.p99
             )?;
         }
         let (update_count, seconds) = (self.published_updates, self.wall_seconds);

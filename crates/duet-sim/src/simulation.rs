@@ -12,7 +12,7 @@ use duet_protocol::{Parameters, Round, Version};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
-use crate::download::collect_evidence;
+use crate::download::{Scope, collect_evidence};
 use crate::faults::{Injector, NodeController};
 use crate::load::{Load, LoadTarget, OneSidedSender, Shard};
 use crate::network::Network;
@@ -98,7 +98,7 @@ async fn run_cluster(
     let target = LoadTarget {
         deployment: cluster.get_deployment().clone(),
         token_issuer: TokenIssuer::load(&cluster.get_token_issuer_path())?,
-        one_sided_sender: Some(OneSidedSender::connect(leader, helper)?),
+        one_sided_sender: Some(OneSidedSender::connect(leader, helper, Shard::WHOLE)?),
         first_round: Round(0),
     };
     let record_directory = options.is_recorded.then_some(&*options.output_directory);
@@ -127,7 +127,7 @@ async fn run_cluster(
     let history = recorder.finish()?;
     let ((), usage) = result?;
 
-    let evidence = collect_evidence(&operators, scenario, history, Version(0), record_directory).await?;
+    let evidence = collect_evidence(&operators, scenario, history, Scope::ALL, record_directory).await?;
     cluster.check_nodes()?;
     let usage =
         ServerUsage { server_cpu_seconds: usage.cpu_seconds, peak_worker_rss_bytes: usage.peak_worker_rss_bytes };

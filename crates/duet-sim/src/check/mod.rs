@@ -10,6 +10,7 @@ mod versions;
 use std::collections::{BTreeMap, HashMap};
 
 use duet_protocol::{Digest, Round, UploadId, Version, VersionRecord};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::fingerprint::Fingerprint;
@@ -38,7 +39,7 @@ pub(crate) struct Download {
     pub record: VersionRecord,
     /// The hash of the downloaded rows.
     pub model_hash: Digest,
-    /// Absent for the first downloaded version.
+    /// Absent if that round is not checked.
     pub source: Option<SourceRound>,
 }
 
@@ -95,7 +96,7 @@ impl Evidence {
                 examples: cases.into_iter().take(MAX_EXAMPLE_COUNT).collect(),
             })
         };
-        CHECKERS.into_iter().filter_map(run).collect()
+        CHECKERS.into_par_iter().filter_map(run).collect()
     }
 
     /// Returns the rounds as the leader published them, in order.

@@ -1,6 +1,7 @@
 //! The phones: which session starts when, and on which phone.
 
 mod arrivals;
+mod extra_round;
 mod interceptor;
 mod one_sided;
 mod plan;
@@ -10,6 +11,7 @@ mod session;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
 use duet_client::{Connection, ConnectionOptions};
@@ -22,6 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use self::arrivals::Arrivals;
+use self::extra_round::ExtraRound;
 pub use self::one_sided::OneSidedSender;
 use self::plan::SessionPlan;
 use self::population::Population;
@@ -35,6 +38,13 @@ use crate::scenario::{Pattern, Scenario};
 /// With open arrivals, further sessions wait, and the wait counts as fetch time. An active session holds a socket and
 /// about 0.4 MB.
 const MIN_OPEN_SESSION_LIMIT: u32 = 4096;
+/// With 160 machines and 400 workers, about 26 machines use each worker, and that number varies by 18%.
+const MAX_WORKER_COUNT: usize = 64;
+/// Service discovery returns another sample every 10 s, and replacing all connections that often costs a handshake for
+/// every second session.
+const WORKER_RETENTION: Duration = Duration::from_secs(60);
+/// Holds a whole request, which then leaves in the fewest packets.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
 
 /// What the phones need to know about a cluster.
 pub struct LoadTarget {
@@ -67,8 +77,10 @@ pub(crate) struct Load {
     unreliable_connection: Connection,
     /// One permit for each session that is not waiting.
     slots: Arc<Semaphore>,
-    /// The number of uploads that this shard must have acked.
+    /// This shard's part of the scenario's uploads. With an `extra_round`, it limits only the sessions in progress.
     quota: AtomicU64,
+    /// Ends the load if there are several shards.
+    extra_round: Option<ExtraRound>,
     /// The number of phones that wait for a seal.
     late_count: AtomicU64,
 }
@@ -80,10 +92,19 @@ impl Load {
             Pattern::Poisson | Pattern::Burst => MIN_OPEN_SESSION_LIMIT.into(),
         }) as usize;
         let max_idle_connections = if scenario.phones.reconnect { 0 } else { slot_count };
-        let options = ConnectionOptions { max_idle_connections, ..ConnectionOptions::default() };
+        let options = ConnectionOptions {
+            max_idle_connections,
+            max_worker_count: MAX_WORKER_COUNT,
+            worker_retention: WORKER_RETENTION,
+            send_buffer_bytes: SEND_BUFFER_BYTES,
+            ..ConnectionOptions::default()
+        };
+        let min_round_size = target.deployment.get_parameters().min_round_size;
+        let create_extra_round = || ExtraRound::new(scenario, shard, target.first_round, min_round_size);
         Ok(Self {
             scenario: scenario.clone(),
             shard,
+            extra_round: (shard != Shard::WHOLE).then(create_extra_round).transpose()?,
             recorder,
             ratings: RatingGenerator::new(scenario),
             connection: Connection::new(target.deployment.clone(), options)?,
@@ -99,7 +120,7 @@ impl Load {
         &self.connection
     }
 
-    /// Runs sessions until this shard's uploads are acked or `deadline` passes, and returns whether they are acked.
+    /// Runs sessions until the load is complete or `deadline` passes, and returns whether it is complete.
     ///
     /// The phones have their own threads, no more than there are cores, so they delay neither the caller's timers nor
     /// the servers on the same machine.
@@ -118,7 +139,8 @@ impl Load {
         task.await?
     }
 
-    /// Starts a session for each arrival while the acked uploads and those still expected fall short of the quota.
+    /// Starts a session for each arrival while the acked uploads and those still expected fall short of the quota,
+    /// or, with several shards, until the extra round is complete.
     async fn start_sessions(
         self: Arc<Self>,
         sessions: &mut JoinSet<Result<SessionResult>>,
@@ -158,6 +180,10 @@ impl Load {
                     sessions.spawn(self.clone().run_session(phone, plan, arrival));
                 }
                 _ = published_version.changed() => {}
+            }
+            if let Some(extra_round) = &self.extra_round {
+                let max_session_count = if extra_round.is_complete() { 0 } else { self.quota.load(Ordering::Relaxed) };
+                unassigned_count = max_session_count.saturating_sub(sessions.len() as u64);
             }
         }
         Ok(true)

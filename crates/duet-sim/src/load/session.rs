@@ -29,7 +29,7 @@ pub(super) enum SessionResult {
     Acked(IdlePhone, Round),
     /// The planned upload expired or the phone gave up, so another session must replace it.
     Failed,
-    /// The plan had no valid upload.
+    /// The plan had no valid upload, or the load was complete before the upload.
     EndedAsPlanned,
 }
 
@@ -75,6 +75,13 @@ impl Load {
             _slot = self.acquire_slot().await?;
         }
 
+        let mut permit = None;
+        if let Some(extra_round) = &self.extra_round {
+            permit = extra_round.acquire_permit().await;
+            if permit.is_none() {
+                return Ok(SessionResult::EndedAsPlanned);
+            }
+        }
         let (upload_id, rows) = Box::pin(prepare_upload(&mut phone, kind, input, rng)).await?;
         let upload_index = self.recorder.record_upload(idle.id, upload_id, kind, &rows)?;
         drop(rows);
@@ -84,6 +91,9 @@ impl Load {
             UploadKind::Truncated => Box::pin(self.send_truncated(&phone, &interceptor)).await.map(|()| None)?,
             UploadKind::OneSided => Box::pin(self.send_one_sided(&phone, plan, upload_index)).await.map(|()| None)?,
         };
+        if let Some((permit, round)) = permit.zip(round) {
+            permit.record_ack(round);
+        }
         Ok(match (kind, round) {
             (UploadKind::Valid, Some(round)) => SessionResult::Acked(idle, round),
             _ => SessionResult::create_unacked(plan),

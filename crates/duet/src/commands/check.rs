@@ -10,7 +10,8 @@ use crate::runtime;
 
 /// Check the records of `duet load` against both operators' lists and models, and print the figures
 ///
-/// Seals the last round if it is short. The operators must still have every version of the run: see retained_models.
+/// Checks the rounds from the first to the last that holds an upload of the run, and seals the last one if it is still
+/// open. Later runs may be in progress. The operators must still have every version of the run: see retained_models.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   duet check scenario.toml load-*.record --leader-config leader/duet.toml --helper-config helper/duet.toml")]

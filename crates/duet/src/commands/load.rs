@@ -13,8 +13,9 @@ use crate::runtime;
 
 /// Run a scenario's phones, or one machine's share of them, against an existing cluster
 ///
-/// The scenario's cluster and faults are not used. The record is written even if the load fails or times out. Pass the
-/// records of all machines to `duet check`.
+/// The scenario's cluster and faults are not used. Several shards each run until the scenario's rounds are sealed, and
+/// leave one short round open. The record is written even if the load fails or times out. Pass the records of all
+/// machines to `duet check`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   duet load scenario.toml --deployment deployment.json --token-issuer token-issuer.key \\
@@ -31,7 +32,7 @@ pub struct Arguments {
     /// Receives the record
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// This machine's share of the uploads, the concurrency and the arrival rate
+    /// This machine's share of the concurrency and the arrival rate
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     shard: Shard,
     /// The round that is open when the load starts
@@ -40,7 +41,7 @@ pub struct Arguments {
     /// Cancel the remaining sessions and fail after this time
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout_seconds: u32,
-    /// After the last ack, wait at most this long to see its round published
+    /// After the last ack, wait at most this long to see the last full round published
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     publication_timeout_seconds: u32,
     /// The leader's configuration file, needed only for one-sided uploads
@@ -54,7 +55,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let scenario = Scenario::load(&arguments.scenario)?;
     let connect = |(leader, helper): (PathBuf, PathBuf)| {
-        OneSidedSender::connect(&Operator::open(&leader)?, &Operator::open(&helper)?)
+        OneSidedSender::connect(&Operator::open(&leader)?, &Operator::open(&helper)?, arguments.shard)
     };
     let target = LoadTarget {
         deployment: read_json(&arguments.deployment)?,

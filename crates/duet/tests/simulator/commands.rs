@@ -1,19 +1,17 @@
-//! The files and the exit codes of `duet simulate`, `duet load`, `duet check` and `duet bench-ledger`.
+//! The files and the exit codes of `duet simulate` and `duet bench-ledger`.
 
 use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use duet_local::{LocalCluster, LocalOptions};
-use duet_protocol::{Parameters, Party};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{PROGRAM, describe_output, read_report, run_simulation};
 
 /// Writes a scenario with 2 rounds of 20 uploads over 500 rows, followed by `rest`.
-fn write_scenario(directory: &Path, rest: &str) -> PathBuf {
+pub fn write_scenario(directory: &Path, rest: &str) -> PathBuf {
     let path = directory.join("scenario.toml");
     fs::write(&path, format!("name = 'test'\nseed = 1\ncatalog_rows = 500\nphones_per_round = 20\nrounds = 2\n{rest}"))
         .unwrap();
@@ -67,38 +65,6 @@ fn a_failed_check_fails_the_run_and_keeps_the_logs() {
     assert!(!output.status.success());
     assert_eq!(read_report(directory.path())["violations"][0]["check"], "expect_error_codes");
     assert!(directory.path().join("logs/leader.worker.0.log").exists());
-}
-
-#[tokio::test]
-async fn the_records_of_several_load_processes_are_checked_together() {
-    let directory = TempDir::new().unwrap();
-    let options = LocalOptions::new(PROGRAM, directory.path().join("cluster"), Parameters::new(500, 1, 20));
-    let cluster = LocalCluster::create(LocalOptions { retained_models: 10, ..options }).unwrap();
-    cluster.start_all().unwrap();
-    cluster.wait_until_ready().await.unwrap();
-    let scenario =
-        write_scenario(directory.path(), "extra_uploads = 7\n[phones]\none_sided = 0.1\nlose_ack = 0.1\nlate = 0.2");
-    let build_command = |name: &str| {
-        let mut command = Command::new(PROGRAM);
-        command.current_dir(&directory).arg(name).arg(&scenario);
-        command.arg("--leader-config").arg(cluster.get_config_path(Party::Leader));
-        command.arg("--helper-config").arg(cluster.get_config_path(Party::Helper));
-        command
-    };
-    let loads = [0, 1, 2].map(|index| {
-        let mut command = build_command("load");
-        command.arg("--deployment").arg(cluster.get_deployment_path());
-        command.arg("--token-issuer").arg(cluster.get_token_issuer_path());
-        command.args([format!("--shard={index}/3"), format!("--output={index}.record")]);
-        command.arg("--publication-timeout-seconds=0").spawn().unwrap()
-    });
-    assert_eq!(loads.map(|mut load| load.wait().unwrap().success()), [true; 3]);
-
-    let output = build_command("check").args(["0.record", "1.record", "2.record", "--output-dir=."]).output().unwrap();
-    assert!(output.status.success(), "{}", describe_output(&output));
-    assert_eq!(read_report(directory.path())["published_updates"], 47);
-    let output = build_command("check").args(["0.record", "2.record"]).output().unwrap();
-    assert!(describe_output(&output).contains("one record for each shard") && !output.status.success());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Runs the committed scenarios, and the simulator's commands, through the real binary.
 
 mod commands;
+mod distributed;
 mod scenarios;
 
 use std::path::Path;

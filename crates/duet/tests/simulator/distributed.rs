@@ -1,0 +1,123 @@
+//! `duet load`, `duet seal` and `duet check` on an existing cluster.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use duet_local::{LocalCluster, LocalOptions};
+use duet_protocol::{Parameters, Party, Round};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::commands::write_scenario;
+use crate::{PROGRAM, describe_output, read_report};
+
+const MIN_ROUND_SIZE: u32 = 8;
+
+/// A cluster that seals at 20 uploads, and a scenario of 2 such rounds.
+struct Fixture {
+    cluster: LocalCluster,
+    directory: TempDir,
+}
+
+impl Fixture {
+    async fn start(tables: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        let parameters = Parameters::new(500, MIN_ROUND_SIZE, 20);
+        let options = LocalOptions::new(PROGRAM, directory.path().join("cluster"), parameters);
+        let cluster = LocalCluster::create(LocalOptions { retained_models: 10, ..options }).unwrap();
+        cluster.start_all().unwrap();
+        cluster.wait_until_ready().await.unwrap();
+        write_scenario(directory.path(), tables);
+        Self { cluster, directory }
+    }
+
+    fn build_command(&self, name: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&self.directory).args([name, "scenario.toml"]);
+        command.arg("--leader-config").arg(self.cluster.get_config_path(Party::Leader));
+        command.arg("--helper-config").arg(self.cluster.get_config_path(Party::Helper));
+        command
+    }
+
+    /// Runs `shard_count` processes, and returns the names of their records.
+    fn run_load(&self, first_round: u64, shard_count: usize) -> Vec<String> {
+        let records: Vec<_> = (0..shard_count).map(|index| format!("{first_round}-{index}.record")).collect();
+        let start = |(index, record)| {
+            let mut command = self.build_command("load");
+            command.arg("--deployment").arg(self.cluster.get_deployment_path());
+            command.arg("--token-issuer").arg(self.cluster.get_token_issuer_path());
+            command.args([format!("--shard={index}/{shard_count}"), format!("--first-round={first_round}")]);
+            command.arg("--output").arg(record).spawn().unwrap()
+        };
+        let mut loads: Vec<_> = records.iter().enumerate().map(start).collect();
+        assert!(loads.iter_mut().all(|load| load.wait().unwrap().success()));
+        records
+    }
+
+    fn run_check(&self, records: &[String]) -> Output {
+        self.build_command("check").args(records).arg("--output-dir=.").output().unwrap()
+    }
+
+    fn run_seal(&self) -> Output {
+        let config_path = self.cluster.get_config_path(Party::Leader);
+        Command::new(PROGRAM).args(["seal", "--config"]).arg(config_path).output().unwrap()
+    }
+
+    /// Returns the value of `key` in each element of the last report's `array`.
+    fn list_report_values(&self, array: &str, key: &str) -> Vec<Value> {
+        read_report(self.directory.path())[array].as_array().unwrap().iter().map(|value| value[key].clone()).collect()
+    }
+}
+
+#[tokio::test]
+async fn consecutive_sharded_runs_are_each_checked_on_their_own_rounds() {
+    let fixture = Fixture::start("[phones]\none_sided = 0.1\nlose_ack = 0.1\nlate = 0.2").await;
+    let first_records = fixture.run_load(0, 3);
+    for _ in 0..2 {
+        let output = describe_output(&fixture.run_seal());
+        assert!(output.contains("before round 3 is published"), "{output}");
+    }
+    let second_records = fixture.run_load(3, 2);
+    for (records, expected_rounds) in [(&first_records, [0, 1, 2]), (&second_records, [3, 4, 5])] {
+        let output = fixture.run_check(records);
+        assert!(output.status.success(), "{}", describe_output(&output));
+        assert_eq!(fixture.list_report_values("rounds", "round"), expected_rounds);
+        let counts = fixture.list_report_values("rounds", "update_count");
+        assert!(counts[..2] == [20, 20] && counts[2].as_u64() >= Some(MIN_ROUND_SIZE.into()), "{counts:?}");
+        assert!(fixture.list_report_values("rounds", "seal_to_publish_seconds")[..2].iter().all(Value::is_number));
+    }
+    let output = fixture.run_check(&first_records[..2]);
+    assert!(describe_output(&output).contains("one record for each shard") && !output.status.success());
+}
+
+#[tokio::test]
+async fn a_round_with_an_upload_of_another_run_fails_the_check() {
+    let fixture = Fixture::start("extra_uploads = 7").await;
+    let first_records = fixture.run_load(0, 1);
+    for output in [fixture.run_seal(), fixture.run_check(&first_records)] {
+        let text = describe_output(&output);
+        assert!(!output.status.success() && text.contains("7 uploads") && text.contains("min_round_size=8"), "{text}");
+    }
+    let second_records = fixture.run_load(2, 1);
+    for records in [first_records, second_records] {
+        assert!(!fixture.run_check(&records).status.success());
+        let expected = ["p1_only_valid_uploads_are_listed", "p2_sums_are_exact"];
+        assert_eq!(fixture.list_report_values("violations", "check"), expected);
+    }
+}
+
+#[tokio::test]
+async fn an_ack_that_no_list_holds_fails_the_check() {
+    let fixture = Fixture::start("").await;
+    let records = fixture.run_load(0, 1);
+    let admin = fixture.cluster.get_admin(Party::Leader).unwrap();
+    let upload_id = admin.download_list(Round(1)).await.unwrap()[0];
+    let path = fixture.directory.path().join(&records[0]);
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.array_windows().position(|window| *window == upload_id.0).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert!(!fixture.run_check(&records).status.success());
+    let expected = ["p1_acked_uploads_are_listed", "p1_only_valid_uploads_are_listed", "p2_sums_are_exact"];
+    assert_eq!(fixture.list_report_values("violations", "check"), expected);
+}
