@@ -64,6 +64,11 @@ impl PrimaryClient {
         retry_call(total_timeout, |timeout| self.call(request.clone(), timeout)).await
     }
 
+    /// Makes the next call search for the primary.
+    pub(crate) fn forget_primary(&self) {
+        self.primary.send_replace(None);
+    }
+
     /// Returns the primary's index. A search asks all coordinators at once, so an unresponsive one delays nothing.
     pub(crate) async fn find_primary(&self) -> usize {
         let _guard = self.search_lock.lock().await;

@@ -20,7 +20,9 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each block costs two Raft commits however small it is. This bounds their share of a core in a large cluster, and adds
 /// little to the pace for which a worker gathers a segment.
-const MAX_BLOCKS_PER_PACE: u32 = 8;
+const MAX_BLOCKS_PER_PACE: u32 = 4;
+/// 20 blocks a second take about 7% of a small coordinator's core.
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 const COSIGN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A checkpoint at full scale has about 60 MB.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -91,7 +93,8 @@ impl Term {
             wait_for_signal(&self.proposer_signal, IDLE_INTERVAL).await;
             return Ok(BlockTickets::default());
         };
-        *next_block_time = Instant::now() + self.scheduler.lock().get_pace() / MAX_BLOCKS_PER_PACE;
+        *next_block_time =
+            Instant::now() + MAX_BLOCK_INTERVAL.min(self.scheduler.lock().get_pace() / MAX_BLOCKS_PER_PACE);
         self.commit(Command::Propose(body)).await?;
         Ok(BlockTickets { height, tickets })
     }

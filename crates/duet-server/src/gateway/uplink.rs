@@ -92,6 +92,13 @@ impl Uplink {
         retry_call(total_timeout, |timeout| self.call(request.clone(), timeout)).await
     }
 
+    /// Behind a gateway, this worker does not learn of a new primary, and would call the old one on becoming a gateway.
+    pub(crate) fn handle_session_end(&self) {
+        if self.find_gateway().is_some() {
+            self.direct.forget_primary();
+        }
+    }
+
     /// Resolves when a call has somewhere to go.
     pub(crate) async fn wait_for_route(&self) {
         if self.find_gateway().is_none() {

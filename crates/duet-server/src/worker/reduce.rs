@@ -25,7 +25,7 @@ use crate::api::{GetTotal, PartialSum, SumAccumulators};
 /// Up to this many workers all call each other directly.
 const MAX_SINGLE_GROUP_SIZE: usize = 12;
 /// The partial sums that one summation has in transit.
-const FAN_IN: usize = 4;
+const FAN_IN: usize = 8;
 pub(super) const SUM_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request for a total waits for the plan.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(5);

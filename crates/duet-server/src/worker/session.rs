@@ -49,6 +49,7 @@ impl Worker {
                 Err(error) => error,
             };
             tracing::warn!(%error, "has no session with the primary");
+            self.primary.handle_session_end();
             // Hundreds of workers lose their sessions at the same moment, so they spread their registrations.
             sleep(RETRY_DELAY + self.view.get_pace().mul_f64(rand::random())).await;
         }
