@@ -57,7 +57,8 @@ impl Evaluator {
 
     /// Adds the shares of `keys` for rows `first_row..first_row + accumulator.len()` to `accumulator`.
     ///
-    /// Fastest with [`UPDATE_BATCH_SIZE`](crate::UPDATE_BATCH_SIZE) keys and a multiple of 16,384 rows.
+    /// Fastest with [`UPDATE_BATCH_SIZE`](crate::UPDATE_BATCH_SIZE) keys and a multiple of
+    /// [`UPDATE_RANGE_ROWS`](crate::UPDATE_RANGE_ROWS) rows.
     ///
     /// # Panics
     /// If `first_row` is not a multiple of [`TILE_ROWS`], or the rows extend beyond the catalog.

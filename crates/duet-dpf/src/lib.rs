@@ -57,6 +57,8 @@ pub const ROW_BYTES: usize = 4 * LANE_COUNT;
 pub const TILE_ROWS: usize = 1024;
 /// Keys in one call at which [`Evaluator::accumulate_updates`] reaches full speed.
 pub const UPDATE_BATCH_SIZE: usize = 64;
+/// Rows in one call at which [`Evaluator::accumulate_updates`] reaches full speed. Half as many cost 4% more each.
+pub const UPDATE_RANGE_ROWS: usize = 32 * TILE_ROWS;
 /// Keys in one call at which [`Evaluator::answer_fetches`] reaches full speed.
 pub const FETCH_BATCH_SIZE: usize = 64;
 

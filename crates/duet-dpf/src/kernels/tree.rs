@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use super::vector::{MAX_WIDTH, Vector, unroll};
-use crate::blocks::AlignedBlocks;
+use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE};
 use crate::prg::{Block, ROUND_COUNT, RoundKeys, get_counter};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
 use crate::tree::Tree;
@@ -106,6 +106,25 @@ impl TreeExpander {
     }
 }
 
+/// Prefetches the words that an expansion from the top of `tree` to the nodes `range` of level `level` reads.
+#[inline(always)]
+pub(super) fn prefetch_words<V: Vector>(candidates: &[Candidates], tree: &Tree, level: usize, range: Range<usize>) {
+    for (height, words) in (1..).zip(tree.levels[..level].iter().rev()) {
+        let parents = &candidates[range.start >> height..range.end.div_ceil(1 << height)];
+        if parents.len() * TABLE_COUNT < words.blocks.len() / BLOCKS_PER_LINE {
+            for parent in parents {
+                for table in 0..TABLE_COUNT {
+                    V::prefetch(words.blocks.as_ptr().wrapping_add(2 * parent.get_slot(table)));
+                }
+            }
+        } else {
+            for line in words.blocks.chunks(BLOCKS_PER_LINE) {
+                V::prefetch(line.as_ptr());
+            }
+        }
+    }
+}
+
 impl<'a> Nodes<'a> {
     #[inline(always)]
     fn new(states: &'a [Block], all_candidates: &'a [Candidates], range: Range<usize>) -> Self {
@@ -131,7 +150,7 @@ pub(super) fn expand_nodes<V: Vector, const ARITY: usize, S: Sink<V> + ?Sized>(
 
 /// Computes the children of the first parents in `states`, as many as fill a group.
 #[inline(always)]
-fn expand_group<V: Vector, const ARITY: usize>(
+pub(super) fn expand_group<V: Vector, const ARITY: usize>(
     states: &[Block],
     candidates: &[Candidates],
     keys: &RoundKeys<V>,

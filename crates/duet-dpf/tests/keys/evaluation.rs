@@ -11,9 +11,9 @@ use crate::support::{Fixture, PARTIES};
 
 /// Around each boundary: a vector, a fetch leaf, the padding, a tile, the first binary level of an update key and
 /// the second of a fetch key, and the kernels' chunks.
-const ROW_COUNTS: [u32; 27] = [
+const ROW_COUNTS: [u32; 28] = [
     1, 2, 3, 4, 5, 31, 32, 33, 299, 300, 301, 305, 1023, 1024, 1025, 2816, 2817, 4095, 4096, 4097, 8191, 8193, 16_383,
-    16_384, 16_385, 32_769, 45_057,
+    16_384, 16_385, 32_768, 32_769, 45_057,
 ];
 
 #[test]
@@ -54,7 +54,7 @@ fn batches_span_several_chunks_and_levels() {
     let mut fixture = Fixture::new(100_003);
     compare_fetches(&mut fixture, Party::Leader, &[2, 9]);
     compare_updates(&mut fixture, Party::Leader, &[1]);
-    compare_updates(&mut Fixture::new(20_483), Party::Helper, &[18]);
+    compare_updates(&mut Fixture::new(36_867), Party::Helper, &[10]);
 }
 
 #[test]

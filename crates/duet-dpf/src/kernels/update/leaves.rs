@@ -1,24 +1,23 @@
 //! Expands each key's leaves to rows and sums them. A vector holds the same block of consecutive rows.
 
+use super::parents::{Prefetcher, ROWS_PER_PARENT};
 use super::prefix::Prefix;
 use super::{UpdateScratch, WORD_KEYS};
 use crate::blocks::BLOCKS_PER_LINE;
-use crate::kernels::tree::{Frontier, GROUP_VECTORS, MAX_GROUP_NODES, Sink};
+use crate::kernels::tree::{GROUP_VECTORS, MAX_GROUP_NODES, expand_group};
 use crate::kernels::vector::{MAX_WIDTH, Vector};
 use crate::prg::{Block, ROW_BLOCKS};
 use crate::slots::Candidates;
 use crate::{LANE_COUNT, Row, UpdateKey};
 
-/// Rows for which a tree is expanded at once. Fewer would reload its correction words too often.
-const SPAN_ROWS: usize = 4096;
-/// Keys whose leaf states are held at once, in 1 MiB. Fewer would pass over the accumulator more often.
-const SPAN_KEYS: usize = 16;
-/// Tree levels that are expanded for each span. The levels above have few nodes there, but would still miss the
-/// cache on every word, so they are expanded once for all spans.
-const SPAN_LEVELS: usize = 5;
-/// Blocks between two keys' states. An odd number of cache lines spreads them over the cache sets.
-const STATE_STRIDE: usize = SPAN_ROWS + 36;
-/// Vectors of rows whose sums stay in the L1 cache while the keys take turns.
+/// Rows whose sums, 272 KiB, stay in the L2 cache while all keys pass by. Fewer would reload the words more often.
+const SPAN_ROWS: usize = 1024;
+/// Keys whose words are in the L2 cache at once: 132 KiB, and as much for the next group.
+const GROUP_KEYS: usize = 4;
+const _: () = assert!(WORD_KEYS.is_multiple_of(GROUP_KEYS));
+/// Blocks between two keys' parents. An odd number of cache lines spreads them over the cache sets.
+const PARENT_STRIDE: usize = SPAN_ROWS / ROWS_PER_PARENT + BLOCKS_PER_LINE;
+/// Vectors of rows whose sums stay in the L1 cache while the keys of a group take turns.
 const STRIP_VECTORS: usize = GROUP_VECTORS;
 
 /// Adds the expanded leaves to `accumulator`, and records their control bits in `scratch.controls`.
@@ -30,88 +29,96 @@ pub(super) fn add_leaves<V: Vector>(
     accumulator: &mut [Row],
     scratch: &mut UpdateScratch,
 ) {
-    for controls in &mut scratch.controls {
+    let UpdateScratch { frontiers, blocks, controls, .. } = scratch;
+    for controls in controls.iter_mut() {
         controls.reserve(accumulator.len() + MAX_GROUP_NODES).fill(0);
     }
-    let Some(first_key) = keys.first() else { return };
-    let bottom_level = first_key.tree.levels.len();
-    let level = bottom_level.saturating_sub(SPAN_LEVELS);
-    // The bottom level has arity 4, and the others have arity 2.
-    let rows_per_node = 2 << (bottom_level - level);
-    let nodes = first_row / rows_per_node..(first_row + accumulator.len()).div_ceil(rows_per_node);
-    scratch.frontiers.clear();
-    for key in keys {
-        let expansion = scratch.expander.expand_range::<V>(candidates, (&key.tree).into(), level, nodes.clone());
-        scratch.frontiers.extend_from_slice(&expansion.states[..nodes.len()]);
-    }
-
-    let states = scratch.blocks.reserve(SPAN_KEYS * STATE_STRIDE);
-    for (offset, accumulator) in (0..).step_by(SPAN_ROWS).zip(accumulator.chunks_mut(SPAN_ROWS)) {
-        let rows = first_row + offset..first_row + offset + accumulator.len();
-        let key_groups = keys.chunks(SPAN_KEYS);
-        for (group, (keys, next_keys)) in key_groups.clone().zip(key_groups.cycle().skip(1)).enumerate() {
-            for (index, (key, states)) in keys.iter().zip(states.chunks_exact_mut(STATE_STRIDE)).enumerate() {
-                let key_index = group * SPAN_KEYS + index;
-                let controls = &mut scratch.controls[key_index / WORD_KEYS][offset..];
-                let mut sink = LeafSink { states, controls, key_bit: V::splat_lane(1 << (key_index % WORD_KEYS)) };
-                let frontier = Frontier {
-                    tree: &key.tree,
-                    level,
-                    first_node: nodes.start,
-                    states: &scratch.frontiers[key_index * nodes.len()..],
-                };
-                scratch.expander.expand_update_leaves(candidates, frontier, rows.clone(), &mut sink);
+    let end_row = first_row + accumulator.len();
+    frontiers.expand_chunk::<V>(candidates, keys, first_row..end_row);
+    let blocks = blocks.reserve(GROUP_KEYS * PARENT_STRIDE + SPAN_ROWS * ROW_BLOCKS);
+    let (parents, sums) = blocks.split_at_mut(GROUP_KEYS * PARENT_STRIDE);
+    // Each span leaves the sums zeroed for the next.
+    sums.fill(0);
+    let sums = bytemuck::cast_slice_mut::<_, [V; ROW_BLOCKS]>(sums).as_chunks_mut().0;
+    let get_group = |first_key: usize| first_key..keys.len().min(first_key + GROUP_KEYS);
+    for (span_start, accumulator) in (first_row..).step_by(SPAN_ROWS).zip(accumulator.chunks_mut(SPAN_ROWS)) {
+        let rows = span_start..span_start + accumulator.len();
+        for key_indices in (0..keys.len()).step_by(GROUP_KEYS).map(get_group) {
+            for (key_index, parents) in key_indices.clone().zip(parents.chunks_exact_mut(PARENT_STRIDE)) {
+                frontiers.expand_parents::<V>(candidates, keys, key_index, rows.clone(), parents);
             }
-            add_span::<V>(keys, states, accumulator, WordPrefetcher::new(next_keys, level));
+            let is_last = key_indices.end == keys.len();
+            let prefetcher = match is_last {
+                false => frontiers.plan_prefetch(keys, get_group(key_indices.end), rows.clone()),
+                true => frontiers.plan_prefetch(keys, get_group(0), rows.end..end_row.min(rows.end + SPAN_ROWS)),
+            };
+            let group = Group {
+                keys: &keys[key_indices.clone()],
+                parents,
+                candidates: &candidates[rows.start / ROWS_PER_PARENT..],
+                controls: &mut controls[key_indices.start / WORD_KEYS][rows.start - first_row..],
+                first_bit: key_indices.start % WORD_KEYS,
+                prefetcher,
+            };
+            group.add_span::<V>(
+                &mut sums[..rows.len().div_ceil(STRIP_VECTORS * V::WIDTH)],
+                is_last.then_some(&mut *accumulator),
+            );
         }
     }
 }
 
-/// Stores one key's leaf states, and sets its bit in `controls` wherever a control bit is set.
-struct LeafSink<'a, V> {
-    states: &'a mut [Block],
+/// A group of keys over one span of rows. Every slice starts at the span.
+struct Group<'a> {
+    keys: &'a [UpdateKey],
+    /// The states of the leaves' parents, [`PARENT_STRIDE`] for each key.
+    parents: &'a [Block],
+    /// The slots of the parents.
+    candidates: &'a [Candidates],
+    /// Receives the control bits of the keys, from bit `first_bit` of each lane.
     controls: &'a mut [Block],
-    key_bit: V,
+    first_bit: usize,
+    /// Fetches the next group's inputs behind the AES work.
+    prefetcher: Prefetcher<'a>,
 }
 
-impl<V: Vector> Sink<V> for LeafSink<'_, V> {
+impl Group<'_> {
+    /// Adds the expanded leaves to `sums`, and then moves those to `accumulator` if there is one.
     #[inline(always)]
-    fn accept_group(&mut self, first_child: usize, children: [V; GROUP_VECTORS]) {
-        self.states.accept_group(first_child, children);
-        let controls = &mut self.controls[first_child..][..GROUP_VECTORS * V::WIDTH];
-        for index in 0..GROUP_VECTORS {
-            let controls = &mut controls[index * V::WIDTH..];
-            V::load(controls).xor(children[index].extend_signs().and(self.key_bit)).store(controls);
-        }
-    }
-}
-
-/// Expands the `states` of `keys` and adds them to `accumulator`. The AES work hides all prefetching.
-#[inline(always)]
-fn add_span<V: Vector>(keys: &[UpdateKey], states: &[Block], accumulator: &mut [Row], mut prefetcher: WordPrefetcher) {
-    let strip_rows = STRIP_VECTORS * V::WIDTH;
-    let mut prefixes = [Prefix::new_zeroed(); STRIP_VECTORS];
-    let mut sums = [[V::zeroed(); ROW_BLOCKS]; STRIP_VECTORS];
-    for (strip, rows) in accumulator.chunks_mut(strip_rows).enumerate() {
-        let mut unfetched_rows = rows.iter();
-        for (index, key) in keys.iter().enumerate() {
-            let round_keys = V::splat_keys(&key.tree.leaf_keys);
-            let (states, next_states) = states[index * STATE_STRIDE + strip * strip_rows..].split_at(strip_rows);
-            // The first rounds are one long dependency chain, so those of several vectors run together.
-            for vector in 0..STRIP_VECTORS {
-                prefixes[vector] = Prefix::compute(V::load(&states[vector * V::WIDTH..]), &round_keys);
-            }
-            for vector in 0..STRIP_VECTORS {
-                V::prefetch(next_states.as_ptr().wrapping_add(vector * V::WIDTH));
-                prefetcher.prefetch_lines::<V>();
-                if let Some(row) = unfetched_rows.next() {
-                    V::prefetch_row(row.as_ptr());
+    fn add_span<V: Vector>(mut self, sums: &mut [[[V; ROW_BLOCKS]; STRIP_VECTORS]], accumulator: Option<&mut [Row]>) {
+        let strip_rows = STRIP_VECTORS * V::WIDTH;
+        let mut strips = accumulator.unwrap_or_default().chunks_mut(strip_rows);
+        let mut prefixes = [Prefix::new_zeroed(); STRIP_VECTORS];
+        for (offset, sums) in (0..).step_by(strip_rows).zip(sums) {
+            let rows = strips.next().unwrap_or_default();
+            let mut unfetched_rows = rows.iter();
+            for (index, UpdateKey { tree, .. }) in self.keys.iter().enumerate() {
+                let states = expand_group::<V, ROWS_PER_PARENT>(
+                    &self.parents[index * PARENT_STRIDE + offset / ROWS_PER_PARENT..],
+                    &self.candidates[offset / ROWS_PER_PARENT..],
+                    &V::splat_keys(&tree.node_keys),
+                    &tree.levels[tree.levels.len() - 1].blocks,
+                );
+                let (round_keys, key_bit) =
+                    (V::splat_keys(&tree.leaf_keys), V::splat_lane(1 << (self.first_bit + index)));
+                let controls = &mut self.controls[offset..][..strip_rows];
+                // The first rounds are one long dependency chain, so those of several vectors run together.
+                for vector in 0..STRIP_VECTORS {
+                    prefixes[vector] = Prefix::compute(states[vector], &round_keys);
                 }
-                prefixes[vector].add_blocks(&mut sums[vector], V::load(&states[vector * V::WIDTH..]), &round_keys);
+                for vector in 0..STRIP_VECTORS {
+                    let controls = &mut controls[vector * V::WIDTH..];
+                    V::load(controls).xor(states[vector].extend_signs().pin().and(key_bit)).store(controls);
+                    self.prefetcher.prefetch_lines::<V>();
+                    if let Some(row) = unfetched_rows.next() {
+                        V::prefetch_row(row.as_ptr().wrapping_add(strip_rows * LANE_COUNT));
+                    }
+                    prefixes[vector].add_blocks(&mut sums[vector], states[vector], &round_keys);
+                }
             }
-        }
-        for (rows, sums) in rows.chunks_mut(V::WIDTH).zip(&mut sums) {
-            move_to_rows(rows, sums);
+            for (rows, sums) in rows.chunks_mut(V::WIDTH).zip(sums) {
+                move_to_rows(rows, sums);
+            }
         }
     }
 }
@@ -133,28 +140,4 @@ fn move_to_rows<V: Vector>(rows: &mut [Row], sums: &mut [V; ROW_BLOCKS]) {
         V::add_block_to(block, &mut row[LANE_COUNT - 4..]);
     }
     *sums = [V::zeroed(); ROW_BLOCKS];
-}
-
-/// Prefetches the correction words that the next keys will need, two cache lines at a time.
-struct WordPrefetcher<'a> {
-    current_level: std::slice::Iter<'a, [Block; 2 * BLOCKS_PER_LINE]>,
-    later_levels: Vec<&'a [Block]>,
-}
-
-impl<'a> WordPrefetcher<'a> {
-    fn new(keys: &'a [UpdateKey], first_level: usize) -> Self {
-        let levels = keys.iter().flat_map(|key| &key.tree.levels[first_level..]);
-        Self { current_level: [].iter(), later_levels: levels.map(|words| &*words.blocks).rev().collect() }
-    }
-
-    #[inline(always)]
-    fn prefetch_lines<V: Vector>(&mut self) {
-        match self.current_level.next() {
-            Some(lines) => {
-                V::prefetch(&lines[0]);
-                V::prefetch(&lines[BLOCKS_PER_LINE]);
-            }
-            None => self.current_level = self.later_levels.pop().unwrap_or_default().as_chunks().0.iter(),
-        }
-    }
 }

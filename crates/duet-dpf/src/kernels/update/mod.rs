@@ -4,19 +4,19 @@
 //! slot. `journal/update-kernel.md` has the measurements behind the structure and the sizes.
 
 mod leaves;
+mod parents;
 mod payloads;
 mod prefix;
 
+use self::parents::Frontiers;
 use super::sort::SortedRows;
-use super::tree::TreeExpander;
 use super::{Kernel, Vector};
 use crate::blocks::AlignedBlocks;
-use crate::prg::Block;
 use crate::slots::{Candidates, TABLE_COUNT};
-use crate::{Row, UPDATE_BATCH_SIZE, UpdateKey};
+use crate::{Row, UPDATE_BATCH_SIZE, UPDATE_RANGE_ROWS, UpdateKey};
 
-/// Rows that share the lookup tables of a slot: 186 on average. One plane of them takes 1 MiB.
-const CHUNK_ROWS: usize = 16_384;
+/// Rows that share the lookup tables of a slot: 372 on average. One plane of them takes 2 MiB.
+const CHUNK_ROWS: usize = UPDATE_RANGE_ROWS;
 const _: () = assert!(CHUNK_ROWS <= 1 << u16::BITS);
 
 /// Keys whose control bits share a 32-bit lane. A batch has two such words.
@@ -26,10 +26,8 @@ const _: () = assert!(UPDATE_BATCH_SIZE == 2 * WORD_KEYS);
 /// Reusable buffers of [`AccumulateUpdates`].
 #[derive(Default)]
 pub(crate) struct UpdateScratch {
-    expander: TreeExpander,
-    /// For each key, the states of the level from which each span of rows is expanded.
-    frontiers: Vec<Block>,
-    /// Leaf states in the first phase, and one plane of payload sums in the second.
+    frontiers: Frontiers,
+    /// A span's parents and sums in the first phase, and one plane of payload sums in the second.
     blocks: AlignedBlocks,
     /// For each word of keys and each row of the chunk, a lane for each table, with a bit for each key.
     controls: [AlignedBlocks; 2],
