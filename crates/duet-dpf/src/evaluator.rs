@@ -3,7 +3,8 @@
 use std::fmt;
 
 use crate::kernels::{
-    AccumulateUpdates, AnswerFetches, ComputeCheckTerms, FetchScratch, MAX_GROUP_NODES, TreeExpander, UpdateScratch,
+    AccumulateUpdates, AnswerFetches, ComputeCheckTerms, FetchScratch, MAX_GROUP_NODES, Model, OrderCache,
+    TreeExpander, UpdateScratch,
 };
 use crate::pool::Pool;
 use crate::slots::Candidates;
@@ -20,6 +21,7 @@ pub struct Evaluator {
     backend: Backend,
     /// The slots of each row or node index, and of enough further indices to complete a group of nodes.
     candidates: Vec<Candidates>,
+    fetch_orders: OrderCache,
     update_scratch: Pool<UpdateScratch>,
     fetch_scratch: Pool<FetchScratch>,
     check_scratch: Pool<TreeExpander>,
@@ -39,6 +41,7 @@ impl Evaluator {
             catalog,
             backend,
             candidates,
+            fetch_orders: OrderCache::default(),
             update_scratch: Pool::default(),
             fetch_scratch: Pool::default(),
             check_scratch: Pool::default(),
@@ -78,18 +81,24 @@ impl Evaluator {
     /// Returns each key's partial answer over the rows in `shards`, which are consecutive from `first_row`.
     ///
     /// A shard holds little-endian rows. The XOR of the partial answers over all rows is the operator's answer.
+    /// Fastest with [`FETCH_BATCH_SIZE`] keys, 200,000 rows or more on huge pages, and the same ranges as earlier calls.
     ///
     /// # Panics
-    /// If `first_row` is not a multiple of [`TILE_ROWS`], a shard holds a partial row, or the rows extend beyond
-    /// the catalog.
+    /// If `first_row` or the row count of a shard before the last is not a multiple of [`TILE_ROWS`], a shard holds
+    /// a partial row, or the rows extend beyond the catalog.
     pub fn answer_fetches(&self, keys: &[FetchKey], first_row: u32, shards: &[&[u8]]) -> Vec<Vec<u8>> {
         assert!(shards.iter().all(|shard| shard.len().is_multiple_of(ROW_BYTES)), "a shard holds a partial row");
-        let shards: Vec<&[[u8; ROW_BYTES]]> = shards.iter().map(|shard| shard.as_chunks().0).collect();
-        let first_row = self.validate_range(first_row, shards.iter().map(|shard| shard.len()).sum());
+        let tiles: Vec<_> = shards.iter().flat_map(|shard| shard.as_chunks().0.chunks(TILE_ROWS)).collect();
+        assert!(
+            tiles.iter().rev().skip(1).all(|tile| tile.len() == TILE_ROWS),
+            "the row count of a shard before the last is not a multiple of {TILE_ROWS}"
+        );
+        let first_row = self.validate_range(first_row, tiles.iter().map(|tile| tile.len()).sum());
         self.fetch_scratch.lend_value(|scratch| {
-            let (candidates, shards) = (&self.candidates, &shards);
+            let (candidates, orders, model) =
+                (&self.candidates, &self.fetch_orders, Model { first_row, tiles: &tiles });
             let answer_batch =
-                |keys| self.backend.run_kernel(AnswerFetches { candidates, keys, first_row, shards, scratch });
+                |keys| self.backend.run_kernel(AnswerFetches { candidates, orders, keys, model, scratch });
             keys.chunks(FETCH_BATCH_SIZE).flat_map(answer_batch).collect()
         })
     }

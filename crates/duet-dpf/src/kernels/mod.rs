@@ -20,7 +20,7 @@ mod vector;
 pub(crate) use aes_floor::EncryptBlocks;
 pub use backends::Backend;
 pub(crate) use check::{CheckTerms, ComputeCheckTerms};
-pub(crate) use fetch::{AnswerFetches, FetchScratch};
+pub(crate) use fetch::{AnswerFetches, FetchScratch, Model, OrderCache};
 pub(crate) use polynomial::{ComputeWeights, SumFractions};
 pub(crate) use tree::{MAX_GROUP_NODES, TreeExpander};
 pub(crate) use update::{AccumulateUpdates, UpdateScratch};

@@ -62,7 +62,7 @@ impl Vector for Avx2 {
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { sse::multiply_carryless(a, b) }
 
-        fn build_matrices(columns: [u64; 8], matrix_count: usize, matrices: &mut [NibbleTables; 8]) {
+        fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
             build_tables(columns, matrix_count, matrices)
         }
         fn transform_bytes(self, matrix: &NibbleTables) -> Self {

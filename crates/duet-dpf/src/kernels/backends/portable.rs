@@ -124,7 +124,7 @@ impl Vector for Portable {
         field::multiply_carryless(a, b)
     }
 
-    fn build_matrices(columns: [u64; 8], matrix_count: usize, matrices: &mut [NibbleTables; 8]) {
+    fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
         build_tables(columns, matrix_count, matrices);
     }
 

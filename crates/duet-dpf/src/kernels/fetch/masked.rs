@@ -1,6 +1,6 @@
 //! Answers a few fetches in one sequential pass: each row is masked and XORed into its slot of every table.
 
-use super::{FetchScratch, ModelReader, RowBytes, count_columns, get_column_offset};
+use super::{FetchScratch, Model, RowBytes};
 use crate::fetch::BITS_PER_ROW;
 use crate::kernels::vector::Vector;
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
@@ -16,15 +16,16 @@ const ROWS_PER_LANE: usize = u32::BITS as usize / BITS_PER_ROW;
 pub(super) fn answer_fetches<V: Vector>(
     candidates: &[Candidates],
     keys: &[FetchKey],
-    mut model: ModelReader,
+    model: Model,
     scratch: &mut FetchScratch,
 ) -> Vec<Vec<u8>> {
     let FetchScratch { selections, sums } = scratch;
     let answer_vectors = SLOT_COUNT * count_columns::<V>();
     let sums: &mut [V] = bytemuck::cast_slice_mut(sums.reserve(keys.len() * answer_vectors * V::WIDTH));
-    while let Some((range, rows)) = model.read_chunk(CHUNK_ROWS) {
+    for chunk in model.split_chunks(CHUNK_ROWS) {
+        let (range, rows) = (chunk.get_range(), chunk.tiles.iter().copied().flatten());
         selections.expand::<V>(candidates, keys, range.clone());
-        for (offset, (row, candidates)) in rows.iter().zip(&candidates[range]).enumerate() {
+        for (offset, (row, candidates)) in rows.zip(&candidates[range]).enumerate() {
             V::prefetch_row(row.as_ptr().wrapping_add(PREFETCH_DISTANCE_ROWS * ROW_BYTES));
             for key in 0..keys.len() {
                 let bits =
@@ -53,4 +54,15 @@ fn add_row<V: Vector>(sums: &mut [V], row: &RowBytes, candidates: &Candidates, b
             *sum = sum.xor(V::load(&row[get_column_offset::<V>(column)..]).and(mask));
         }
     }
+}
+
+/// Returns the number of vectors that cover a row.
+const fn count_columns<V>() -> usize {
+    ROW_BYTES.div_ceil(size_of::<V>())
+}
+
+/// The last column ends with the row, so it may overlap the one before it.
+#[inline(always)]
+fn get_column_offset<V>(column: usize) -> usize {
+    (column * size_of::<V>()).min(ROW_BYTES - size_of::<V>())
 }

@@ -4,17 +4,18 @@
 
 mod masked;
 mod matrix;
+mod order;
 mod selections;
+mod sums;
 
-use std::iter::{Copied, Flatten};
 use std::ops::Range;
-use std::slice;
 
+pub(crate) use self::order::OrderCache;
 use self::selections::Selections;
 use super::{Kernel, Vector};
 use crate::blocks::AlignedBlocks;
 use crate::slots::Candidates;
-use crate::{FetchKey, ROW_BYTES};
+use crate::{FetchKey, ROW_BYTES, TILE_ROWS};
 
 /// Beyond this many keys, transposing the rows once costs less than masking them for each key.
 const MAX_MASKED_KEYS: usize = 2;
@@ -31,10 +32,10 @@ pub(crate) struct FetchScratch {
 
 pub(crate) struct AnswerFetches<'a> {
     pub(crate) candidates: &'a [Candidates],
+    pub(crate) orders: &'a OrderCache,
     /// From 1 to [`FETCH_BATCH_SIZE`](crate::FETCH_BATCH_SIZE) keys.
     pub(crate) keys: &'a [FetchKey],
-    pub(crate) first_row: usize,
-    pub(crate) shards: &'a [&'a [RowBytes]],
+    pub(crate) model: Model<'a>,
     pub(crate) scratch: &'a mut FetchScratch,
 }
 
@@ -43,41 +44,38 @@ impl Kernel for AnswerFetches<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Vec<Vec<u8>> {
-        let model =
-            ModelReader { next_row: self.first_row, shards: self.shards.iter().copied().flatten(), rows: Vec::new() };
-        if self.keys.len() <= MAX_MASKED_KEYS {
-            masked::answer_fetches::<V>(self.candidates, self.keys, model, self.scratch)
+        let Self { candidates, orders, keys, model, scratch } = self;
+        if keys.len() <= MAX_MASKED_KEYS {
+            masked::answer_fetches::<V>(candidates, keys, model, scratch)
         } else {
-            matrix::answer_fetches::<V>(self.candidates, self.keys, model, self.scratch)
+            matrix::answer_fetches::<V>(candidates, orders, keys, model, scratch)
         }
     }
 }
 
-/// Reads the rows of the shards in chunks, which may span shards.
-struct ModelReader<'a> {
-    next_row: usize,
-    shards: Flatten<Copied<slice::Iter<'a, &'a [RowBytes]>>>,
-    rows: Vec<&'a RowBytes>,
+/// Consecutive rows of the model.
+#[derive(Clone, Copy)]
+pub(crate) struct Model<'a> {
+    pub(crate) first_row: usize,
+    /// Each but the last has [`TILE_ROWS`] rows.
+    pub(crate) tiles: &'a [&'a [RowBytes]],
 }
 
-impl<'a> ModelReader<'a> {
-    /// Returns the indices and the contents of up to `row_count` further rows.
-    fn read_chunk(&mut self, row_count: usize) -> Option<(Range<usize>, &[&'a RowBytes])> {
-        self.rows.clear();
-        self.rows.extend(self.shards.by_ref().take(row_count));
-        let range = self.next_row..self.next_row + self.rows.len();
-        self.next_row = range.end;
-        (!range.is_empty()).then_some((range, &self.rows))
+impl<'a> Model<'a> {
+    /// Returns as few chunks of up to `max_rows` rows as possible, of about equal size.
+    fn split_chunks(self, max_rows: usize) -> impl Iterator<Item = Self> {
+        let chunk_count = self.tiles.len().div_ceil(max_rows / TILE_ROWS);
+        let chunk_tiles = self.tiles.len().div_ceil(chunk_count.max(1)).max(1);
+        let first_rows = (self.first_row..).step_by(chunk_tiles * TILE_ROWS);
+        first_rows.zip(self.tiles.chunks(chunk_tiles)).map(|(first_row, tiles)| Self { first_row, tiles })
     }
-}
 
-/// Returns the number of vectors that cover a row.
-const fn count_columns<V>() -> usize {
-    ROW_BYTES.div_ceil(size_of::<V>())
-}
+    fn get_range(&self) -> Range<usize> {
+        self.first_row..self.first_row + self.tiles.iter().map(|tile| tile.len()).sum::<usize>()
+    }
 
-/// The last column ends with the row, so it may overlap the one before it.
-#[inline(always)]
-fn get_column_offset<V>(column: usize) -> usize {
-    (column * size_of::<V>()).min(ROW_BYTES - size_of::<V>())
+    #[inline(always)]
+    fn get_row(&self, offset: usize) -> &'a RowBytes {
+        &self.tiles[offset / TILE_ROWS][offset % TILE_ROWS]
+    }
 }

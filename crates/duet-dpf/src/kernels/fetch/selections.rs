@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::blocks::AlignedBlocks;
+use super::order::PAIR_COUNT;
+use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE};
 use crate::fetch::{BITS_PER_ROW, ROWS_PER_LEAF};
 use crate::kernels::tree::{MAX_GROUP_NODES, TreeExpander, expand_nodes};
 use crate::kernels::vector::{Vector, unroll};
@@ -10,15 +11,13 @@ use crate::prg::Block;
 use crate::slots::Candidates;
 use crate::{FETCH_BATCH_SIZE, FetchKey};
 
-const ROWS_PER_WORD: usize = u64::BITS as usize / BITS_PER_ROW;
-
-// One 64-bit word holds a selection bit of every key in a batch.
-const _: () = assert!(FETCH_BATCH_SIZE == u64::BITS as usize);
+// One 64-bit word holds a selection bit of every key in a batch, and a row's bits are whole pairs.
+const _: () = assert!(FETCH_BATCH_SIZE == u64::BITS as usize && BITS_PER_ROW == 2 * PAIR_COUNT);
 
 /// The selection bits of one chunk: 64 arrays of `stride` blocks.
 ///
-/// Before the transposition, array `k` holds the selection blocks of key `k`. After it, array `b` holds for each
-/// 64-bit word of those blocks its bit `b` of every key.
+/// Before the transposition, array `k` holds the selection blocks of key `k`. After it, array `a` holds
+/// bits `2 * a` and `2 * a + 1` of those blocks for every key, so that a row and a pair of tables take one cache miss.
 #[derive(Default)]
 pub(super) struct Selections {
     expander: TreeExpander,
@@ -48,45 +47,44 @@ impl Selections {
     }
 
     #[inline(always)]
-    pub(super) fn transpose<V: Vector>(&mut self) {
-        for offset in (0..self.stride).step_by(V::WIDTH) {
-            unroll!(distance in [1, 8] {
-                for octet in 0..8 {
-                    let blocks = &mut self.blocks[octet * (8 / distance) * self.stride + offset..];
-                    let mut vectors = [V::zeroed(); 8];
+    pub(super) fn transpose<V: Vector>(&mut self, key_count: usize) {
+        let (stride, blocks) = (self.stride, &mut *self.blocks);
+        let mut octets = [[V::zeroed(); 8]; 8];
+        for offset in (0..stride).step_by(V::WIDTH) {
+            for octet in 0..key_count.div_ceil(8) {
+                let mut vectors = [V::zeroed(); 8];
+                for index in 0..8 {
+                    let blocks = &blocks[(8 * octet + index) * stride + offset..];
+                    // The processor's own prefetcher does not follow this many streams.
+                    V::prefetch(blocks.as_ptr().wrapping_add(2 * BLOCKS_PER_LINE));
+                    vectors[index] = V::load(blocks);
+                }
+                octets[octet] = V::transpose_fields(vectors, 1);
+            }
+            // Now byte `j` of `octets[octet][bit]` has bit `8 * j + bit` of the selection blocks of 8 keys.
+            for bit in [0, 2, 4, 6] {
+                let mut halves = [[V::zeroed(); 8]; 2];
+                unroll!(half in [0, 1] {
                     for index in 0..8 {
-                        vectors[index] = V::load(&blocks[index * distance * self.stride..]);
+                        halves[half][index] = octets[4 * half + index % 4][bit + index / 4];
                     }
-                    transpose_fields(&mut vectors, distance as u32);
-                    for index in 0..8 {
-                        vectors[index].store(&mut blocks[index * distance * self.stride..]);
+                    halves[half] = V::transpose_fields(halves[half], 8);
+                });
+                for byte in 0..8 {
+                    let words = halves[0][byte].interleave_lanes(halves[1][byte]);
+                    for word in 0..2 {
+                        let array = (64 * word + 8 * byte + bit) / 2;
+                        words[word].store(&mut blocks[array * stride + offset..]);
                     }
                 }
-            });
-        }
-    }
-
-    /// After the transposition, returns every key's bit for `row` and `table`. The bits of absent keys are arbitrary.
-    #[inline(always)]
-    pub(super) fn get_key_bits(&self, row: usize, table: usize) -> u64 {
-        let array = row % ROWS_PER_WORD * BITS_PER_ROW + table;
-        bytemuck::cast_slice(&self.blocks)[2 * array * self.stride + row / ROWS_PER_WORD]
-    }
-}
-
-/// Exchanges field `i` of vector `j` with field `j` of vector `i`, in every run of 8 fields of `field_bits` bits.
-#[inline(always)]
-pub(super) fn transpose_fields<V: Vector>(vectors: &mut [V; 8], field_bits: u32) {
-    unroll!(distance in [1, 2, 4] {
-        let shift = distance as u32 * field_bits;
-        // Alternating runs of `shift` ones and zeros.
-        let mask = V::splat(Block::MAX / ((1 << shift) + 1));
-        for low in 0..8 {
-            if low & distance == 0 {
-                let difference = vectors[low].shift_right(shift).xor(vectors[low + distance]).and(mask);
-                vectors[low] = vectors[low].xor(difference.shift_left(shift));
-                vectors[low + distance] = vectors[low + distance].xor(difference);
             }
         }
-    });
+    }
+
+    /// After the transposition, returns the keys' bits for `row`: one 64-bit half for each table of pair `pair`. The
+    /// bits of absent keys are arbitrary.
+    #[inline(always)]
+    pub(super) fn get_key_bits(&self, row: usize, pair: usize) -> &Block {
+        &self.blocks[(row % ROWS_PER_LEAF * PAIR_COUNT + pair) * self.stride + row / ROWS_PER_LEAF]
+    }
 }
