@@ -76,7 +76,10 @@ impl Directory {
     /// Returns the member that sums and builds the shard `shard_index` after `attempt` failures. Any member can, but
     /// when both operators expect the same one, it computes its total only once.
     pub fn get_shard_owner(&self, shard_index: u32, attempt: u32) -> Option<&Member> {
-        let active = self.list_active();
-        (shard_index as usize + attempt as usize).checked_rem(active.len()).map(|index| active[index])
+        let select_index = |count| (shard_index as usize + attempt as usize).checked_rem(count);
+        // An inactive member's shards move, and the others keep their owners.
+        let member = &self.members[select_index(self.members.len())?];
+        let active = if member.weight > 0 { vec![member] } else { self.list_active() };
+        Some(active[select_index(active.len())?])
     }
 }

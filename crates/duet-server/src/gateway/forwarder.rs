@@ -42,7 +42,7 @@ impl Forwarder {
     }
 
     /// Sends the queued calls once in each interval, until the future is dropped.
-    pub(crate) async fn run(self: &Arc<Self>, get_interval: impl Fn() -> Duration) -> anyhow::Result<()> {
+    pub(crate) async fn run(self: &Arc<Self>, get_interval: impl Fn() -> Duration) {
         loop {
             self.queue_signal.notified().await;
             let has_primary = timeout(SEARCH_TIMEOUT, self.primary.find_primary()).await.is_ok();

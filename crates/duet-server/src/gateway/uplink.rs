@@ -1,6 +1,6 @@
 //! The calling side: chooses a worker's route to its primary.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use duet_protocol::{encode, hash_bytes};
 use duet_transport::{Client, RpcError, Side};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::batch::ForwardedMethod;
 use super::list_gateways;
@@ -24,8 +24,8 @@ const CANDIDATE_COUNT: usize = 3;
 const PING_DELAY: Duration = Duration::from_millis(800);
 /// Leaves the worker time to register through another gateway before the primary times it out.
 const PING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A gateway that failed is avoided for this long, by when a dead one has left the directory.
-const SUSPICION_DURATION: Duration = Duration::from_secs(10);
+/// A gateway that failed is pinged this often, and avoided until it answers.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Calls the primary through a gateway if the operator has a working one, and otherwise directly.
 pub(crate) struct Uplink {
@@ -40,13 +40,7 @@ pub(crate) struct Uplink {
 struct Routes {
     /// The addresses of this worker's gateways, best first.
     candidates: Vec<String>,
-    failure_times: HashMap<String, Instant>,
-}
-
-impl Routes {
-    fn is_suspect(&self, address: &str) -> bool {
-        self.failure_times.get(address).is_some_and(|time| time.elapsed() < SUSPICION_DURATION)
-    }
+    suspects: HashSet<String>,
 }
 
 impl Uplink {
@@ -57,7 +51,7 @@ impl Uplink {
     pub(crate) fn set_directory(&self, directory: &Directory) {
         self.routes.send_modify(|routes| {
             routes.candidates = rank_gateways(directory, self.id);
-            routes.failure_times.retain(|_, time| time.elapsed() < SUSPICION_DURATION);
+            routes.suspects.retain(|address| routes.candidates.contains(address));
         });
     }
 
@@ -106,8 +100,24 @@ impl Uplink {
         }
     }
 
-    /// Detects a gateway that has become silent, until the future is dropped.
-    pub(crate) async fn run_pings(&self) -> anyhow::Result<()> {
+    /// Tracks which gateways are alive, until the future is dropped.
+    pub(crate) async fn run_pings(&self) {
+        tokio::join!(self.detect_failures(), self.detect_recoveries());
+    }
+
+    async fn detect_recoveries(&self) {
+        loop {
+            sleep(RECOVERY_INTERVAL).await;
+            let suspects = self.routes.borrow().suspects.clone();
+            for address in suspects {
+                if self.client.call(Side::Own, &address, Ping {}, PING_TIMEOUT).await.is_ok() {
+                    self.routes.send_modify(|routes| _ = routes.suspects.remove(&address));
+                }
+            }
+        }
+    }
+
+    async fn detect_failures(&self) {
         loop {
             let answer_time = *self.answer_time.lock();
             sleep_until(answer_time + PING_DELAY).await;
@@ -131,7 +141,7 @@ impl Uplink {
             let mut routes = self.routes.subscribe();
             let result = tokio::select! {
                 result = self.client.call(Side::Own, &address, forward, deadline - Instant::now()) => result,
-                _ = routes.wait_for(|routes| routes.is_suspect(&address)) => {
+                _ = routes.wait_for(|routes| routes.suspects.contains(&address)) => {
                     Err(RpcError::NoAnswer(format!("the gateway {address} has failed")))
                 }
             };
@@ -148,12 +158,12 @@ impl Uplink {
 
     fn find_gateway(&self) -> Option<String> {
         let routes = self.routes.borrow();
-        routes.candidates.iter().find(|address| !routes.is_suspect(address)).cloned()
+        routes.candidates.iter().find(|address| !routes.suspects.contains(*address)).cloned()
     }
 
     fn record_failure(&self, address: String, error: &RpcError) {
         tracing::warn!(address, %error, "avoiding a gateway");
-        self.routes.send_modify(|routes| _ = routes.failure_times.insert(address, Instant::now()));
+        self.routes.send_modify(|routes| _ = routes.suspects.insert(address));
     }
 }
 

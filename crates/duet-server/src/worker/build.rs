@@ -9,7 +9,7 @@ use duet_ledger::{BlobId, Event, Task};
 use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
 use duet_transport::{RpcError, Side};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
 use super::compute::Priority;
@@ -23,6 +23,8 @@ const MAX_RESTORES: usize = 4;
 const MAX_SUM_ATTEMPTS: u32 = 8;
 /// Enough for two of the other operator's workers.
 const MAX_CONNECTION_FAILURES: u32 = 2 * MAX_SUM_ATTEMPTS;
+/// How long one of the other operator's workers may fail to give a total before the next is asked.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
@@ -114,11 +116,11 @@ impl Worker {
     /// only if this worker cannot reach that operator while its primary can, so that another worker gets the shard.
     async fn request_peer_total(&self, round: Round, shard_index: u32) -> Result<Payload> {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
-        let mut failure_count = 0;
+        let (mut attempt, mut attempt_time) = (0, Instant::now());
         let mut connection_failure_count = 0;
         loop {
             let directory = self.view.get_directory(Side::Peer);
-            let result = match directory.get_shard_owner(shard_index, failure_count / MAX_SUM_ATTEMPTS) {
+            let result = match directory.get_shard_owner(shard_index, attempt) {
                 Some(owner) => {
                     self.call_worker(Side::Peer, owner.id, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
                 }
@@ -129,10 +131,12 @@ impl Worker {
             match result {
                 Ok(Some(total)) => return Ok(total),
                 Err(error) if connection_failure_count >= MAX_CONNECTION_FAILURES => return Err(error.into()),
-                Ok(None) => {}
+                Ok(None) => attempt_time = Instant::now(),
                 Err(error) => {
                     tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
-                    failure_count += 1;
+                    if attempt_time.elapsed() >= OWNER_TIMEOUT {
+                        (attempt, attempt_time) = (attempt + 1, Instant::now());
+                    }
                     sleep(PEER_RETRY_DELAY).await;
                 }
             }

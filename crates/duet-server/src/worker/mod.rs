@@ -135,7 +135,8 @@ impl Worker {
     /// Runs both sides of the gateway protocol. Any worker may be chosen as a gateway.
     async fn run_gateway_loops(self: Arc<Self>) -> Result<()> {
         let get_interval = || get_batch_interval(&self.view.get_directory(Side::Own));
-        tokio::try_join!(self.forwarder.run(get_interval), self.primary.run_pings()).map(|_| ())
+        tokio::join!(self.forwarder.run(get_interval), self.primary.run_pings());
+        Ok(())
     }
 
     fn create_rpc_router(self: &Arc<Self>) -> Router {

@@ -1,6 +1,6 @@
 //! Sums the accumulators of a sealed round, one shard at a time.
 //!
-//! The plan's members form groups of about the square root of their number. A shard's owner asks one member of each
+//! Workers form groups of about the square root of their number. A shard's owner asks one member of each
 //! group for the group's sum. Whatever the plan, a total is used only if its tally matches the co-signed list.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::Row;
-use duet_ledger::{Plan, WorkerId};
+use duet_ledger::{Directory, Plan, WorkerId};
 use duet_protocol::{Payload, Round};
 use duet_transport::Side;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -95,17 +95,14 @@ impl Worker {
 
     async fn sum_members(&self, plan: &Plan, shard_index: u32) -> Result<Payload> {
         let round = plan.round;
-        let group_size = get_group_size(plan.members.len());
-        // An owner asks the same position in every group, so the set of workers that it calls stays small.
-        let position = plan.members.partition_point(|member| *member < self.id) % group_size;
-        let sum_group = async |group: &[WorkerId]| {
-            if group.contains(&self.id) || group.len() == plan.members.len() {
-                return self.sum_group(round, shard_index, group).await;
+        let groups = list_groups(&self.view.get_directory(Side::Own), &plan.members, self.id, shard_index);
+        let sum_group = async |(relay, members): (WorkerId, Vec<WorkerId>)| {
+            if relay == self.id {
+                return self.sum_group(round, shard_index, &members).await;
             }
-            let request = SumAccumulators { round, shard_index, members: group.to_vec() };
-            Ok(self.call_worker(Side::Own, group[position % group.len()], request, SUM_TIMEOUT).await?)
+            Ok(self.call_worker(Side::Own, relay, SumAccumulators { round, shard_index, members }, SUM_TIMEOUT).await?)
         };
-        let total = add_sums(plan.members.chunks(group_size).map(sum_group).collect()).await?;
+        let total = add_sums(groups.into_iter().map(sum_group).collect()).await?;
         ensure!(
             total.tally == plan.tally,
             "the accumulators hold {} uploads that are not the {} of round {round}",
@@ -137,6 +134,28 @@ impl Worker {
         };
         Ok(self.compute(Priority::Evaluation, add).await)
     }
+}
+
+/// Splits the sorted `members` into groups, each with the worker that sums it for `owner`. That is the one at the owner's
+/// position in its group. Groups follow the directory and not the plan, so each round uses the same few connections.
+fn list_groups(
+    directory: &Directory,
+    members: &[WorkerId],
+    owner: WorkerId,
+    shard_index: u32,
+) -> Vec<(WorkerId, Vec<WorkerId>)> {
+    let group_size = get_group_size(directory.members.len());
+    let locate = |id: WorkerId| {
+        let index = directory.members.partition_point(|member| member.id < id);
+        (index / group_size, index % group_size)
+    };
+    let (own_group, own_position) = locate(owner);
+    let add_relay = |group: &[WorkerId]| {
+        let counterpart = group.iter().find(|member| locate(**member).1 == own_position);
+        let relay = *counterpart.unwrap_or(&group[shard_index as usize % group.len()]);
+        (if locate(relay).0 == own_group { owner } else { relay }, group.to_vec())
+    };
+    members.chunk_by(|left, right| locate(*left).0 == locate(*right).0).map(add_relay).collect()
 }
 
 async fn add_sums(mut sums: Vec<impl Future<Output = Result<PartialSum>>>) -> Result<PartialSum> {
@@ -173,6 +192,18 @@ mod tests {
     #[test]
     fn many_workers_form_groups_of_their_square_root() {
         assert_eq!([0, 1, 12, 13, 16, 17, 400, 401].map(get_group_size), [1, 1, 12, 4, 4, 5, 20, 21]);
+    }
+
+    #[test]
+    fn groups_cover_the_plan_and_a_missing_member_changes_only_its_own() {
+        let directory = crate::fixture::create_directory(16);
+        let mut ids: Vec<WorkerId> = directory.members.iter().map(|member| member.id).collect();
+        let owner = ids[5];
+        let mut expected = [0, 4, 8, 12].map(|first| (ids[first + 1], ids[first..first + 4].to_vec()));
+        assert_eq!(list_groups(&directory, &ids, owner, 2), expected);
+        ids.remove(1);
+        expected[0] = (ids[2], ids[..3].to_vec());
+        assert_eq!(list_groups(&directory, &ids, owner, 2), expected);
     }
 
     #[tokio::test]
