@@ -81,7 +81,7 @@ impl Worker {
         let version = round.get_input_version();
         let load_base = async {
             match self.models.get_exact(version) {
-                Ok(model) => model.shards.get(index as usize).cloned().context("there is no such shard"),
+                Ok(model) => Ok(model.copy_rows(self.deployment.get_parameters().get_shard_rows(index))),
                 Err(_) => self.load_blob(BlobId::Shard { version, index, hash: base_hash }, &[]).await,
             }
         };
@@ -91,7 +91,7 @@ impl Worker {
             Party::Leader => (own_total, peer_total),
             Party::Helper => (peer_total, own_total),
         };
-        let mut shard = base.to_vec();
+        let mut shard = Vec::from(base.0);
         combine_lanes(&mut shard, &leader_total, i32::wrapping_add)?;
         combine_lanes(&mut shard, &helper_total, i32::wrapping_sub)?;
         Ok(shard)

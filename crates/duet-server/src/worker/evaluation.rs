@@ -29,8 +29,6 @@ const RANGE_ROWS: usize = 16 * TILE_ROWS;
 #[derive(Default)]
 pub(super) struct Accumulators {
     rounds: Mutex<BTreeMap<Round, RoundState>>,
-    /// The tables of discarded accumulators. Clearing one is cheaper than faulting in new pages.
-    spare_tables: Mutex<Vec<Table>>,
     evaluator_signal: Notify,
     uploads_per_second: AtomicU32,
 }
@@ -73,9 +71,7 @@ impl Accumulators {
     }
 
     pub(super) fn discard(&self, predicate: impl Fn(Round) -> bool) {
-        for (_, state) in self.rounds.lock().extract_if(.., |round, _| predicate(*round)) {
-            self.spare_tables.lock().extend(Arc::into_inner(state.sum).and_then(|sum| sum.into_inner().table));
-        }
+        self.rounds.lock().retain(|round, _| !predicate(*round));
     }
 
     /// Returns whether the accumulator of `round` holds exactly the uploads of `expected`, and discards it otherwise.
@@ -90,8 +86,8 @@ impl Accumulators {
         let sum = self.rounds.lock().get(&round).map(|state| state.sum.clone());
         let sum = sum.with_context(|| format!("this worker has no accumulator for round {round}"))?;
         let sum = sum.try_read().with_context(|| format!("this worker is still evaluating round {round}"))?;
-        let rows = &sum.table.as_ref().context("the accumulator is empty")?[rows.start as usize..rows.end as usize];
-        Ok(PartialSum { tally: sum.tally, rows: bytemuck::cast_slice(rows).to_vec().into() })
+        let table = sum.table.as_ref().context("the accumulator is empty")?;
+        Ok(PartialSum { tally: sum.tally, rows: table.get_bytes(rows).to_vec().into() })
     }
 
     pub(super) fn get_rate(&self) -> u32 {
@@ -184,7 +180,7 @@ impl Worker {
         let start_time = Instant::now();
         let table = match &mut sum.table {
             Some(table) => table,
-            None => sum.table.insert(self.take_empty_table()?),
+            None => sum.table.insert(self.take_table()?),
         };
         batches.iter().for_each(|batch| sum.tally += batch.tally);
         let keys: Vec<UpdateKey> = batches.into_iter().flat_map(|batch| batch.keys).collect();
@@ -194,16 +190,6 @@ impl Worker {
         self.accumulators.record_pass(keys.len(), start_time.elapsed());
         self.metrics.evaluated_uploads.inc_by(keys.len() as u64);
         Ok(())
-    }
-
-    fn take_empty_table(&self) -> Result<Table> {
-        let Some(mut table) = self.accumulators.spare_tables.lock().pop() else {
-            let row_count = self.deployment.get_parameters().catalog_rows as usize;
-            return Table::new(row_count)
-                .with_context(|| format!("cannot allocate an accumulator of {row_count} rows"));
-        };
-        table.par_chunks_mut(RANGE_ROWS).for_each(bytemuck::fill_zeroes);
-        Ok(table)
     }
 
     /// Opens the uploads that the ledger included. The segment's hash shows that they are the bytes that were checked.
@@ -240,6 +226,7 @@ mod tests {
     use duet_protocol::UploadId;
 
     use super::*;
+    use crate::worker::table::TablePool;
 
     const ROUND: Round = Round(3);
 
@@ -248,7 +235,7 @@ mod tests {
     }
 
     fn insert_accumulator(accumulators: &Accumulators, tally: Tally) -> Arc<RwLock<Sum>> {
-        let sum = Arc::new(RwLock::new(Sum { table: Some(Table::new(1).unwrap()), tally }));
+        let sum = Arc::new(RwLock::new(Sum { table: Some(TablePool::default().take(1).unwrap()), tally }));
         accumulators.rounds.lock().insert(ROUND, RoundState { sum: sum.clone(), ..RoundState::default() });
         sum
     }

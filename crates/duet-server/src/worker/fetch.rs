@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
+use duet_dpf::{FETCH_BATCH_SIZE, FetchKey, Row, TILE_ROWS};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{DeviceId, FetchResponse, MaskSecret, OpeningKey, Payload, Request, RequestKind, encode};
 use duet_transport::Side;
@@ -78,17 +78,18 @@ impl Worker {
         }
         self.models.wait_for_version(min_version).await?;
         let model = self.models.choose(min_version.max(status.serving_version.unwrap_or_default()), min_version)?;
+        let version = model.get_signed_version().clone();
         let request = RelayFetches {
-            version: model.version.record.version,
+            version: version.record.version,
             fetches: jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.clone())).collect(),
         };
         let helpers = self.list_neighbors(Side::Peer, |_| true);
-        let scan = async { Ok(self.scan_model(model.clone(), keys.clone()).await) };
+        let scan = async { Ok(self.scan_model(model, keys.clone()).await) };
         let ((_, helper_answers), answers) = tokio::try_join!(self.call_hedged(Side::Peer, &helpers, request), scan)?;
         let combine = |(mut answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {
             let MaskedAnswer { answer: helper_answer, tag } = helper_answer?;
             xor_into(&mut answer, &helper_answer);
-            Ok(encode(&FetchResponse { version: (*model.version).clone(), helper_tag: tag, answer: answer.into() }))
+            Ok(encode(&FetchResponse { version: (*version).clone(), helper_tag: tag, answer: answer.into() }))
         };
         Ok(answers.into_iter().zip(helper_answers).map(combine).collect())
     }
@@ -116,11 +117,12 @@ impl Worker {
                     secret.expect("the helper's share holds a mask secret")
                 }));
             }
-            let mut answers = self.scan_model(model.clone(), Arc::new(keys)).await.into_iter();
+            let version = model.get_signed_version().clone();
+            let mut answers = self.scan_model(model, Arc::new(keys)).await.into_iter();
             let mask = move |secret: MaskSecret| {
                 let mut answer = answers.next().expect("each opened key has an answer");
-                secret.apply_mask(&model.version.record, &mut answer);
-                MaskedAnswer { answer: answer.into(), tag: secret.compute_tag(&model.version.record) }
+                secret.apply_mask(&version.record, &mut answer);
+                MaskedAnswer { answer: answer.into(), tag: secret.compute_tag(&version.record) }
             };
             let mask_all = move |_: &Self| {
                 let mut mask = mask;
@@ -140,21 +142,19 @@ impl Worker {
         request.open_fetch(self.deployment.get_catalog(), self.party, key)
     }
 
-    /// Returns this operator's answer to each key. Each thread scans one range of shards.
+    /// Returns this operator's answer to each key. Each thread scans one range of rows.
     async fn scan_model(self: &Arc<Self>, model: Arc<Model>, keys: Arc<Vec<FetchKey>>) -> Vec<Vec<u8>> {
         self.compute(Priority::Fetch, move |worker| {
-            let parameters = worker.deployment.get_parameters();
-            let shards: Vec<&[u8]> = model.shards.iter().map(|shard| &shard[..]).collect();
-            let shards_per_range = shards.len().div_ceil(worker.count_scan_ranges());
-            let scan_range = |(range_index, range): (usize, &[&[u8]])| {
-                let first_row = parameters.get_shard_rows((range_index * shards_per_range) as u32).start;
-                worker.evaluator.answer_fetches(&keys, first_row, range)
+            let table = model.table.read();
+            let range_rows = table.len().div_ceil(worker.count_scan_ranges()).next_multiple_of(TILE_ROWS);
+            let scan_range = |(range_index, rows): (usize, &[Row])| {
+                worker.evaluator.answer_fetches(&keys, (range_index * range_rows) as u32, &[bytemuck::cast_slice(rows)])
             };
             let merge = |mut left: Vec<Vec<u8>>, right: Vec<Vec<u8>>| {
                 left.iter_mut().zip(&right).for_each(|(left, right)| xor_into(left, right));
                 left
             };
-            shards.par_chunks(shards_per_range).enumerate().map(scan_range).reduce_with(merge).unwrap_or_default()
+            table.par_chunks(range_rows).enumerate().map(scan_range).reduce_with(merge).unwrap_or_default()
         })
         .await
     }

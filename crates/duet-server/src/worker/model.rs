@@ -3,21 +3,25 @@
 //! Workers form groups of about the square root of their number. One member of each group reads a given shard from its
 //! holders and passes it to the others, so no worker serves or calls more than about two groups' worth of workers.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_ledger::{BlobId, ModelOrder, WorkerId};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, SignedVersion, Version};
 use duet_transport::Side;
 use futures::{StreamExt, stream};
+use parking_lot::RwLock;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
 use super::blobs::check_hash;
+use super::compute::Priority;
 use super::reduce::get_group_size;
+use super::table::Table;
 use super::view::wait_for_value;
 use crate::Failure;
 use crate::api::ReadModelShard;
@@ -30,16 +34,13 @@ const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// A verified version.
+/// A version in memory.
 pub(super) struct Model {
-    pub(super) version: Arc<SignedVersion>,
-    pub(super) shards: Vec<Payload>,
-}
-
-/// A version whose shards are arriving.
-struct PartialModel {
     order: Arc<ModelOrder>,
-    shards: Vec<OnceCell<Payload>>,
+    /// Locked for writing only while a shard is loaded.
+    pub(super) table: RwLock<Table>,
+    /// Each cell is set once its shard is verified and in `table`.
+    loaded_shards: Vec<OnceCell<()>>,
 }
 
 #[derive(Default)]
@@ -47,9 +48,31 @@ pub(super) struct Models {
     /// The latest published version.
     announced: watch::Sender<Option<Arc<ModelOrder>>>,
     /// The version that is being loaded, or was loaded last.
-    loading: watch::Sender<Option<Arc<PartialModel>>>,
+    loading: watch::Sender<Option<Arc<Model>>>,
     /// The complete versions, oldest first. Together with `loading` these are at most two.
     loaded: watch::Sender<Vec<Arc<Model>>>,
+}
+
+impl Model {
+    pub(super) fn get_signed_version(&self) -> &Arc<SignedVersion> {
+        &self.order.version
+    }
+
+    pub(super) fn get_version(&self) -> Version {
+        get_number(&self.order)
+    }
+
+    pub(super) fn copy_rows(&self, rows: Range<u32>) -> Payload {
+        self.table.read().get_bytes(rows).to_vec().into()
+    }
+
+    fn write_rows(&self, rows: Range<u32>, bytes: &[u8]) -> Result<()> {
+        let mut table = self.table.write();
+        let target: &mut [u8] = bytemuck::cast_slice_mut(&mut table[rows.start as usize..rows.end as usize]);
+        ensure!(bytes.len() == target.len(), "a shard has {} bytes, expected {}", bytes.len(), target.len());
+        target.copy_from_slice(bytes);
+        Ok(())
+    }
 }
 
 impl Models {
@@ -69,14 +92,13 @@ impl Models {
     }
 
     pub(super) fn get_loaded_version(&self) -> Option<Version> {
-        self.loaded.borrow().last().map(|model| model.version.record.version)
+        self.loaded.borrow().last().map(|model| model.get_version())
     }
 
     /// Waits a little until `min_version` or a later one is loaded.
     pub(super) async fn wait_for_version(&self, min_version: Version) -> Result<(), Failure> {
-        let is_loaded = |models: &Vec<Arc<Model>>| {
-            models.last().filter(|model| model.version.record.version >= min_version).map(|_| ())
-        };
+        let is_loaded =
+            |models: &Vec<Arc<Model>>| models.last().filter(|model| model.get_version() >= min_version).map(|_| ());
         timeout(VERSION_TIMEOUT, wait_for_value(&self.loaded, is_loaded))
             .await
             .map_err(|_| create_version_failure(min_version))
@@ -85,16 +107,24 @@ impl Models {
     /// Returns the oldest version from `preferred` on or, failing that, the newest from `min_version` on.
     pub(super) fn choose(&self, preferred: Version, min_version: Version) -> Result<Arc<Model>, Failure> {
         let models = self.loaded.borrow();
-        let model = models.iter().find(|model| model.version.record.version >= preferred).or(models.last());
+        let model = models.iter().find(|model| model.get_version() >= preferred).or(models.last());
         model
-            .filter(|model| model.version.record.version >= min_version)
+            .filter(|model| model.get_version() >= min_version)
             .cloned()
             .ok_or_else(|| create_version_failure(min_version))
     }
 
     pub(super) fn get_exact(&self, version: Version) -> Result<Arc<Model>, Failure> {
-        let model = self.loaded.borrow().iter().find(|model| model.version.record.version == version).cloned();
+        let model = self.loaded.borrow().iter().find(|model| model.get_version() == version).cloned();
         model.ok_or_else(|| create_version_failure(version))
+    }
+
+    /// Drops the versions before `version`, except the newest.
+    pub(super) fn release_before(&self, version: Version) {
+        self.loaded.send_modify(|loaded| {
+            let newest_version = loaded.last().map(|model| model.get_version()).unwrap_or_default();
+            loaded.retain(|model| model.get_version() >= version.min(newest_version));
+        });
     }
 }
 
@@ -108,19 +138,23 @@ impl Worker {
             })
             .await;
             let version = get_number(&order);
-            models.loaded.send_modify(|loaded| _ = loaded.drain(..loaded.len().saturating_sub(1)));
-            let partial =
-                Arc::new(PartialModel { shards: order.manifest.iter().map(|_| OnceCell::new()).collect(), order });
-            models.loading.send_replace(Some(partial.clone()));
+            // Free the tables that this version makes obsolete, so that it takes one of them.
+            models.loading.send_replace(None);
+            models.release_before(version);
+            self.accumulators.discard(|round| round.get_output_version() <= version);
+            let table = RwLock::new(self.compute(Priority::Evaluation, Self::take_table).await?);
+            let loaded_shards = order.manifest.iter().map(|_| OnceCell::new()).collect();
+            let model = Arc::new(Model { order, table, loaded_shards });
+            models.loading.send_replace(Some(model.clone()));
             // Two publications later the shards may have been deleted.
             let is_superseded = |order: &Option<Arc<ModelOrder>>| {
                 order.as_ref().filter(|order| get_number(order).0 > version.0 + 1).map(|_| ())
             };
             let start_time = Instant::now();
             tokio::select! {
-                model = self.load_model(&partial) => {
+                () = self.load_model(&model) => {
                     tracing::info!(%version, elapsed_ms = start_time.elapsed().as_millis() as u64, "loaded a version");
-                    models.loaded.send_modify(|loaded| loaded.push(Arc::new(model)));
+                    models.loaded.send_modify(|loaded| loaded.push(model.clone()));
                     self.events.flush();
                 }
                 () = wait_for_value(&models.announced, is_superseded) => {}
@@ -130,15 +164,14 @@ impl Worker {
 
     pub(super) async fn handle_read_model_shard(self: Arc<Self>, request: ReadModelShard) -> Result<Payload> {
         let ReadModelShard { version, shard_index } = request;
-        let select = |partial: &Option<Arc<PartialModel>>| {
-            partial.clone().filter(|partial| get_number(&partial.order) >= version)
-        };
-        let partial = wait_for_value(&self.models.loading, select).await;
-        anyhow::ensure!(get_number(&partial.order) == version, "this worker has moved on from version {version}");
-        self.load_shard(&partial, shard_index, None).await
+        let select = |model: &Option<Arc<Model>>| model.clone().filter(|model| model.get_version() >= version);
+        let model = wait_for_value(&self.models.loading, select).await;
+        ensure!(model.get_version() == version, "this worker has moved on from version {version}");
+        self.load_shard(&model, shard_index, None).await?;
+        Ok(model.copy_rows(self.deployment.get_parameters().get_shard_rows(shard_index)))
     }
 
-    async fn load_model(&self, partial: &PartialModel) -> Model {
+    async fn load_model(&self, model: &Model) {
         let directory = self.view.get_directory(Side::Own);
         let members: Vec<WorkerId> = directory.members.iter().map(|member| member.id).collect();
         let group_size = get_group_size(members.len());
@@ -146,7 +179,7 @@ impl Worker {
             members.chunks(group_size).find(|group| group.contains(&self.id)).filter(|_| group_size < members.len());
         let load_with_retry = async |index: u32| {
             let mut relay = group.map(|group| group[index as usize % group.len()]).filter(|relay| *relay != self.id);
-            while let Err(error) = self.load_shard(partial, index, relay).await {
+            while let Err(error) = self.load_shard(model, index, relay).await {
                 tracing::warn!(index, error = format!("{error:#}"), "cannot load a shard");
                 if relay.take().is_none() {
                     sleep(RETRY_DELAY).await;
@@ -154,19 +187,17 @@ impl Worker {
             }
         };
         // Each worker starts at another shard, so that they do not all call the same relay at once.
-        let shard_count = partial.shards.len() as u32;
+        let shard_count = model.loaded_shards.len() as u32;
         let first_index = (self.id.0 % u64::from(shard_count)) as u32;
         let loads: Vec<_> = (first_index..shard_count).chain(0..first_index).map(load_with_retry).collect();
         stream::iter(loads).buffer_unordered(LOAD_CONCURRENCY).count().await;
-        let shards = partial.shards.iter().map(|shard| shard.get().expect("every shard is loaded").clone()).collect();
-        Model { version: partial.order.version.clone(), shards }
     }
 
-    async fn load_shard(&self, partial: &PartialModel, index: u32, relay: Option<WorkerId>) -> Result<Payload> {
-        let (order, version) = (&partial.order, get_number(&partial.order));
-        let cell = partial.shards.get(index as usize).with_context(|| format!("there is no shard {index}"))?;
+    async fn load_shard(&self, model: &Model, index: u32, relay: Option<WorkerId>) -> Result<()> {
+        let (order, version) = (&model.order, model.get_version());
+        let cell = model.loaded_shards.get(index as usize).with_context(|| format!("there is no shard {index}"))?;
         let id = BlobId::Shard { version, index, hash: order.manifest[index as usize] };
-        let load = async || match relay.filter(|_| !self.store.contains(&id)) {
+        let read = async || match relay.filter(|_| !self.store.contains(&id)) {
             Some(relay) => check_hash(
                 id,
                 self.call_worker(Side::Own, relay, ReadModelShard { version, shard_index: index }, RELAY_TIMEOUT)
@@ -174,7 +205,8 @@ impl Worker {
             ),
             None => self.load_blob(id, &order.holders[index as usize]).await,
         };
-        cell.get_or_try_init(load).await.cloned()
+        let load = async || model.write_rows(self.deployment.get_parameters().get_shard_rows(index), &read().await?);
+        cell.get_or_try_init(load).await.copied()
     }
 }
 

@@ -1,21 +1,73 @@
-//! The memory of an accumulator.
+//! The memory of accumulators and model versions, which take turns in the same few tables.
 
-use std::io;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
+use anyhow::{Context, Result};
 use duet_dpf::{ROW_BYTES, Row};
 use memmap2::MmapMut;
+use parking_lot::Mutex;
+use rayon::prelude::*;
 
-/// Rows on huge pages where the system has them, which makes evaluation about 10% faster.
-pub(super) struct Table(MmapMut);
+use super::Worker;
+
+/// Two versions and two accumulators. Further tables are unmapped as soon as they are dropped.
+const MAX_RETAINED_TABLES: usize = 4;
+/// Each thread clears whole huge pages.
+const CLEAR_CHUNK_BYTES: usize = 4 << 20;
+
+/// Reuses dropped tables, because faulting in new pages costs up to 40 times as much as clearing old ones.
+#[derive(Clone, Default)]
+pub(super) struct TablePool(Arc<Mutex<PoolState>>);
+
+#[derive(Default)]
+struct PoolState {
+    spare_memory: Vec<MmapMut>,
+    lent_count: usize,
+}
+
+/// Rows on huge pages where the system has them, which makes the kernels about 10% faster.
+pub(super) struct Table {
+    /// `None` only while the table is dropped.
+    memory: Option<MmapMut>,
+    pool: TablePool,
+}
+
+impl Worker {
+    /// Returns a table of zeros. A version that fetches no longer use gives up its table before another is allocated.
+    pub(super) fn take_table(&self) -> Result<Table> {
+        if !self.tables.has_spare()
+            && let Some(serving_version) = self.view.get_status().ok().and_then(|status| status.serving_version)
+        {
+            self.models.release_before(serving_version);
+        }
+        self.tables.take(self.deployment.get_parameters().catalog_rows as usize)
+    }
+}
+
+impl TablePool {
+    /// Returns `row_count` rows of zeros. `row_count` must be the same in every call.
+    pub(super) fn take(&self, row_count: usize) -> Result<Table> {
+        let mut memory = {
+            let mut state = self.0.lock();
+            let memory = state.spare_memory.pop().map_or_else(|| map_rows(row_count), Ok)?;
+            state.lent_count += 1;
+            memory
+        };
+        // For new memory, this spreads the page faults over the threads.
+        memory.par_chunks_mut(CLEAR_CHUNK_BYTES).for_each(|chunk| chunk.fill(0));
+        Ok(Table { memory: Some(memory), pool: self.clone() })
+    }
+
+    fn has_spare(&self) -> bool {
+        !self.0.lock().spare_memory.is_empty()
+    }
+}
 
 impl Table {
-    /// Returns `row_count` rows of zeros.
-    pub(super) fn new(row_count: usize) -> io::Result<Self> {
-        let memory = MmapMut::map_anon(row_count * ROW_BYTES)?;
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
-        Ok(Self(memory))
+    /// Returns the encoding of the rows `rows`.
+    pub(super) fn get_bytes(&self, rows: std::ops::Range<u32>) -> &[u8] {
+        bytemuck::cast_slice(&self[rows.start as usize..rows.end as usize])
     }
 }
 
@@ -23,12 +75,54 @@ impl Deref for Table {
     type Target = [Row];
 
     fn deref(&self) -> &[Row] {
-        bytemuck::cast_slice(&self.0)
+        bytemuck::cast_slice(self.memory.as_deref().unwrap_or_default())
     }
 }
 
 impl DerefMut for Table {
     fn deref_mut(&mut self) -> &mut [Row] {
-        bytemuck::cast_slice_mut(&mut self.0)
+        bytemuck::cast_slice_mut(self.memory.as_deref_mut().unwrap_or_default())
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        let mut state = self.pool.0.lock();
+        state.lent_count -= 1;
+        if state.lent_count + state.spare_memory.len() < MAX_RETAINED_TABLES {
+            state.spare_memory.extend(self.memory.take());
+        }
+    }
+}
+
+fn map_rows(row_count: usize) -> Result<MmapMut> {
+    let memory = MmapMut::map_anon(row_count * ROW_BYTES)
+        .with_context(|| format!("cannot allocate a table of {row_count} rows"))?;
+    #[cfg(target_os = "linux")]
+    let _ = memory.advise(memmap2::Advice::HugePage);
+    Ok(memory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_table_is_reused_and_cleared() {
+        let pool = TablePool::default();
+        let mut table = pool.take(3).unwrap();
+        table[2].fill(7);
+        drop(table);
+        assert!(pool.has_spare());
+        let table = pool.take(3).unwrap();
+        assert!(!pool.has_spare());
+        assert_eq!(table.get_bytes(0..3), [0; 3 * ROW_BYTES]);
+    }
+
+    #[test]
+    fn tables_beyond_the_limit_are_not_retained() {
+        let pool = TablePool::default();
+        drop(Vec::from_iter((0..MAX_RETAINED_TABLES + 2).map(|_| pool.take(1).unwrap())));
+        assert_eq!(pool.0.lock().spare_memory.len(), MAX_RETAINED_TABLES);
     }
 }
