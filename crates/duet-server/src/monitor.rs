@@ -96,6 +96,7 @@ type Labels<const N: usize> = [(&'static str, String); N];
 pub(crate) struct WorkerMetrics {
     requests: Family<Labels<2>, Counter>,
     request_duration: Family<Labels<1>, Histogram>,
+    batch_size: Family<Labels<1>, Histogram>,
     pub(crate) evaluated_uploads: Counter,
     pub(crate) hedged_calls: Counter,
     pub(crate) loaded_version: Gauge,
@@ -107,12 +108,18 @@ pub(crate) struct WorkerMetrics {
 impl WorkerMetrics {
     pub(crate) fn new(monitor: &Monitor) -> Self {
         let create_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.004, 2.0, 14));
+        let create_size_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(1.0, 2.0, 9));
         Self {
             requests: monitor.register("requests", "The fetches and uploads of phones, by result", Family::default()),
             request_duration: monitor.register(
                 "request_duration_seconds",
                 "The time from a request's last byte to its successful response",
                 Family::new_with_constructor(create_histogram),
+            ),
+            batch_size: monitor.register(
+                "batch_size",
+                "The keys in each pass over the model or an accumulator",
+                Family::new_with_constructor(create_size_histogram),
             ),
             evaluated_uploads: monitor.register(
                 "evaluated_uploads",
@@ -129,6 +136,10 @@ impl WorkerMetrics {
                 Counter::default(),
             ),
         }
+    }
+
+    pub(crate) fn record_batch(&self, kind: &str, key_count: usize) {
+        self.batch_size.get_or_create(&[("kind", kind.to_owned())]).observe(key_count as f64);
     }
 
     pub(crate) fn record_request(&self, kind: &str, result: Result<Duration, ErrorCode>) {

@@ -1,5 +1,6 @@
-//! The threads that run the kernels. Their scheduling priorities keep acks ahead of evaluation, and evaluation ahead of
-//! fetches. A fetch starts a session, so a saturated worker finishes the work that it has before it admits more.
+//! The threads that run the kernels. Their scheduling priorities keep acks ahead of all else. Fetches run ahead of
+//! evaluation while that keeps up, and behind it otherwise: a fetch starts a session, so a saturated worker finishes the
+//! work that it has before it admits more.
 
 use std::sync::Arc;
 
@@ -9,6 +10,11 @@ use tokio::sync::oneshot;
 
 use super::Worker;
 
+/// The name and the niceness of each [`Priority`]'s threads. A deferred thread gets a seventh of a contended core. A
+/// thread cannot raise its priority again without privileges, so each level has its own.
+const POOLS: [(&str, i32); 5] =
+    [("check", 0), ("fetch", 2), ("defer-fetch", 10), ("evaluate", 2), ("defer-evaluate", 10)];
+
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
 pub(super) enum Priority {
@@ -16,29 +22,30 @@ pub(super) enum Priority {
     Check,
     /// Scans of the model for waiting phones.
     Fetch,
-    /// Work that only a publication waits for.
+    /// Scans while evaluation has a backlog.
+    DeferredFetch,
+    /// Work that a publication waits for.
     Evaluation,
+    /// Passes of the open round while evaluation has no backlog.
+    DeferredEvaluation,
 }
 
 pub(super) struct Compute {
-    pools: [ThreadPool; 3],
+    pools: Vec<ThreadPool>,
     pub(super) thread_count: usize,
 }
 
 impl Compute {
     pub(super) fn new(thread_count: usize) -> Result<Self> {
         let thread_count = thread_count.max(1);
-        let create_pool = |name: &'static str, niceness| {
+        let create_pool = |(name, niceness): (&'static str, i32)| {
             ThreadPoolBuilder::new()
                 .num_threads(thread_count)
                 .thread_name(move |_| name.into())
                 .start_handler(move |_| lower_thread_priority(niceness))
                 .build()
         };
-        Ok(Self {
-            pools: [create_pool("check", 0)?, create_pool("fetch", 10)?, create_pool("evaluate", 2)?],
-            thread_count,
-        })
+        Ok(Self { pools: POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?, thread_count })
     }
 }
 

@@ -4,8 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use duet_dpf::{TILE_ROWS, UPDATE_BATCH_SIZE, UpdateKey};
@@ -20,17 +18,20 @@ use super::Worker;
 use super::compute::Priority;
 use super::events::EventQueue;
 use super::table::Table;
+use super::throughput::Throughput;
 use crate::Segment;
 use crate::api::PartialSum;
 
 /// The rows that one thread takes at a time. Half as many cost the kernel 5% more.
 const RANGE_ROWS: usize = 16 * TILE_ROWS;
+/// One pass may be waiting at any load.
+const BACKLOG_KEY_COUNT: usize = 2 * UPDATE_BATCH_SIZE;
 
 #[derive(Default)]
 pub(super) struct Accumulators {
     rounds: Mutex<BTreeMap<Round, RoundState>>,
     evaluator_signal: Notify,
-    uploads_per_second: AtomicU32,
+    throughput: Mutex<Throughput>,
 }
 
 #[derive(Default)]
@@ -54,6 +55,29 @@ struct LoadedBatch {
     index: u32,
     keys: Vec<UpdateKey>,
     tally: Tally,
+}
+
+impl RoundState {
+    fn count_loaded_keys(&self) -> usize {
+        self.loaded.iter().map(|batch| batch.keys.len()).sum()
+    }
+
+    /// A pass reads and writes the whole table, so it waits until it is full or no further batch can join it.
+    fn take_pass(&mut self, is_sealed: bool) -> Option<Vec<LoadedBatch>> {
+        let loaded_key_count = self.count_loaded_keys();
+        let is_last = is_sealed && loaded_key_count > 0 && self.loaded.len() >= self.pending.len();
+        if loaded_key_count < UPDATE_BATCH_SIZE && !is_last {
+            return None;
+        }
+        let mut key_count = 0;
+        let batches = self.loaded.extract_if(.., |batch| {
+            // One key more than the kernel's batch would cost a second pass over the table.
+            let fits = key_count == 0 || key_count + batch.keys.len() <= UPDATE_BATCH_SIZE;
+            key_count += if fits { batch.keys.len() } else { 0 };
+            fits
+        });
+        Some(batches.collect())
+    }
 }
 
 impl Accumulators {
@@ -90,8 +114,15 @@ impl Accumulators {
         Ok(PartialSum { tally: sum.tally, rows: table.get_bytes(rows).to_vec().into() })
     }
 
+    /// Returns whether batches wait for evaluation, in the primary's queue or in this worker's.
+    pub(super) fn has_backlog(&self) -> bool {
+        let loaded_key_count: usize = self.rounds.lock().values().map(RoundState::count_loaded_keys).sum();
+        loaded_key_count >= BACKLOG_KEY_COUNT || self.throughput.lock().is_assignment_late()
+    }
+
+    /// See [`Throughput::get_rate`].
     pub(super) fn get_rate(&self) -> u32 {
-        self.uploads_per_second.load(Ordering::Relaxed)
+        self.throughput.lock().get_rate()
     }
 
     pub(super) fn wake_evaluator(&self) {
@@ -103,37 +134,21 @@ impl Accumulators {
         self.rounds.lock().get_mut(&round).filter(|state| Arc::ptr_eq(&state.sum, sum)).map(update);
     }
 
-    /// Takes the next pass. A pass reads and writes the whole table, so an open round waits for a full one.
+    /// Takes the next pass of the oldest round that has one.
     fn take_pass(&self, open_round: Round) -> Option<(Round, Arc<RwLock<Sum>>, Vec<LoadedBatch>)> {
-        let mut rounds = self.rounds.lock();
-        let (&round, state) = rounds.iter_mut().find(|(round, state)| {
-            let key_count: usize = state.loaded.iter().map(|batch| batch.keys.len()).sum();
-            key_count >= if **round < open_round { 1 } else { UPDATE_BATCH_SIZE }
-        })?;
-        let mut key_count = 0;
-        let batches = state.loaded.extract_if(.., |batch| {
-            // One key more than the kernel's batch would cost a second pass over the table.
-            let fits = key_count == 0 || key_count + batch.keys.len() <= UPDATE_BATCH_SIZE;
-            key_count += if fits { batch.keys.len() } else { 0 };
-            fits
-        });
-        Some((round, state.sum.clone(), batches.collect()))
-    }
-
-    fn record_pass(&self, key_count: usize, duration: Duration) {
-        let previous = self.get_rate();
-        if previous == 0 || key_count >= UPDATE_BATCH_SIZE / 2 {
-            let rate = key_count as f64 / duration.as_secs_f64();
-            let average = if previous == 0 { rate } else { 0.75 * f64::from(previous) + 0.25 * rate };
-            self.uploads_per_second.store(average.round().max(1.0) as u32, Ordering::Relaxed);
-        }
+        self.rounds.lock().iter_mut().find_map(|(&round, state)| {
+            state.take_pass(round < open_round).map(|pass| (round, state.sum.clone(), pass))
+        })
     }
 }
 
 impl Worker {
     /// Loads the keys of `assignment` in the background, for the next pass.
     pub(super) fn start_evaluation(self: &Arc<Self>, assignment: Assignment) {
-        let Assignment { round, batch_index, .. } = assignment;
+        let Assignment { round, batch_index, segment, .. } = assignment;
+        if let Some(age) = self.store.get_age(&BlobId::Segment(segment)) {
+            self.accumulators.throughput.lock().record_assignment(age, self.view.get_pace());
+        }
         let sum = {
             let mut rounds = self.accumulators.rounds.lock();
             let state = rounds.entry(round).or_default();
@@ -164,7 +179,9 @@ impl Worker {
             };
             let indices: Vec<u32> = batches.iter().map(|batch| batch.index).collect();
             let pass_sum = sum.clone();
-            self.compute(Priority::Evaluation, move |worker| worker.run_pass(&mut pass_sum.write(), batches)).await?;
+            let is_urgent = round < get_open_round() || self.accumulators.has_backlog();
+            let priority = if is_urgent { Priority::Evaluation } else { Priority::DeferredEvaluation };
+            self.compute(priority, move |worker| worker.run_pass(&mut pass_sum.write(), batches)).await?;
             let is_sealed = round < get_open_round();
             self.accumulators.update(round, &sum, |state| {
                 for index in indices {
@@ -177,17 +194,18 @@ impl Worker {
     }
 
     fn run_pass(&self, sum: &mut Sum, batches: Vec<LoadedBatch>) -> Result<()> {
-        let start_time = Instant::now();
         let table = match &mut sum.table {
             Some(table) => table,
             None => sum.table.insert(self.take_table()?),
         };
         batches.iter().for_each(|batch| sum.tally += batch.tally);
         let keys: Vec<UpdateKey> = batches.into_iter().flat_map(|batch| batch.keys).collect();
+        let start_time = Instant::now();
         table.par_chunks_mut(RANGE_ROWS).with_max_len(1).enumerate().for_each(|(index, rows)| {
             self.evaluator.accumulate_updates(&keys, (index * RANGE_ROWS) as u32, rows);
         });
-        self.accumulators.record_pass(keys.len(), start_time.elapsed());
+        self.accumulators.throughput.lock().record_pass(keys.len(), start_time.elapsed());
+        self.metrics.record_batch("upload", keys.len());
         self.metrics.evaluated_uploads.inc_by(keys.len() as u64);
         Ok(())
     }
@@ -223,9 +241,10 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use duet_protocol::UploadId;
+    use duet_protocol::{Party, UploadId};
 
     use super::*;
+    use crate::fixture::create_deployment;
     use crate::worker::table::TablePool;
 
     const ROUND: Round = Round(3);
@@ -238,6 +257,32 @@ mod tests {
         let sum = Arc::new(RwLock::new(Sum { table: Some(TablePool::default().take(1).unwrap()), tally }));
         accumulators.rounds.lock().insert(ROUND, RoundState { sum: sum.clone(), ..RoundState::default() });
         sum
+    }
+
+    /// Returns a round whose pending batches are all loaded, with `upload_counts` uploads.
+    fn create_loaded_round(upload_counts: &[usize]) -> RoundState {
+        let catalog = create_deployment().get_catalog().clone();
+        let (shares, _) = duet_dpf::generate_update(&catalog, &[], &mut rand::rng()).unwrap();
+        let decode = || UpdateKey::decode(&catalog, Party::Leader, &shares.public_share, &shares.leader_share).unwrap();
+        let create_batch = |(index, upload_count): (u32, &usize)| LoadedBatch {
+            index,
+            keys: (0..*upload_count).map(|_| decode()).collect(),
+            tally: Tally::default(),
+        };
+        let loaded: Vec<_> = (0..).zip(upload_counts).map(create_batch).collect();
+        RoundState { pending: (0..loaded.len() as u32).collect(), loaded, ..RoundState::default() }
+    }
+
+    #[test]
+    fn only_the_last_pass_of_a_sealed_round_starts_before_it_is_full() {
+        let mut state = create_loaded_round(&[UPDATE_BATCH_SIZE - 1, 3, 1]);
+        let list_indices = |pass: Vec<LoadedBatch>| Vec::from_iter(pass.iter().map(|batch| batch.index));
+        assert_eq!(state.take_pass(false).map(list_indices), Some(vec![0, 2]));
+        state.pending = [1, 3].into();
+        assert!(state.take_pass(true).is_none(), "batch 3 is still being loaded");
+        state.pending = [1].into();
+        assert!(state.take_pass(false).is_none());
+        assert_eq!(state.take_pass(true).map(list_indices), Some(vec![1]));
     }
 
     #[tokio::test]

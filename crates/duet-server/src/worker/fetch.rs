@@ -24,6 +24,8 @@ const BATCH_SLOTS: usize = 3;
 /// thread scans keeps that fixed cost under 2% of the worker's cores.
 const LINGER_PER_ROW: Duration = Duration::from_nanos(2500);
 const MAX_LINGER: Duration = Duration::from_millis(600);
+/// Each range of a scan costs one more answer to write and merge for each key, or as much as 30,000 rows.
+const MIN_SCAN_RANGE_ROWS: usize = 250_000;
 
 impl Worker {
     /// Returns the encoded response to `request`.
@@ -144,7 +146,9 @@ impl Worker {
 
     /// Returns this operator's answer to each key. Each thread scans one range of rows.
     async fn scan_model(self: &Arc<Self>, model: Arc<Model>, keys: Arc<Vec<FetchKey>>) -> Vec<Vec<u8>> {
-        self.compute(Priority::Fetch, move |worker| {
+        let priority = if self.accumulators.has_backlog() { Priority::DeferredFetch } else { Priority::Fetch };
+        self.compute(priority, move |worker| {
+            worker.metrics.record_batch("fetch", keys.len());
             let table = model.table.read();
             let range_rows = table.len().div_ceil(worker.count_scan_ranges()).next_multiple_of(TILE_ROWS);
             let scan_range = |(range_index, rows): (usize, &[Row])| {
@@ -159,9 +163,9 @@ impl Worker {
         .await
     }
 
-    /// Each range costs one more answer to write and merge for each key, so a range has at least 100,000 rows.
     fn count_scan_ranges(&self) -> usize {
-        (self.deployment.get_parameters().catalog_rows as usize / 100_000).clamp(1, self.compute.thread_count)
+        (self.deployment.get_parameters().catalog_rows as usize / MIN_SCAN_RANGE_ROWS)
+            .clamp(1, self.compute.thread_count)
     }
 }
 

@@ -21,6 +21,7 @@ mod relay;
 mod session;
 mod store;
 mod table;
+mod throughput;
 mod upload;
 mod view;
 

@@ -173,12 +173,12 @@ impl Worker {
 
     async fn load_model(&self, model: &Model) {
         let directory = self.view.get_directory(Side::Own);
-        let members: Vec<WorkerId> = directory.members.iter().map(|member| member.id).collect();
-        let group_size = get_group_size(members.len());
-        let group =
-            members.chunks(group_size).find(|group| group.contains(&self.id)).filter(|_| group_size < members.len());
+        let group_size = get_group_size(directory.members.len());
+        let mut groups = directory.members.chunks(group_size).filter(|_| group_size < directory.members.len());
+        let group = groups.find(|group| group.iter().any(|member| member.id == self.id)).unwrap_or_default();
+        let relays: Vec<WorkerId> = group.iter().filter(|member| member.weight > 0).map(|member| member.id).collect();
         let load_with_retry = async |index: u32| {
-            let mut relay = group.map(|group| group[index as usize % group.len()]).filter(|relay| *relay != self.id);
+            let mut relay = relays.get(index as usize % relays.len().max(1)).copied().filter(|relay| *relay != self.id);
             while let Err(error) = self.load_shard(model, index, relay).await {
                 tracing::warn!(index, error = format!("{error:#}"), "cannot load a shard");
                 if relay.take().is_none() {

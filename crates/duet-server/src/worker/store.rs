@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use duet_ledger::{BlobId, Event, SegmentId};
@@ -45,8 +45,13 @@ pub(super) struct BlobStore {
 
 #[derive(Default)]
 struct Inventory {
-    sizes: BTreeMap<BlobId, u64>,
+    entries: BTreeMap<BlobId, Entry>,
     total_bytes: u64,
+}
+
+struct Entry {
+    size_bytes: u64,
+    insertion_time: Instant,
 }
 
 impl BlobStore {
@@ -64,11 +69,16 @@ impl BlobStore {
     }
 
     pub(super) fn list_blobs(&self) -> Vec<BlobId> {
-        self.inventory.lock().sizes.keys().copied().collect()
+        self.inventory.lock().entries.keys().copied().collect()
     }
 
     pub(super) fn contains(&self, id: &BlobId) -> bool {
-        self.inventory.lock().sizes.contains_key(id)
+        self.inventory.lock().entries.contains_key(id)
+    }
+
+    /// Returns the time since this process wrote the blob or found it on the disk.
+    pub(super) fn get_age(&self, id: &BlobId) -> Option<Duration> {
+        self.inventory.lock().entries.get(id).map(|entry| entry.insertion_time.elapsed())
     }
 
     pub(super) fn get_stored_bytes(&self) -> u64 {
@@ -153,12 +163,12 @@ impl BlobStore {
 impl Inventory {
     fn insert(&mut self, id: BlobId, size_bytes: u64) {
         self.remove(&id);
-        self.sizes.insert(id, size_bytes);
+        self.entries.insert(id, Entry { size_bytes, insertion_time: Instant::now() });
         self.total_bytes += size_bytes;
     }
 
     fn remove(&mut self, id: &BlobId) -> bool {
-        self.sizes.remove(id).inspect(|size_bytes| self.total_bytes -= size_bytes).is_some()
+        self.entries.remove(id).inspect(|entry| self.total_bytes -= entry.size_bytes).is_some()
     }
 }
 
