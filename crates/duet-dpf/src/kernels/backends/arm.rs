@@ -55,7 +55,7 @@ impl Vector for Neon {
         fn multiply_carryless(a: u64, b: u64) -> u128 { vmull_p64(a, b) }
 
         fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-            build_tables(columns, matrix_count, matrices)
+            build_tables::<Self>(columns, matrix_count, matrices)
         }
         fn transform_bytes(self, matrix: &NibbleTables) -> Self {
             let low = vqtbl1q_u8(cast(matrix[0]), vandq_u8(self.0, vdupq_n_u8(0x0f)));

@@ -63,7 +63,7 @@ impl Vector for Avx2 {
         fn multiply_carryless(a: u64, b: u64) -> u128 { sse::multiply_carryless(a, b) }
 
         fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-            build_tables(columns, matrix_count, matrices)
+            build_tables::<Self>(columns, matrix_count, matrices)
         }
         fn transform_bytes(self, matrix: &NibbleTables) -> Self {
             let nibble = Self::splat_lane(0x0f0f_0f0f);

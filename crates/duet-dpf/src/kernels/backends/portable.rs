@@ -125,7 +125,7 @@ impl Vector for Portable {
     }
 
     fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-        build_tables(columns, matrix_count, matrices);
+        build_tables::<Self>(columns, matrix_count, matrices);
     }
 
     fn transform_bytes(self, matrix: &NibbleTables) -> Self {

@@ -99,6 +99,15 @@ impl<'a, V: Vector> Sums<'a, V> {
                 bytes[group] = load_column::<V, IS_TAIL>(&groups[group].rows, column);
             }
         });
+        // The sums have pushed the rows out to the L2 cache since their first prefetch.
+        if !IS_TAIL && (column * size_of::<V>()).is_multiple_of(CACHE_LINE_BYTES) {
+            let offset = (column * size_of::<V>() + 2 * CACHE_LINE_BYTES).min(ROW_BYTES) - 1;
+            for group in groups {
+                for row in group.rows {
+                    V::prefetch(row.as_ptr().wrapping_add(offset));
+                }
+            }
+        }
         let vector_count = if IS_TAIL { V::PACKED_VECTORS } else { 8 };
         for table in 0..2 {
             // Spread out, because a burst of prefetches stalls until earlier ones have completed.
