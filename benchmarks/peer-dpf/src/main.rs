@@ -5,6 +5,7 @@
 mod buckets;
 
 use std::error::Error;
+use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use duet_dpf::{Backend, LANE_COUNT, MAX_ROWS, Row, bench};
@@ -19,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let buckets = Buckets::new(row_count as usize)?;
     println!("row_count={row_count} backend={}; ns per (phone, row)", Backend::detect());
     for _ in 0..REPETITION_COUNT {
-        let report = bench::run_benchmark(row_count, Backend::detect())?;
+        let report = bench::run_benchmark(row_count, Backend::detect(), NonZeroUsize::MIN)?;
         let (duet_ns, peer_ns) = (report.update_ns_per_row, measure_peer(&buckets, row_count as usize)?);
         println!(
             "duet={duet_ns:.1} fss-rs={peer_ns:.1} ratio={:.1} aes_block={:.3}",

@@ -1,15 +1,17 @@
-//! Times the server kernels on one thread, over fresh random keys, and checks their results.
+//! Times the server kernels over fresh random keys, and checks their results.
 
+use std::cell::RefCell;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
-use rand::rngs::ThreadRng;
+use memmap2::MmapMut;
 use rand::{Rng, RngExt};
 use serde::Serialize;
 
 use crate::kernels::EncryptBlocks;
 use crate::{
-    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, FetchKey, KeyShares, LANE_COUNT, MAX_ROWS,
-    Party, Row, UPDATE_BATCH_SIZE, UpdateKey, generate_fetch, generate_update,
+    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, FetchKey, KeyShares, MAX_ROWS, Party,
+    ROW_BYTES, Row, UPDATE_BATCH_SIZE, UpdateKey, generate_fetch, generate_update,
 };
 
 /// A batch runs up to this often for each party, and the report has the medians.
@@ -20,7 +22,8 @@ const REPETITION_TIMEOUT: Duration = Duration::from_secs(6);
 const FLOOR_ITERATION_COUNT: usize = 10_000;
 const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 
-/// The result of [`run_benchmark`]. A figure per row is for one phone and one operator, and includes decoding.
+/// The result of [`run_benchmark`]. A figure per row is for one phone and one operator, includes decoding,
+/// and is the median over all threads.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// Update evaluation, in batches of `batch_size` keys.
@@ -39,6 +42,8 @@ pub struct Report {
     pub backend: String,
     /// Rows in the catalog.
     pub row_count: u32,
+    /// Threads that ran the same kernel at once.
+    pub thread_count: usize,
     /// The block time: one AES-128 block on this back end, from registers, measured between the other timings.
     pub aes_block_ns: f64,
     /// `update_ns_per_row` in block times.
@@ -49,19 +54,23 @@ pub struct Report {
     pub fetch_blocks_per_row: f64,
 }
 
-/// Measures `backend` on a catalog of `row_count` rows. Needs about 600 bytes of memory a row.
-pub fn run_benchmark(row_count: u32, backend: Backend) -> Result<Report, Error> {
+/// Measures `backend` on a catalog of `row_count` rows, on `thread_count` threads at once.
+///
+/// Each thread has keys and tables of its own, which take about 600 bytes of memory a row.
+pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsize) -> Result<Report, Error> {
     if !backend.is_supported() {
         return Err(Error::UnsupportedBackend(backend.to_string()));
     }
-    let mut rng = rand::rng();
-    let evaluator = Evaluator::new(Catalog::new(row_count, rng.random())?, backend);
-    let mut benchmark = Benchmark { evaluator, rng, block_samples_ns: Vec::new() };
-    let (phones, keygen_ns) = benchmark.generate_phones()?;
-    let update_ns_per_row = benchmark.measure_updates(&phones[..UPDATE_BATCH_SIZE])?;
-    let verify_ns_per_row = benchmark.measure_checks(&phones[..UPDATE_BATCH_SIZE])?;
-    let fetch_ns_per_row = benchmark.measure_fetches(&phones)?;
-    let aes_block_ns = find_median(benchmark.block_samples_ns);
+    let evaluator = Evaluator::new(Catalog::new(row_count, rand::random())?, backend);
+    let create_benchmark =
+        |_| Benchmark { evaluator: &evaluator, phones: Vec::new(), block_samples_ns: RefCell::default() };
+    let mut benchmarks: Vec<_> = (0..thread_count.get()).map(create_benchmark).collect();
+    let keygen_ns = measure_median(&mut benchmarks, Benchmark::generate_phones)?;
+    let update_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_updates)?;
+    let verify_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_checks)?;
+    let fetch_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_fetches)?;
+    let aes_block_ns =
+        find_median(benchmarks.into_iter().flat_map(|benchmark| benchmark.block_samples_ns.into_inner()).collect());
     Ok(Report {
         update_ns_per_row,
         verify_ns_per_row,
@@ -71,6 +80,7 @@ pub fn run_benchmark(row_count: u32, backend: Backend) -> Result<Report, Error> 
         fetch_batch_size: FETCH_BATCH_SIZE,
         backend: backend.to_string(),
         row_count,
+        thread_count: thread_count.get(),
         aes_block_ns,
         update_blocks_per_row: update_ns_per_row / aes_block_ns,
         verify_blocks_per_row: verify_ns_per_row / aes_block_ns,
@@ -95,18 +105,21 @@ struct Phone {
     decoder: FetchDecoder,
 }
 
-struct Benchmark {
-    evaluator: Evaluator,
-    rng: ThreadRng,
-    block_samples_ns: Vec<f64>,
+/// One thread's state.
+struct Benchmark<'a> {
+    evaluator: &'a Evaluator,
+    phones: Vec<Phone>,
+    block_samples_ns: RefCell<Vec<f64>>,
 }
 
-impl Benchmark {
-    /// Also returns the median time for one phone, in nanoseconds.
-    fn generate_phones(&mut self) -> Result<(Vec<Phone>, f64), Error> {
-        let (row_count, catalog, rng) = (self.row_count(), self.evaluator.catalog(), &mut self.rng);
-        let (mut phones, mut samples) = (Vec::new(), Vec::new());
-        for _ in 0..FETCH_BATCH_SIZE {
+/// Times in nanoseconds.
+type Samples = Result<Vec<f64>, Error>;
+
+impl Benchmark<'_> {
+    fn generate_phones(&mut self) -> Samples {
+        let (row_count, catalog, rng) = (self.row_count(), self.evaluator.catalog(), &mut rand::rng());
+        let mut samples = Vec::new();
+        for _ in 0..UPDATE_BATCH_SIZE.max(FETCH_BATCH_SIZE) {
             let sample = rand::seq::index::sample(rng, row_count, row_count.min(MAX_ROWS));
             let indices: Vec<u32> = sample.iter().map(|index| index as u32).collect();
             let rows: Vec<(u32, Row)> = indices.iter().map(|&row| (row, rng.random())).collect();
@@ -114,14 +127,15 @@ impl Benchmark {
             let (fetch, decoder) = generate_fetch(catalog, &indices, rng)?;
             let (update, _) = generate_update(catalog, &rows, rng)?;
             samples.push(start.elapsed().as_nanos() as f64);
-            phones.push(Phone { rows, update, fetch, decoder });
+            self.phones.push(Phone { rows, update, fetch, decoder });
         }
-        Ok((phones, find_median(samples)))
+        Ok(samples)
     }
 
-    fn measure_updates(&mut self, phones: &[Phone]) -> Result<f64, Error> {
-        // Nonzero, so that the pages are mapped before the timing starts.
-        let mut sums = PARTIES.map(|_| vec![[1; LANE_COUNT]; self.row_count()]);
+    fn measure_updates(&mut self) -> Samples {
+        let phones = &self.phones[..UPDATE_BATCH_SIZE];
+        let mut tables = [allocate_table(self.row_count())?, allocate_table(self.row_count())?];
+        let mut sums: [&mut [Row]; 2] = tables.each_mut().map(|table| bytemuck::cast_slice_mut(table));
         let mut samples = Vec::new();
         for _ in list_repetitions() {
             for (party, sum) in PARTIES.into_iter().zip(&mut sums) {
@@ -139,13 +153,13 @@ impl Benchmark {
             }
             verify_result("update", sums[0] == sums[1])?;
         }
-        Ok(find_median(samples))
+        Ok(samples)
     }
 
-    fn measure_checks(&mut self, phones: &[Phone]) -> Result<f64, Error> {
-        let challenge = self.evaluator.prepare_challenge(&self.rng.random());
+    fn measure_checks(&mut self) -> Samples {
+        let challenge = self.evaluator.prepare_challenge(&rand::random());
         let mut samples = Vec::new();
-        for phone in phones {
+        for phone in &self.phones {
             let [leader, helper] = PARTIES.map(|party| {
                 self.time_per_row(1, &mut samples, |evaluator| {
                     decode_update(evaluator, party, phone)
@@ -155,12 +169,14 @@ impl Benchmark {
             let (leader, helper) = (leader?, helper?);
             verify_result("sparsity check", leader.finish(&helper.opening()) == helper.finish(&leader.opening()))?;
         }
-        Ok(find_median(samples))
+        Ok(samples)
     }
 
-    fn measure_fetches(&mut self, phones: &[Phone]) -> Result<f64, Error> {
-        let mut model: Vec<Row> = vec![[0; LANE_COUNT]; self.row_count()];
-        self.rng.fill_bytes(bytemuck::cast_slice_mut(&mut model));
+    fn measure_fetches(&mut self) -> Samples {
+        let phones = &self.phones[..FETCH_BATCH_SIZE];
+        let mut table = allocate_table(self.row_count())?;
+        rand::rng().fill_bytes(&mut table);
+        let model: &[Row] = bytemuck::cast_slice(&table);
         let mut samples = Vec::new();
         for _ in list_repetitions() {
             let [leader, helper] = PARTIES.map(|party| {
@@ -169,7 +185,7 @@ impl Benchmark {
                         FetchKey::decode(evaluator.catalog(), party, &fetch.public_share, fetch.secret_share(party))
                     };
                     let keys: Result<Vec<_>, _> = phones.iter().map(decode_fetch).collect();
-                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, &[bytemuck::cast_slice(&model)]))
+                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, &[&table]))
                 })
             });
             for ((phone, leader), helper) in phones.iter().zip(leader?).zip(helper?) {
@@ -178,26 +194,42 @@ impl Benchmark {
                 verify_result("fetch", phone.decoder.decode(&answer)?.into_iter().eq(expected))?;
             }
         }
-        Ok(find_median(samples))
+        Ok(samples)
     }
 
     /// Appends the time of `operation` for each (key, row) to `samples`, and samples the block time.
-    fn time_per_row<T>(
-        &mut self,
-        key_count: usize,
-        samples: &mut Vec<f64>,
-        operation: impl FnOnce(&Evaluator) -> T,
-    ) -> T {
+    fn time_per_row<T>(&self, key_count: usize, samples: &mut Vec<f64>, operation: impl FnOnce(&Evaluator) -> T) -> T {
         let start = Instant::now();
-        let result = operation(&self.evaluator);
+        let result = operation(self.evaluator);
         samples.push(start.elapsed().as_nanos() as f64 / (key_count * self.row_count()) as f64);
-        self.block_samples_ns.push(measure_block_time(self.evaluator.backend()));
+        self.block_samples_ns.borrow_mut().push(measure_block_time(self.evaluator.backend()));
         result
     }
 
     fn row_count(&self) -> usize {
         self.evaluator.catalog().row_count() as usize
     }
+}
+
+/// Runs `measure` on a thread for each of `benchmarks`, and returns the median of all samples.
+fn measure_median<'a>(
+    benchmarks: &mut [Benchmark<'a>],
+    measure: fn(&mut Benchmark<'a>) -> Samples,
+) -> Result<f64, Error> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = benchmarks.iter_mut().map(|benchmark| scope.spawn(move || measure(benchmark))).collect();
+        let samples = threads.into_iter().map(|thread| thread.join().expect("a benchmark thread panicked"));
+        Ok(find_median(samples.collect::<Result<Vec<_>, _>>()?.concat()))
+    })
+}
+
+/// Returns `row_count` rows on huge pages where the system has them, like a worker's, with every page mapped.
+fn allocate_table(row_count: usize) -> Result<MmapMut, Error> {
+    let mut table = MmapMut::map_anon(row_count * ROW_BYTES).map_err(|_| Error::OutOfMemory { row_count })?;
+    #[cfg(target_os = "linux")]
+    let _ = table.advise(memmap2::Advice::HugePage);
+    table.fill(1);
+    Ok(table)
 }
 
 fn list_repetitions() -> impl Iterator<Item = usize> {

@@ -51,6 +51,12 @@ pub enum Error {
     /// The benchmark computed a wrong result.
     #[error("the benchmark's {0} result is incorrect")]
     IncorrectResult(&'static str),
+    /// The benchmark could not allocate a table.
+    #[error("cannot allocate a table of {row_count} rows")]
+    OutOfMemory {
+        /// Rows in the table.
+        row_count: usize,
+    },
 }
 
 fn list_backend_names() -> String {

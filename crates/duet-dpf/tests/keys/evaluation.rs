@@ -94,8 +94,8 @@ fn rows_beyond_the_catalog_are_never_evaluated() {
 
 #[test]
 fn the_benchmark_verifies_its_results() {
-    let report = bench::run_benchmark(777, Backend::detect()).unwrap();
-    assert_eq!((report.row_count, report.backend.parse()), (777, Ok(Backend::detect())));
+    let report = bench::run_benchmark(777, Backend::detect(), 2.try_into().unwrap()).unwrap();
+    assert_eq!((report.row_count, report.thread_count, report.backend.parse()), (777, 2, Ok(Backend::detect())));
 }
 
 fn read_row(model: &[u8], row: u32) -> Row {
