@@ -72,7 +72,7 @@ impl<V: Vector> Prefix<V> {
             }
         });
         for index in 0..COUNT {
-            sums[FIRST + index] = sums[FIRST + index].add_lanes(blocks[index].finish_aes(keys, states));
+            sums[FIRST + index] = blocks[index].finish_aes(keys, states).add_lanes(sums[FIRST + index]);
         }
     }
 }
