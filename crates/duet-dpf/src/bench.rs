@@ -8,6 +8,7 @@ use memmap2::MmapMut;
 use rand::{Rng, RngExt};
 use serde::Serialize;
 
+use crate::huge_pages::map_huge_pages;
 use crate::kernels::EncryptBlocks;
 use crate::{
     Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, FetchKey, KeyShares, MAX_ROWS, Party,
@@ -135,7 +136,8 @@ impl Benchmark<'_> {
     fn measure_updates(&mut self) -> Samples {
         let phones = &self.phones[..UPDATE_BATCH_SIZE];
         let mut tables = [allocate_table(self.row_count())?, allocate_table(self.row_count())?];
-        let mut sums: [&mut [Row]; 2] = tables.each_mut().map(|table| bytemuck::cast_slice_mut(table));
+        let mut sums: [&mut [Row]; 2] =
+            tables.each_mut().map(|table| bytemuck::cast_slice_mut(&mut table[..self.row_count() * ROW_BYTES]));
         let mut samples = Vec::new();
         for _ in list_repetitions() {
             for (party, sum) in PARTIES.into_iter().zip(&mut sums) {
@@ -174,9 +176,10 @@ impl Benchmark<'_> {
 
     fn measure_fetches(&mut self) -> Samples {
         let phones = &self.phones[..FETCH_BATCH_SIZE];
-        let mut table = allocate_table(self.row_count())?;
-        rand::rng().fill_bytes(&mut table);
-        let model: &[Row] = bytemuck::cast_slice(&table);
+        let mut memory = allocate_table(self.row_count())?;
+        let table = &mut memory[..self.row_count() * ROW_BYTES];
+        rand::rng().fill_bytes(table);
+        let model: &[Row] = bytemuck::cast_slice(table);
         let mut samples = Vec::new();
         for _ in list_repetitions() {
             let [leader, helper] = PARTIES.map(|party| {
@@ -185,7 +188,7 @@ impl Benchmark<'_> {
                         FetchKey::decode(evaluator.catalog(), party, &fetch.public_share, fetch.secret_share(party))
                     };
                     let keys: Result<Vec<_>, _> = phones.iter().map(decode_fetch).collect();
-                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, &[&table]))
+                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, &[table]))
                 })
             });
             for ((phone, leader), helper) in phones.iter().zip(leader?).zip(helper?) {
@@ -223,11 +226,9 @@ fn measure_median<'a>(
     })
 }
 
-/// Returns `row_count` rows on huge pages where the system has them, like a worker's, with every page mapped.
+/// Returns at least `row_count` rows on huge pages, like a worker's, with every page mapped.
 fn allocate_table(row_count: usize) -> Result<MmapMut, Error> {
-    let mut table = MmapMut::map_anon(row_count * ROW_BYTES).map_err(|_| Error::OutOfMemory { row_count })?;
-    #[cfg(target_os = "linux")]
-    let _ = table.advise(memmap2::Advice::HugePage);
+    let mut table = map_huge_pages(row_count * ROW_BYTES).map_err(|_| Error::OutOfMemory { row_count })?;
     table.fill(1);
     Ok(table)
 }

@@ -29,6 +29,7 @@ mod error;
 mod evaluator;
 mod fetch;
 mod field;
+mod huge_pages;
 mod kernels;
 mod pool;
 mod prg;

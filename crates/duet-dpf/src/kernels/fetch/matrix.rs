@@ -7,7 +7,7 @@
 use bytemuck::Zeroable;
 
 use super::order::{Bucket, OrderCache, RUN_BUCKETS, RowOrder};
-use super::selections::Selections;
+use super::selections::{PairBits, Selections};
 use super::sums::{GROUP_ROWS, Group, Sums};
 use super::{FetchScratch, Model, RowBytes};
 use crate::blocks::CACHE_LINE_BYTES;
@@ -49,7 +49,13 @@ pub(super) fn answer_fetches<V: Vector>(
 #[inline(always)]
 fn add_chunk<V: Vector>(sums: &mut Sums<V>, chunk: Model, selections: &Selections, order: &RowOrder) {
     let padding = (&[0; ROW_BYTES], &0);
-    let mut window = Window { chunk, selections, order, entries: [padding; WINDOW_ROWS], end: 0 };
+    let mut window = Window {
+        chunk,
+        bits: selections.get_pair_bits(order.pair),
+        offsets: &order.offsets,
+        entries: [padding; WINDOW_ROWS],
+        end: 0,
+    };
     let mut groups = [Group { rows: [padding.0; GROUP_ROWS], matrices: Zeroable::zeroed() }; PART_ROWS / GROUP_ROWS];
     let mut later_rows = [padding.0; PART_ROWS];
     for _ in 0..PREFETCH_DISTANCE_ROWS {
@@ -78,11 +84,12 @@ fn add_chunk<V: Vector>(sums: &mut Sums<V>, chunk: Model, selections: &Selection
     }
 }
 
-/// A ring buffer with the rows and the selection bits of the entries of `order` before `end`.
+/// A ring buffer with the rows and the selection bits of the sorted entries before `end`.
 struct Window<'a> {
     chunk: Model<'a>,
-    selections: &'a Selections,
-    order: &'a RowOrder,
+    bits: PairBits<'a>,
+    /// The offsets of all entries.
+    offsets: &'a [u32],
     entries: [(&'a RowBytes, &'a Block); WINDOW_ROWS],
     end: usize,
 }
@@ -94,13 +101,14 @@ impl<'a> Window<'a> {
     /// overlap.
     #[inline(always)]
     fn advance<V: Vector>(&mut self, rows: &mut [&'a RowBytes]) {
-        let offsets = self.order.offsets.get(self.end..).unwrap_or_default();
+        let (chunk, bits) = (self.chunk, self.bits);
+        let offsets = self.offsets.get(self.end..).unwrap_or_default();
         for line in 0..size_of::<[u32; PART_ROWS]>() / CACHE_LINE_BYTES {
             V::prefetch(offsets.as_ptr().wrapping_add(PART_ROWS).wrapping_byte_add(line * CACHE_LINE_BYTES));
         }
         for (index, (row, &offset)) in rows.iter_mut().zip(offsets).enumerate() {
-            *row = self.chunk.get_row(offset as usize);
-            let key_bits = self.selections.get_key_bits(offset as usize, self.order.pair);
+            *row = chunk.get_row(offset as usize);
+            let key_bits = bits.get_key_bits(offset as usize);
             self.entries[(self.end + index) % WINDOW_ROWS] = (row, key_bits);
         }
         for entry in self.end..self.end + rows.len() {

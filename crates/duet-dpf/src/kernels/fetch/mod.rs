@@ -13,7 +13,7 @@ use std::ops::Range;
 pub(crate) use self::order::OrderCache;
 use self::selections::Selections;
 use super::{Kernel, Vector};
-use crate::blocks::AlignedBlocks;
+use crate::huge_pages::MappedBlocks;
 use crate::slots::Candidates;
 use crate::{FetchKey, ROW_BYTES, TILE_ROWS};
 
@@ -27,7 +27,7 @@ type RowBytes = [u8; ROW_BYTES];
 pub(crate) struct FetchScratch {
     selections: Selections,
     /// The answers while they are summed. All zero between calls.
-    sums: AlignedBlocks,
+    sums: MappedBlocks,
 }
 
 pub(crate) struct AnswerFetches<'a> {

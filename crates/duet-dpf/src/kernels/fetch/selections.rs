@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use super::order::PAIR_COUNT;
-use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE};
+use crate::blocks::BLOCKS_PER_LINE;
 use crate::fetch::{BITS_PER_ROW, ROWS_PER_LEAF};
+use crate::huge_pages::MappedBlocks;
 use crate::kernels::tree::{MAX_GROUP_NODES, TreeExpander, expand_nodes};
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::Block;
@@ -21,7 +22,7 @@ const _: () = assert!(FETCH_BATCH_SIZE == u64::BITS as usize && BITS_PER_ROW == 
 #[derive(Default)]
 pub(super) struct Selections {
     expander: TreeExpander,
-    blocks: AlignedBlocks,
+    blocks: MappedBlocks,
     stride: usize,
 }
 
@@ -81,10 +82,24 @@ impl Selections {
         }
     }
 
-    /// After the transposition, returns the keys' bits for `row`: one 64-bit half for each table of pair `pair`. The
-    /// bits of absent keys are arbitrary.
+    /// Returns the result of the transposition for the tables of pair `pair`.
     #[inline(always)]
-    pub(super) fn get_key_bits(&self, row: usize, pair: usize) -> &Block {
-        &self.blocks[(row % ROWS_PER_LEAF * PAIR_COUNT + pair) * self.stride + row / ROWS_PER_LEAF]
+    pub(super) fn get_pair_bits(&self, pair: usize) -> PairBits<'_> {
+        PairBits { blocks: &self.blocks[pair * self.stride..], row_stride: PAIR_COUNT * self.stride }
+    }
+}
+
+/// Every key's selection bits for one pair of tables.
+#[derive(Clone, Copy)]
+pub(super) struct PairBits<'a> {
+    blocks: &'a [Block],
+    row_stride: usize,
+}
+
+impl<'a> PairBits<'a> {
+    /// Returns one 64-bit half for each table, with a bit for each key. The bits of absent keys are arbitrary.
+    #[inline(always)]
+    pub(super) fn get_key_bits(self, row: usize) -> &'a Block {
+        &self.blocks[row % ROWS_PER_LEAF * self.row_stride + row / ROWS_PER_LEAF]
     }
 }

@@ -2,7 +2,8 @@
 
 use super::RowBytes;
 use crate::ROW_BYTES;
-use crate::blocks::{AlignedBlocks, CACHE_LINE_BYTES};
+use crate::blocks::CACHE_LINE_BYTES;
+use crate::huge_pages::MappedBlocks;
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::{BLOCK_BYTES, Block};
 use crate::slots::SLOT_COUNT;
@@ -33,7 +34,7 @@ impl<'a, V: Vector> Sums<'a, V> {
 
     /// `storage` is all zero.
     #[inline(always)]
-    pub(super) fn new(storage: &'a mut AlignedBlocks, key_count: usize) -> Self {
+    pub(super) fn new(storage: &'a mut MappedBlocks, key_count: usize) -> Self {
         let blocks = storage.reserve(SLOT_COUNT * key_count.div_ceil(8) * Self::OCTET_VECTORS * V::WIDTH);
         Self { vectors: bytemuck::cast_slice_mut(blocks), key_count }
     }

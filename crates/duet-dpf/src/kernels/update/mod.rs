@@ -12,6 +12,7 @@ use self::parents::Frontiers;
 use super::sort::SortedRows;
 use super::{Kernel, Vector};
 use crate::blocks::AlignedBlocks;
+use crate::huge_pages::MappedBlocks;
 use crate::slots::{Candidates, TABLE_COUNT};
 use crate::{Row, UPDATE_BATCH_SIZE, UPDATE_RANGE_ROWS, UpdateKey};
 
@@ -28,7 +29,7 @@ const _: () = assert!(UPDATE_BATCH_SIZE == 2 * WORD_KEYS);
 pub(crate) struct UpdateScratch {
     frontiers: Frontiers,
     /// A span's parents and sums in the first phase, and one plane of payload sums in the second.
-    blocks: AlignedBlocks,
+    blocks: MappedBlocks,
     /// For each word of keys and each row of the chunk, a lane for each table, with a bit for each key.
     controls: [AlignedBlocks; 2],
     /// For each table, the row offsets and their lanes of `controls`.

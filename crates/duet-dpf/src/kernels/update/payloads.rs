@@ -5,7 +5,7 @@
 //! constant time and no address depends on its indices.
 
 use super::{UpdateScratch, WORD_KEYS};
-use crate::blocks::PLANE_BLOCKS;
+use crate::blocks::{CACHE_LINE_BYTES, PLANE_BLOCKS};
 use crate::kernels::vector::{MAX_WIDTH, Vector, unroll};
 use crate::prg::{Block, ROW_BLOCKS};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_SIZE};
@@ -13,7 +13,7 @@ use crate::{LANE_COUNT, Row, UPDATE_BATCH_SIZE, UpdateKey};
 
 /// A lookup covers at least two keys.
 const MAX_LOOKUP_COUNT: usize = UPDATE_BATCH_SIZE / 2;
-/// Covers the latency of main memory while a plane is added to the accumulator.
+/// Covers the latency of main memory for the accumulator and the sorted rows.
 const PREFETCH_DISTANCE_ROWS: usize = 48;
 /// A slot's lookups outlast the latency of main memory, so the next cache line of each key is early enough.
 const PREFETCH_DISTANCE_LINES: usize = 1;
@@ -72,6 +72,12 @@ fn add_plane<V: Vector, const BLOCKS: usize>(
         build_tables(&planes, slot, tables);
         let rows = scratch.sorted_rows[table].rows[range.clone()].chunks_exact(V::LANE_COUNT);
         for (rows, controls) in rows.zip(scratch.sorted_rows[table].key_bits[range].chunks_exact(V::LANE_COUNT)) {
+            for line in 0..size_of_val(controls).div_ceil(CACHE_LINE_BYTES) {
+                V::prefetch(
+                    controls.as_ptr().wrapping_add(PREFETCH_DISTANCE_ROWS).wrapping_byte_add(line * CACHE_LINE_BYTES),
+                );
+            }
+            V::prefetch(rows.as_ptr().wrapping_add(2 * PREFETCH_DISTANCE_ROWS));
             if BLOCKS == PLANE_BLOCKS {
                 for &row in rows {
                     V::prefetch(sums.as_ptr().wrapping_add(row.into()));
