@@ -188,7 +188,7 @@ impl Benchmark<'_> {
                         FetchKey::decode(evaluator.catalog(), party, &fetch.public_share, fetch.secret_share(party))
                     };
                     let keys: Result<Vec<_>, _> = phones.iter().map(decode_fetch).collect();
-                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, &[table]))
+                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, table))
                 })
             });
             for ((phone, leader), helper) in phones.iter().zip(leader?).zip(helper?) {

@@ -78,25 +78,20 @@ impl Evaluator {
         });
     }
 
-    /// Returns each key's partial answer over the rows in `shards`, which are consecutive from `first_row`.
+    /// Returns each key's partial answer over `rows`, the little-endian rows of the model from `first_row`.
     ///
-    /// A shard holds little-endian rows. The XOR of the partial answers over all rows is the operator's answer.
-    /// Fastest with [`FETCH_BATCH_SIZE`] keys, 200,000 rows or more on huge pages, and the same ranges as earlier calls.
+    /// The XOR of the partial answers over all rows is the operator's answer. Fastest with [`FETCH_BATCH_SIZE`] keys,
+    /// 250,000 rows or more on huge pages, and the same ranges as in earlier calls.
     ///
     /// # Panics
-    /// If `first_row` or the row count of a shard before the last is not a multiple of [`TILE_ROWS`], a shard holds
-    /// a partial row, or the rows extend beyond the catalog.
-    pub fn answer_fetches(&self, keys: &[FetchKey], first_row: u32, shards: &[&[u8]]) -> Vec<Vec<u8>> {
-        assert!(shards.iter().all(|shard| shard.len().is_multiple_of(ROW_BYTES)), "a shard holds a partial row");
-        let tiles: Vec<_> = shards.iter().flat_map(|shard| shard.as_chunks().0.chunks(TILE_ROWS)).collect();
-        assert!(
-            tiles.iter().rev().skip(1).all(|tile| tile.len() == TILE_ROWS),
-            "the row count of a shard before the last is not a multiple of {TILE_ROWS}"
-        );
-        let first_row = self.validate_range(first_row, tiles.iter().map(|tile| tile.len()).sum());
+    /// If `first_row` is not a multiple of [`TILE_ROWS`], the last row is partial, or the rows extend beyond the
+    /// catalog.
+    pub fn answer_fetches(&self, keys: &[FetchKey], first_row: u32, rows: &[u8]) -> Vec<Vec<u8>> {
+        let (rows, partial_row) = rows.as_chunks::<ROW_BYTES>();
+        assert!(partial_row.is_empty(), "rows ends with a partial row of {} bytes", partial_row.len());
+        let first_row = self.validate_range(first_row, rows.len());
         self.fetch_scratch.lend_value(|scratch| {
-            let (candidates, orders, model) =
-                (&self.candidates, &self.fetch_orders, Model { first_row, tiles: &tiles });
+            let (candidates, orders, model) = (&self.candidates, &self.fetch_orders, Model { first_row, rows });
             let answer_batch =
                 |keys| self.backend.run_kernel(AnswerFetches { candidates, orders, keys, model, scratch });
             keys.chunks(FETCH_BATCH_SIZE).flat_map(answer_batch).collect()

@@ -98,7 +98,7 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
             })
         } else {
             FetchKey::decode(&catalog, party, &parts[0], &parts[1])
-                .map(|key| evaluator.answer_fetches(&[key], 0, &[&model]).len())
+                .map(|key| evaluator.answer_fetches(&[key], 0, &model).len())
         };
         assert_eq!(matches!(result, Err(Error::InvalidLength { .. })), is_resized, "case={case}");
         accepted_count += result.unwrap_or(0);

@@ -58,6 +58,22 @@ fn batches_span_several_chunks_and_levels() {
 }
 
 #[test]
+fn a_fetch_spans_full_chunks_with_new_and_cached_row_orders() {
+    // Two chunks of the largest size, in which some buckets exceed the 64 rows that are added at once.
+    let mut fixture = Fixture::new(640 * TILE_ROWS as u32);
+    let (evaluator, model) = (fixture.build_fastest_evaluator(), fixture.generate_model());
+    let shares = generate_fetch(&fixture.catalog, &[5], &mut fixture.rng).unwrap().0;
+    let expected = fixture.reference.answer_fetch(Party::Leader, &shares.public_share, &shares.leader_share, &model);
+    let keys = [(); 3].map(|()| fixture.decode_fetch(Party::Leader, &shares));
+    for split in [0, 0, 7 * TILE_ROWS] {
+        let (head, tail) = model.split_at(split * ROW_BYTES);
+        let mut actual = evaluator.answer_fetches(&keys, 0, head).remove(2);
+        xor_bytes(&mut actual, &evaluator.answer_fetches(&keys, split as u32, tail)[2]);
+        assert!(actual == expected, "split={split}");
+    }
+}
+
+#[test]
 fn rows_without_an_assignment_are_dropped_and_reported() {
     // 300 rows whose slots all lie in the lower half of each table cannot all be assigned.
     let mut fixture = Fixture::new(20_000);
@@ -106,7 +122,7 @@ fn fetch_rows(fixture: &mut Fixture, model: &[u8], rows: &[u32]) -> Vec<Option<R
     let (shares, decoder) = generate_fetch(&fixture.catalog, rows, &mut fixture.rng).unwrap();
     let keys = PARTIES.map(|party| fixture.decode_fetch(party, &shares));
     let [mut answer, helper_answer] =
-        fixture.build_fastest_evaluator().answer_fetches(&keys, 0, &[model]).try_into().unwrap();
+        fixture.build_fastest_evaluator().answer_fetches(&keys, 0, model).try_into().unwrap();
     xor_bytes(&mut answer, &helper_answer);
     decoder.decode(&answer).unwrap()
 }
@@ -156,9 +172,8 @@ fn compare_fetches(fixture: &mut Fixture, party: Party, batch_sizes: &[usize]) {
         for evaluator in fixture.list_evaluators() {
             let split = choose_split(fixture);
             let (head, tail) = model.split_at(split * ROW_BYTES);
-            let shards: Vec<&[u8]> = tail.chunks(3 * TILE_ROWS * ROW_BYTES).collect();
-            let mut actual = evaluator.answer_fetches(&keys, 0, &[head]);
-            for (answer, part) in actual.iter_mut().zip(evaluator.answer_fetches(&keys, split as u32, &shards)) {
+            let mut actual = evaluator.answer_fetches(&keys, 0, head);
+            for (answer, part) in actual.iter_mut().zip(evaluator.answer_fetches(&keys, split as u32, tail)) {
                 xor_bytes(answer, &part);
             }
             assert!(actual == expected, "{evaluator:?} batch_size={batch_size} split={split}");

@@ -75,7 +75,7 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
                 [FetchKey::decode(&catalog, party, &fetch.public_share, fetch.secret_share(party)).unwrap()];
             let mut table = vec![[0; LANE_COUNT]; model.len()];
             evaluator.accumulate_updates(&update_keys, 0, &mut table);
-            let answer = evaluator.answer_fetches(&fetch_keys, 0, &[bytemuck::cast_slice(&model)]).remove(0);
+            let answer = evaluator.answer_fetches(&fetch_keys, 0, bytemuck::cast_slice(&model)).remove(0);
             (table, answer, evaluator.start_checks(&evaluator.prepare_challenge(&VERIFY_KEY), &update_keys).remove(0))
         });
 

@@ -45,7 +45,7 @@ impl Fixture {
         let (catalog, evaluator) = (self.deployment.get_catalog(), self.create_evaluator());
         let [(leader_answer, _), (mut answer, secret)] = PARTIES.map(|party| {
             let (key, secret) = request.open_fetch(catalog, party, &derive_opening_key(request, party)).unwrap();
-            (evaluator.answer_fetches(&[key], 0, &[&table]).remove(0), secret)
+            (evaluator.answer_fetches(&[key], 0, &table).remove(0), secret)
         });
         let secret = secret.unwrap();
         secret.apply_mask(&version.record, &mut answer);

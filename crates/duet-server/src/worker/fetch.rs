@@ -152,7 +152,7 @@ impl Worker {
             let table = model.table.read();
             let range_rows = table.len().div_ceil(worker.count_scan_ranges()).next_multiple_of(TILE_ROWS);
             let scan_range = |(range_index, rows): (usize, &[Row])| {
-                worker.evaluator.answer_fetches(&keys, (range_index * range_rows) as u32, &[bytemuck::cast_slice(rows)])
+                worker.evaluator.answer_fetches(&keys, (range_index * range_rows) as u32, bytemuck::cast_slice(rows))
             };
             let merge = |mut left: Vec<Vec<u8>>, right: Vec<Vec<u8>>| {
                 left.iter_mut().zip(&right).for_each(|(left, right)| xor_into(left, right));

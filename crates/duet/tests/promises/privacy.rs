@@ -84,7 +84,7 @@ async fn an_operators_view_is_independent_of_the_ratings() {
         compare("fetch answers", RequestKind::Fetch, &[1], &|fetch| {
             let (key, _) =
                 fetch.open_fetch(evaluator.catalog(), party, &cluster.derive_opening_key(party, fetch)).unwrap();
-            evaluator.answer_fetches(&[key], 0, &[bytemuck::cast_slice(&model)]).remove(0)
+            evaluator.answer_fetches(&[key], 0, bytemuck::cast_slice(&model)).remove(0)
         });
         check_logs(party, &groups);
     }

@@ -132,7 +132,7 @@ impl Operators {
         let [(leader_answer, _), (mut answer, secret)] = PARTIES.map(|party| {
             let opening_key = self.derive_opening_key(request, party);
             let (key, secret) = request.open_fetch(self.deployment.get_catalog(), party, &opening_key).unwrap();
-            (self.evaluator.answer_fetches(&[key], 0, &[&encode_rows(rows)]).remove(0), secret)
+            (self.evaluator.answer_fetches(&[key], 0, &encode_rows(rows)).remove(0), secret)
         });
         let secret = secret.unwrap();
         secret.apply_mask(&signed.record, &mut answer);

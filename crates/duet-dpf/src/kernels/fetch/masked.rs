@@ -23,9 +23,9 @@ pub(super) fn answer_fetches<V: Vector>(
     let answer_vectors = SLOT_COUNT * count_columns::<V>();
     let sums: &mut [V] = bytemuck::cast_slice_mut(sums.reserve(keys.len() * answer_vectors * V::WIDTH));
     for chunk in model.split_chunks(CHUNK_ROWS) {
-        let (range, rows) = (chunk.get_range(), chunk.tiles.iter().copied().flatten());
+        let range = chunk.get_range();
         selections.expand::<V>(candidates, keys, range.clone());
-        for (offset, (row, candidates)) in rows.zip(&candidates[range]).enumerate() {
+        for (offset, (row, candidates)) in chunk.rows.iter().zip(&candidates[range]).enumerate() {
             V::prefetch_row(row.as_ptr().wrapping_add(PREFETCH_DISTANCE_ROWS * ROW_BYTES));
             for key in 0..keys.len() {
                 let bits =

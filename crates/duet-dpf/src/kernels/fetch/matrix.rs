@@ -39,7 +39,7 @@ pub(super) fn answer_fetches<V: Vector>(
         selections.expand::<V>(candidates, keys, chunk.get_range());
         selections.transpose::<V>(keys.len());
         for order in orders.get_or_sort(candidates, chunk.get_range()).iter() {
-            add_chunk(&mut sums, chunk, selections, order);
+            add_chunk(&mut sums, chunk.rows, selections, order);
         }
     }
     sums.drain_answers()
@@ -47,7 +47,7 @@ pub(super) fn answer_fetches<V: Vector>(
 
 /// Adds the rows of `chunk` to their slots in the two tables of `order`.
 #[inline(always)]
-fn add_chunk<V: Vector>(sums: &mut Sums<V>, chunk: Model, selections: &Selections, order: &RowOrder) {
+fn add_chunk<V: Vector>(sums: &mut Sums<V>, chunk: &[RowBytes], selections: &Selections, order: &RowOrder) {
     let padding = (&[0; ROW_BYTES], &0);
     let mut window = Window {
         chunk,
@@ -86,7 +86,7 @@ fn add_chunk<V: Vector>(sums: &mut Sums<V>, chunk: Model, selections: &Selection
 
 /// A ring buffer with the rows and the selection bits of the sorted entries before `end`.
 struct Window<'a> {
-    chunk: Model<'a>,
+    chunk: &'a [RowBytes],
     bits: PairBits<'a>,
     /// The offsets of all entries.
     offsets: &'a [u32],
@@ -107,7 +107,7 @@ impl<'a> Window<'a> {
             V::prefetch(offsets.as_ptr().wrapping_add(PART_ROWS).wrapping_byte_add(line * CACHE_LINE_BYTES));
         }
         for (index, (row, &offset)) in rows.iter_mut().zip(offsets).enumerate() {
-            *row = chunk.get_row(offset as usize);
+            *row = &chunk[offset as usize];
             let key_bits = bits.get_key_bits(offset as usize);
             self.entries[(self.end + index) % WINDOW_ROWS] = (row, key_bits);
         }

@@ -57,25 +57,19 @@ impl Kernel for AnswerFetches<'_> {
 #[derive(Clone, Copy)]
 pub(crate) struct Model<'a> {
     pub(crate) first_row: usize,
-    /// Each but the last has [`TILE_ROWS`] rows.
-    pub(crate) tiles: &'a [&'a [RowBytes]],
+    pub(crate) rows: &'a [RowBytes],
 }
 
-impl<'a> Model<'a> {
-    /// Returns as few chunks of up to `max_rows` rows as possible, of about equal size.
+impl Model<'_> {
+    /// Returns as few chunks of up to `max_rows` rows as possible, of about equal size and starting at whole tiles.
     fn split_chunks(self, max_rows: usize) -> impl Iterator<Item = Self> {
-        let chunk_count = self.tiles.len().div_ceil(max_rows / TILE_ROWS);
-        let chunk_tiles = self.tiles.len().div_ceil(chunk_count.max(1)).max(1);
-        let first_rows = (self.first_row..).step_by(chunk_tiles * TILE_ROWS);
-        first_rows.zip(self.tiles.chunks(chunk_tiles)).map(|(first_row, tiles)| Self { first_row, tiles })
+        let row_count = self.rows.len().max(1);
+        let chunk_rows = row_count.div_ceil(row_count.div_ceil(max_rows)).next_multiple_of(TILE_ROWS);
+        let first_rows = (self.first_row..).step_by(chunk_rows);
+        first_rows.zip(self.rows.chunks(chunk_rows)).map(|(first_row, rows)| Self { first_row, rows })
     }
 
     fn get_range(&self) -> Range<usize> {
-        self.first_row..self.first_row + self.tiles.iter().map(|tile| tile.len()).sum::<usize>()
-    }
-
-    #[inline(always)]
-    fn get_row(&self, offset: usize) -> &'a RowBytes {
-        &self.tiles[offset / TILE_ROWS][offset % TILE_ROWS]
+        self.first_row..self.first_row + self.rows.len()
     }
 }
