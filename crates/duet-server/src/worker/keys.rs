@@ -124,15 +124,14 @@ impl Worker {
     ) -> Result<Vec<CheckState>, Failure> {
         let secrets = self.keys.get_secrets()?.clone();
         let check = move |worker: &Self| {
-            let check_group = |(version, keys): &(Version, Vec<UpdateKey>)| {
+            let check_one = |(version, key): &(Version, UpdateKey)| {
                 let cell = worker.keys.get_challenge_cell(*version);
                 let challenge = cell.get_or_init(|| {
                     worker.evaluator.prepare_challenge(&secrets.derive_verify_key(&worker.deployment, *version).0)
                 });
-                worker.evaluator.start_checks(challenge, keys)
+                worker.evaluator.start_checks(challenge, std::slice::from_ref(key))
             };
-            let max_group_size = keys.len().div_ceil(worker.compute.thread_count);
-            group_by_verify_key(keys, max_group_size).par_iter().flat_map_iter(check_group).collect()
+            keys.par_iter().flat_map_iter(check_one).collect()
         };
         Ok(self.compute(Priority::Check, check).await)
     }
@@ -158,31 +157,9 @@ impl Worker {
     }
 }
 
-/// Splits `keys`, in order, into groups that share a verify key. A group reads the challenge's table once.
-fn group_by_verify_key<T>(keys: Vec<(Version, T)>, max_group_size: usize) -> Vec<(Version, Vec<T>)> {
-    let get_index = WorkerSecrets::get_verify_key_index;
-    let mut groups: Vec<(Version, Vec<T>)> = Vec::new();
-    for (version, key) in keys {
-        match groups.last_mut() {
-            Some((first, group)) if group.len() < max_group_size && get_index(*first) == get_index(version) => {
-                group.push(key)
-            }
-            _ => groups.push((version, vec![key])),
-        }
-    }
-    groups
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_group_has_one_verify_key_and_keeps_the_order() {
-        let keys = [0, 1, 0, 10_000, 0].map(Version).into_iter().zip(0..).collect();
-        let expected = [(0, vec![0, 1]), (0, vec![2]), (10_000, vec![3]), (0, vec![4])];
-        assert_eq!(group_by_verify_key(keys, 2), expected.map(|(version, group)| (Version(version), group)));
-    }
 
     #[test]
     fn old_base_versions_do_not_evict_the_newest_challenge() {
