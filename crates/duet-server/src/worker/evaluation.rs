@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use duet_dpf::{TILE_ROWS, UPDATE_BATCH_SIZE, UpdateKey};
@@ -118,6 +119,11 @@ impl Accumulators {
     pub(super) fn has_backlog(&self) -> bool {
         let loaded_key_count: usize = self.rounds.lock().values().map(RoundState::count_loaded_keys).sum();
         loaded_key_count >= BACKLOG_KEY_COUNT || self.throughput.lock().is_assignment_late()
+    }
+
+    /// See [`Throughput::get_fetch_pause`].
+    pub(super) fn get_fetch_pause(&self) -> Duration {
+        self.throughput.lock().get_fetch_pause()
     }
 
     /// See [`Throughput::get_rate`].

@@ -43,6 +43,7 @@ impl Worker {
         let rows_per_thread = self.deployment.get_parameters().catalog_rows / self.compute.thread_count as u32;
         let linger = (LINGER_PER_ROW * rows_per_thread).min(MAX_LINGER);
         loop {
+            tokio::time::sleep(self.accumulators.get_fetch_pause()).await;
             let (jobs, slot) = batches.gather(FETCH_BATCH_SIZE, || linger, &slots).await?;
             tokio::spawn(self.clone().process_fetches(jobs, slot));
         }

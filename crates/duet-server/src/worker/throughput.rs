@@ -13,12 +13,15 @@ const RATE_SMOOTHING: f64 = 0.25;
 const LATE_ASSIGNMENT_DELAY: Duration = Duration::from_millis(500);
 /// Even without a wait, a segment's submission, block, report and order each take up to one pace.
 const ASSIGNMENT_PACE_COUNT: u32 = 4;
+/// Old batches are also assigned after a worker's loss, which must not stop fetches for long.
+const MAX_LATENESS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Throughput {
     /// The uploads per second during a pass, and the time of the last measurement.
     rate: Option<(f64, Instant)>,
-    is_assignment_late: bool,
+    /// How late the latest assignment was, if it was, and when it arrived.
+    late_assignment: Option<(Duration, Instant)>,
 }
 
 impl Throughput {
@@ -29,7 +32,13 @@ impl Throughput {
 
     /// Returns whether the latest batch had to wait for room in a queue.
     pub(super) fn is_assignment_late(&self) -> bool {
-        self.is_assignment_late
+        self.late_assignment.is_some()
+    }
+
+    /// Returns how long the next batch of fetches should wait. The pause grows with the backlog, until sessions start
+    /// only as fast as their uploads are evaluated.
+    pub(super) fn get_fetch_pause(&self) -> Duration {
+        self.late_assignment.map_or(Duration::ZERO, |(lateness, time)| lateness.saturating_sub(time.elapsed()))
     }
 
     /// Ignores a small pass, whose time is mostly the fixed cost of reading and writing the table.
@@ -44,7 +53,8 @@ impl Throughput {
 
     /// Records that a batch was assigned `segment_age` after this worker stored its segment.
     pub(super) fn record_assignment(&mut self, segment_age: Duration, pace: Duration) {
-        self.is_assignment_late = segment_age > LATE_ASSIGNMENT_DELAY + ASSIGNMENT_PACE_COUNT * pace;
+        let lateness = segment_age.checked_sub(LATE_ASSIGNMENT_DELAY + ASSIGNMENT_PACE_COUNT * pace);
+        self.late_assignment = lateness.map(|lateness| (lateness.min(MAX_LATENESS), Instant::now()));
     }
 
     fn get_current_rate(&self) -> Option<f64> {
@@ -73,6 +83,17 @@ mod tests {
         assert_eq!(throughput.get_rate(), 0);
         record_rate(&mut throughput, 10);
         assert_eq!(throughput.get_rate(), 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_fetch_pause_is_the_lateness_up_to_a_limit_and_ends_by_itself() {
+        let mut throughput = Throughput::default();
+        throughput.record_assignment(LATE_ASSIGNMENT_DELAY + MAX_LATENESS / 4, Duration::ZERO);
+        assert_eq!(throughput.get_fetch_pause(), MAX_LATENESS / 4);
+        throughput.record_assignment(Duration::from_secs(60), Duration::ZERO);
+        assert_eq!(throughput.get_fetch_pause(), MAX_LATENESS);
+        tokio::time::advance(MAX_LATENESS).await;
+        assert_eq!(throughput.get_fetch_pause(), Duration::ZERO);
     }
 
     #[test]
