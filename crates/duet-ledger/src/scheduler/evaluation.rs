@@ -13,9 +13,9 @@ use super::membership::{Membership, Worker};
 use super::storage::Storage;
 use crate::{AccumulatorReport, Assignment, BlobId, Chain, Order, Tally, WorkerId};
 
-/// One full pass over the accumulator in progress, and one waiting. A worker with less than one pass of an open round is
-/// idle, so it must have room to steal: otherwise a sealed batch without a holder could wait indefinitely.
-const MIN_QUEUE_UPLOADS: u32 = 2 * duet_dpf::UPDATE_BATCH_SIZE as u32;
+/// One full pass over the accumulator. A worker with less than this of an open round is idle, so it must have room to
+/// steal: otherwise a sealed batch without a holder could wait indefinitely.
+const PASS_UPLOADS: u32 = duet_dpf::UPDATE_BATCH_SIZE as u32;
 /// A queue also covers this much work beyond the round trip of a report and an order.
 const QUEUE_SLACK: Duration = Duration::from_millis(50);
 /// In an open round, a batch waits this long for a worker that stores it.
@@ -293,10 +293,14 @@ impl Queues {
         }
     }
 
-    /// Stealing costs a download, so it only tops up a queue that is about to run empty.
+    /// A queue has one pass in progress and one waiting. A slow worker's is shorter, because a publication waits for it to
+    /// empty. Stealing costs a download, so it only tops up a queue that is about to run empty.
     fn has_room(&self, worker: &Worker, is_stealing: bool) -> bool {
-        let length = MIN_QUEUE_UPLOADS + (self.get_rate(worker) * (self.round_trip + QUEUE_SLACK).as_secs_f64()) as u32;
-        !worker.is_draining && worker.queued_upload_count < if is_stealing { length / 2 } else { length }
+        let rate = self.get_rate(worker);
+        let waiting_count = f64::from(PASS_UPLOADS) * (rate / f64::from(self.median_rate)).min(1.0).powi(2);
+        let length = PASS_UPLOADS + (waiting_count + rate * (self.round_trip + QUEUE_SLACK).as_secs_f64()) as u32;
+        !worker.is_draining
+            && worker.queued_upload_count < if is_stealing { PASS_UPLOADS.max(length / 2) } else { length }
     }
 
     fn get_rate(&self, worker: &Worker) -> f64 {

@@ -25,6 +25,8 @@ use crate::api::PartialSum;
 
 /// The rows that one thread takes at a time. Half as many cost the kernel 5% more.
 const RANGE_ROWS: usize = 16 * TILE_ROWS;
+/// A pass over fewer rows delays a fetch by little, and deferring it would leave more to evaluate after the seal.
+const MIN_DEFERRED_ROWS: u32 = 1_000_000;
 /// One pass may be waiting at any load.
 const BACKLOG_KEY_COUNT: usize = 2 * UPDATE_BATCH_SIZE;
 
@@ -116,7 +118,7 @@ impl Accumulators {
     }
 
     /// Returns whether batches wait for evaluation, in the primary's queue or in this worker's.
-    pub(super) fn has_backlog(&self) -> bool {
+    fn has_backlog(&self) -> bool {
         let loaded_key_count: usize = self.rounds.lock().values().map(RoundState::count_loaded_keys).sum();
         loaded_key_count >= BACKLOG_KEY_COUNT || self.throughput.lock().is_assignment_late()
     }
@@ -185,7 +187,7 @@ impl Worker {
             };
             let indices: Vec<u32> = batches.iter().map(|batch| batch.index).collect();
             let pass_sum = sum.clone();
-            let is_urgent = round < get_open_round() || self.accumulators.has_backlog();
+            let is_urgent = round < get_open_round() || self.is_evaluation_first();
             let priority = if is_urgent { Priority::Evaluation } else { Priority::DeferredEvaluation };
             self.compute(priority, move |worker| worker.run_pass(&mut pass_sum.write(), batches)).await?;
             let is_sealed = round < get_open_round();
@@ -197,6 +199,11 @@ impl Worker {
                 }
             });
         }
+    }
+
+    /// Returns whether fetches yield to evaluation, rather than the reverse.
+    pub(super) fn is_evaluation_first(&self) -> bool {
+        self.deployment.get_parameters().catalog_rows < MIN_DEFERRED_ROWS || self.accumulators.has_backlog()
     }
 
     fn run_pass(&self, sum: &mut Sum, batches: Vec<LoadedBatch>) -> Result<()> {

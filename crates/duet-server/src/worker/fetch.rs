@@ -147,7 +147,7 @@ impl Worker {
 
     /// Returns this operator's answer to each key. Each thread scans one range of rows.
     async fn scan_model(self: &Arc<Self>, model: Arc<Model>, keys: Arc<Vec<FetchKey>>) -> Vec<Vec<u8>> {
-        let priority = if self.accumulators.has_backlog() { Priority::DeferredFetch } else { Priority::Fetch };
+        let priority = if self.is_evaluation_first() { Priority::DeferredFetch } else { Priority::Fetch };
         self.compute(priority, move |worker| {
             worker.metrics.record_batch("fetch", keys.len());
             let table = model.table.read();
