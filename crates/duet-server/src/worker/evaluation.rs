@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use duet_dpf::{TILE_ROWS, UPDATE_BATCH_SIZE, UpdateKey};
+use duet_dpf::{TILE_ROWS, UPDATE_BATCH_SIZE, UPDATE_RANGE_ROWS, UpdateKey};
 use duet_ledger::{AccumulatorReport, Assignment, BlobId, Event, Tally};
 use duet_protocol::{Request, RequestKind, Round};
 use parking_lot::{Mutex, RwLock};
@@ -23,8 +23,6 @@ use super::throughput::Throughput;
 use crate::Segment;
 use crate::api::PartialSum;
 
-/// The rows that one thread takes at a time. Half as many cost the kernel 5% more.
-const RANGE_ROWS: usize = 16 * TILE_ROWS;
 /// A pass over fewer rows delays a fetch by little, and deferring it would leave more to evaluate after the seal.
 const MIN_DEFERRED_ROWS: u32 = 1_000_000;
 /// One pass may be waiting at any load.
@@ -214,8 +212,9 @@ impl Worker {
         batches.iter().for_each(|batch| sum.tally += batch.tally);
         let keys: Vec<UpdateKey> = batches.into_iter().flat_map(|batch| batch.keys).collect();
         let start_time = Instant::now();
-        table.par_chunks_mut(RANGE_ROWS).with_max_len(1).enumerate().for_each(|(index, rows)| {
-            self.evaluator.accumulate_updates(&keys, (index * RANGE_ROWS) as u32, rows);
+        let range_rows = choose_range_rows(table.len(), self.compute.thread_count);
+        table.par_chunks_mut(range_rows).with_max_len(1).enumerate().for_each(|(index, rows)| {
+            self.evaluator.accumulate_updates(&keys, (index * range_rows) as u32, rows);
         });
         self.accumulators.throughput.lock().record_pass(keys.len(), start_time.elapsed());
         self.metrics.record_batch("upload", keys.len());
@@ -252,6 +251,12 @@ impl Worker {
     }
 }
 
+/// Returns the rows that a thread takes at a time: near the kernel's optimum, and an equal share for every thread.
+fn choose_range_rows(row_count: usize, thread_count: usize) -> usize {
+    let range_count = row_count.div_ceil(UPDATE_RANGE_ROWS).next_multiple_of(thread_count);
+    row_count.div_ceil(range_count).next_multiple_of(TILE_ROWS).max(UPDATE_RANGE_ROWS / 2)
+}
+
 #[cfg(test)]
 mod tests {
     use duet_protocol::{Party, UploadId};
@@ -284,6 +289,12 @@ mod tests {
         };
         let loaded: Vec<_> = (0..).zip(upload_counts).map(create_batch).collect();
         RoundState { pending: (0..loaded.len() as u32).collect(), loaded, ..RoundState::default() }
+    }
+
+    #[test]
+    fn ranges_divide_evenly_among_threads_unless_they_would_be_too_small() {
+        let count_ranges = |thread_count| 200_000_usize.div_ceil(choose_range_rows(200_000, thread_count));
+        assert_eq!([1, 4, 5, 64].map(count_ranges), [7, 8, 10, 13]);
     }
 
     #[test]
