@@ -3,6 +3,7 @@
 use std::fmt;
 
 use crate::field::multiply;
+use crate::huge_pages::MappedBlocks;
 use crate::kernels::{CheckTerms, ComputeWeights};
 use crate::prg::{context, derive_bytes};
 use crate::proof::DEGREE;
@@ -14,8 +15,9 @@ pub struct Challenge {
     folding_coefficient: u64,
     /// The point `z` to the powers 0 through [`DEGREE`].
     pub(crate) powers: Vec<u64>,
-    /// `1 / (z - row)` for each row.
-    pub(crate) weights: Vec<u64>,
+    row_count: usize,
+    /// Two weights in each block.
+    weights: MappedBlocks,
 }
 
 impl Challenge {
@@ -25,8 +27,15 @@ impl Challenge {
         // The top bit keeps the point distinct from every row index.
         let point = elements[0] | 1 << 63;
         let powers = std::iter::successors(Some(1), |&power| Some(multiply(power, point))).take(DEGREE + 1).collect();
-        let weights = backend.run_kernel(ComputeWeights { point, row_count });
-        Self { folding_coefficient: elements[1], powers, weights }
+        let mut weights = MappedBlocks::default();
+        let row_weights = &mut bytemuck::cast_slice_mut(weights.reserve(row_count.div_ceil(2)))[..row_count];
+        backend.run_kernel(ComputeWeights { point, weights: row_weights });
+        Self { folding_coefficient: elements[1], powers, row_count, weights }
+    }
+
+    /// Returns `1 / (z - row)` for each row.
+    pub(crate) fn get_weights(&self) -> &[u64] {
+        &bytemuck::cast_slice(&self.weights)[..self.row_count]
     }
 
     fn fold_halves(&self, [low, high]: [u64; 2]) -> u64 {
@@ -36,7 +45,7 @@ impl Challenge {
 
 impl fmt::Debug for Challenge {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Challenge").field("row_count", &self.weights.len()).finish_non_exhaustive()
+        formatter.debug_struct("Challenge").field("row_count", &self.row_count).finish_non_exhaustive()
     }
 }
 

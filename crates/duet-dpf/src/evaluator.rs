@@ -28,7 +28,7 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
-    /// Precomputes the slots of every row, which take 4 bytes a row.
+    /// Precomputes the slots of every row, which take 4 bytes a row. Fetches later cache 8 more.
     ///
     /// # Panics
     /// If this processor does not support `backend`.
@@ -108,7 +108,7 @@ impl Evaluator {
     /// # Panics
     /// If `challenge` was prepared for another row count.
     pub fn start_checks(&self, challenge: &Challenge, keys: &[UpdateKey]) -> Vec<CheckState> {
-        assert_eq!(challenge.weights.len(), self.catalog.row_count() as usize, "challenge has another row_count");
+        assert_eq!(challenge.get_weights().len(), self.catalog.row_count() as usize, "challenge has another row_count");
         let terms = self.check_scratch.lend_value(|expander| {
             self.backend.run_kernel(ComputeCheckTerms { candidates: &self.candidates, challenge, keys, expander })
         });

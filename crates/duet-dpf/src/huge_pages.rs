@@ -1,4 +1,4 @@
-//! Memory on huge pages, for buffers that are accessed at random. In a virtual machine a TLB miss takes 20 to 40 ns with
+//! Memory on huge pages, for large buffers. In a virtual machine a TLB miss takes 20 to 40 ns with
 //! huge pages, and 60 to 380 ns without.
 
 use std::alloc::{Layout, handle_alloc_error};
@@ -23,7 +23,7 @@ pub(crate) fn map_huge_pages(byte_count: usize) -> io::Result<MmapMut> {
     Ok(memory)
 }
 
-/// A large reusable buffer of blocks.
+/// A large buffer of blocks.
 #[derive(Default)]
 pub(crate) struct MappedBlocks(Option<MmapMut>);
 

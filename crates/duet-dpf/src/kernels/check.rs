@@ -33,7 +33,7 @@ impl Kernel for ComputeCheckTerms<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Vec<CheckTerms> {
-        let Challenge { powers, weights, .. } = self.challenge;
+        let (powers, weights) = (&self.challenge.powers, self.challenge.get_weights());
         let mut terms = Vec::with_capacity(self.keys.len());
         for UpdateKey { proof, .. } in self.keys {
             let [low, high] = &proof.numerators;

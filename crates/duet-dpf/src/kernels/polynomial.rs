@@ -39,28 +39,26 @@ impl Kernel for SumFractions<'_> {
 }
 
 /// Computes `1 / (point - row)` for each row, with one inversion (Montgomery's trick).
-pub(crate) struct ComputeWeights {
+pub(crate) struct ComputeWeights<'a> {
     pub(crate) point: u64,
-    pub(crate) row_count: usize,
+    pub(crate) weights: &'a mut [u64],
 }
 
-impl Kernel for ComputeWeights {
-    type Output = Vec<u64>;
+impl Kernel for ComputeWeights<'_> {
+    type Output = ();
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> Vec<u64> {
-        let mut weights = vec![0; self.row_count];
+    fn run<V: Vector>(self) {
         let mut product = 1;
-        for (row, weight) in weights.iter_mut().enumerate() {
+        for (row, weight) in self.weights.iter_mut().enumerate() {
             *weight = product;
             product = reduce(V::multiply_carryless(product, self.point ^ row as u64));
         }
         let mut inverse = invert(product);
-        for (row, weight) in weights.iter_mut().enumerate().rev() {
+        for (row, weight) in self.weights.iter_mut().enumerate().rev() {
             *weight = reduce(V::multiply_carryless(*weight, inverse));
             inverse = reduce(V::multiply_carryless(inverse, self.point ^ row as u64));
         }
-        weights
     }
 }
 
