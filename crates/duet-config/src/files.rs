@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use duet_protocol::Secret;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 const PUBLIC_MODE: u32 = 0o644;
 const PRIVATE_MODE: u32 = 0o600;
@@ -68,7 +69,7 @@ struct SecretFile {
 /// Reads a secret file, which only its owner may be able to read.
 pub fn read_secret(path: &Path) -> Result<Secret> {
     // A JSON error can quote the file, so it is not passed on.
-    let SecretFile { format_version, secret } = serde_json::from_str(&read_private(path)?)
+    let SecretFile { format_version, secret } = serde_json::from_str(&Zeroizing::new(read_private(path)?))
         .ok()
         .with_context(|| format!("{} is not a Duet secret file", path.display()))?;
     check_format_version(format_version, SECRET_FILE_VERSION).with_context(|| path.display().to_string())?;

@@ -4,6 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 /// Defines a public byte string of fixed length.
 macro_rules! define_bytes {
@@ -115,21 +116,25 @@ impl Digest {
     }
 }
 
-/// 32 bytes of key material, which `Debug` does not show.
-#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// 32 bytes of key material, which `Debug` does not show and which are overwritten when the value is dropped.
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ZeroizeOnDrop)]
 pub struct Secret(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Secret {
     /// Draws a secret from `rng`.
     pub fn generate(rng: &mut impl rand::CryptoRng) -> Self {
-        let mut bytes = [0; 32];
-        rng.fill_bytes(&mut bytes);
-        Self(bytes)
+        let mut secret = Self([0; 32]);
+        rng.fill_bytes(&mut secret.0);
+        secret
     }
 
     /// Derives an independent secret for `domain` and `context`.
     pub fn derive(&self, domain: crate::Domain, context: &impl BorshSerialize) -> Self {
-        Self(crate::hash_value(domain, &(self, context)).0)
+        let value = (domain as u8, self, context);
+        // A buffer that never grows leaves no copy of `self` in freed memory.
+        let mut input = Zeroizing::new(Vec::with_capacity(borsh::object_length(&value).unwrap_or_default()));
+        borsh::to_writer(&mut *input, &value).expect("contexts have a Borsh encoding");
+        Self(crate::hash_bytes(&input).0)
     }
 }
 

@@ -68,7 +68,7 @@ impl SealingKeys {
     }
 }
 
-/// An operator's HPKE private key.
+/// An operator's HPKE private key, which `hpke` overwrites when it is dropped.
 #[derive(Clone)]
 pub struct OpeningKey {
     private_key: <X25519HkdfSha256 as Kem>::PrivateKey,

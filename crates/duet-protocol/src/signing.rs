@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::Signer;
 use serde::{Deserialize, Serialize};
+use zeroize::ZeroizeOnDrop;
 
 use crate::ids::define_bytes;
 use crate::{Digest, Domain, Error, Secret, hash_value};
@@ -25,8 +26,8 @@ pub trait Signable: BorshSerialize {
     const NAME: &'static str;
 }
 
-/// An Ed25519 private key.
-#[derive(Clone)]
+/// An Ed25519 private key, which is overwritten when it is dropped.
+#[derive(Clone, ZeroizeOnDrop)]
 pub struct SigningKey(pub(crate) ed25519_dalek::SigningKey);
 
 impl SigningKey {
