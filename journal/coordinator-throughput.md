@@ -76,8 +76,8 @@ The first scenario had 20,000 rows, 50 to 300 ratings and a TLS handshake for ea
 carried only 2,100 such sessions a second: 10.8 ms of the servers' CPU and about 5 ms of the phone's. 100,000 sessions of
 30 s need 3,300. The slow run, with 3,400 offered, had acked 127,000 of 160,000 uploads after 81 s, and its largest worker
 was sampled at up to 687 MiB. It was stopped after 115 s. The machine was nearly idle for the last 25 s of that, and no
-further version was published. The likely cause is that delayed sessions were still in their 29 s of training; that was
-not confirmed.
+further version was published. [simulator.md](simulator.md#an-idle-period-under-overload) reproduces such a period at a smaller
+scale: delayed sessions were still in their training.
 
 At 2,048 rows a session still costs about 10 ms, because an upload shrinks only from 166 KB to 142 KB. The profile was
 flat: no symbol had 4%. With 5 to 20 ratings and shared connections, the machine just carries the rate, and that scenario

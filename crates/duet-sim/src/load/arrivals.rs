@@ -6,10 +6,11 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 use rand_distr::Exp1;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use super::Shard;
+use super::slots::{Slots, Step};
 use crate::random::{Stream, create_rng};
 use crate::scenario::{Pattern, Scenario};
 
@@ -25,7 +26,7 @@ pub(super) struct Arrivals {
     pattern: Pattern,
     rate_per_second: f64,
     burst_interval_seconds: f64,
-    slots: Arc<Semaphore>,
+    slots: Arc<Slots>,
     rng: ChaCha8Rng,
     origin: Instant,
     resumed_at: Instant,
@@ -34,7 +35,7 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(scenario: &Scenario, shard: Shard, slots: Arc<Semaphore>) -> Self {
+    pub fn new(scenario: &Scenario, shard: Shard, slots: Arc<Slots>) -> Self {
         Self {
             pattern: scenario.arrival.pattern,
             rate_per_second: scenario.arrival.rate_per_second / f64::from(shard.count),
@@ -51,7 +52,7 @@ impl Arrivals {
     pub async fn wait_for_arrival(&mut self) -> Arrival {
         let seconds = match self.pattern {
             Pattern::Closed => {
-                let slot = self.slots.clone().acquire_owned().await.ok();
+                let slot = Some(self.slots.acquire_slot(Step::Fetch).await);
                 return Arrival { time: Instant::now(), slot };
             }
             Pattern::Poisson => self.next_seconds,
@@ -81,7 +82,7 @@ mod tests {
     async fn open_arrivals_keep_their_mean_rate() {
         for (pattern, expected_time_counts) in [("poisson", 4000..=4000), ("burst", 19..=21)] {
             let scenario = parse_tables(&format!("[arrival]\npattern = '{pattern}'\nrate_per_second = 200")).unwrap();
-            let mut arrivals = Arrivals::new(&scenario, Shard { index: 0, count: 2 }, Arc::new(Semaphore::new(0)));
+            let mut arrivals = Arrivals::new(&scenario, Shard { index: 0, count: 2 }, Arc::new(Slots::new(0)));
             let mut times = HashSet::new();
             for _ in 0..4000 {
                 times.insert(arrivals.wait_for_arrival().await.time);

@@ -7,6 +7,7 @@ mod one_sided;
 mod plan;
 mod population;
 mod session;
+mod slots;
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -19,8 +20,8 @@ use duet_config::TokenIssuer;
 use duet_protocol::{Deployment, Round};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep_until};
 
 use self::arrivals::Arrivals;
@@ -29,6 +30,7 @@ pub use self::one_sided::OneSidedSender;
 use self::plan::SessionPlan;
 use self::population::Population;
 use self::session::SessionResult;
+use self::slots::Slots;
 use crate::history::UploadKind;
 use crate::random::{Stream, create_rng};
 use crate::ratings::RatingGenerator;
@@ -75,8 +77,8 @@ pub(crate) struct Load {
     connection: Connection,
     /// Carries the uploads that are cut off, which would otherwise make all phones avoid healthy workers.
     unreliable_connection: Connection,
-    /// One permit for each session that is not waiting.
-    slots: Arc<Semaphore>,
+    /// One slot for each session that is not waiting.
+    slots: Arc<Slots>,
     /// This shard's part of the scenario's uploads. With an `extra_round`, it limits only the sessions in progress.
     quota: AtomicU64,
     /// Ends the load if there are several shards.
@@ -110,7 +112,7 @@ impl Load {
             connection: Connection::new(target.deployment.clone(), options)?,
             unreliable_connection: Connection::new(target.deployment.clone(), options)?,
             target,
-            slots: Arc::new(Semaphore::new(slot_count)),
+            slots: Arc::new(Slots::new(slot_count)),
             quota: AtomicU64::new(shard.divide(scenario.get_upload_count())),
             late_count: AtomicU64::new(0),
         })
@@ -131,7 +133,8 @@ impl Load {
         let runtime = BackgroundRuntime(Some(builder.enable_all().build()?));
         let task = runtime.0.as_ref().expect("the runtime is taken only when it is dropped").spawn(async move {
             let mut sessions = JoinSet::new();
-            let result = Arc::new(self).start_sessions(&mut sessions, deadline).await;
+            // Otherwise the task yields to thousands of sessions after a few dozen arrivals, and falls behind the schedule.
+            let result = unconstrained(Arc::new(self).start_sessions(&mut sessions, deadline)).await;
             // A cancelled attempt records itself.
             sessions.shutdown().await;
             result

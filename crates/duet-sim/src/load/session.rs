@@ -11,7 +11,6 @@ use duet_model::{LANE_COUNT, Row};
 use duet_protocol::{Request, Round, UploadId};
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
 use super::Load;
@@ -19,6 +18,7 @@ use super::arrivals::Arrival;
 use super::interceptor::SessionInterceptor;
 use super::plan::SessionPlan;
 use super::population::{IdlePhone, count_reserved_sessions};
+use super::slots::Step;
 use crate::history::{Attempt, AttemptResult, UploadKind};
 use crate::recorder::wait_until;
 
@@ -48,7 +48,7 @@ impl Load {
     ) -> Result<SessionResult> {
         let mut _slot = match arrival.slot {
             Some(slot) => slot,
-            None => self.acquire_slot().await?,
+            None => self.slots.acquire_slot(Step::Fetch).await,
         };
         let uplink = self.scenario.phones.uplink_kbit_per_second;
         let interceptor = Arc::new(SessionInterceptor::new(self.recorder.clone(), plan, uplink));
@@ -72,7 +72,7 @@ impl Load {
                 wait_until(&self.recorder.open_round, |open_round| *open_round > round).await;
                 self.late_count.fetch_sub(1, Ordering::Relaxed);
             }
-            _slot = self.acquire_slot().await?;
+            _slot = self.slots.acquire_slot(Step::Upload).await;
         }
 
         let mut permit = None;
@@ -98,10 +98,6 @@ impl Load {
             (UploadKind::Valid, Some(round)) => SessionResult::Acked(idle, round),
             _ => SessionResult::create_unacked(plan),
         })
-    }
-
-    async fn acquire_slot(&self) -> Result<OwnedSemaphorePermit> {
-        Ok(self.slots.clone().acquire_owned().await?)
     }
 
     fn open_phone(&self, idle: &IdlePhone, interceptor: &Arc<SessionInterceptor>) -> Result<Phone> {
