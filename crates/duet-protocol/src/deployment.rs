@@ -134,6 +134,21 @@ pub struct Profile {
     pub parameters: Parameters,
 }
 
+impl Profile {
+    /// Returns a profile of the current format that has no addresses, token issuers or authority yet.
+    pub fn new(keys: OperatorKeys, parameters: Parameters) -> Self {
+        Self {
+            format_version: PROFILE_VERSION,
+            coordinators: Vec::new(),
+            endpoints: Vec::new(),
+            token_issuers: Vec::new(),
+            authority_pem: String::new(),
+            keys,
+            parameters,
+        }
+    }
+}
+
 /// Two matching profiles. This is all that a phone or an auditor trusts.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "ProfilePair", into = "ProfilePair")]

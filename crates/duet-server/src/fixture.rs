@@ -2,20 +2,12 @@
 
 use duet_ledger::{Directory, Member, WorkerInfo};
 use duet_protocol::{
-    Deployment, OperatorSecret, PROFILE_VERSION, Parameters, Profile, Request, RequestHeader, RequestKind, Secret,
-    Version, encode,
+    Deployment, OperatorSecret, Parameters, Profile, Request, RequestHeader, RequestKind, Secret, Version, encode,
 };
 
 pub(crate) fn create_deployment() -> Deployment {
-    let create_profile = |byte| Profile {
-        format_version: PROFILE_VERSION,
-        coordinators: Vec::new(),
-        endpoints: Vec::new(),
-        token_issuers: Vec::new(),
-        authority_pem: String::new(),
-        keys: OperatorSecret(Secret([byte; 32])).derive_public_keys(),
-        parameters: Parameters::new(1024, 1, 100),
-    };
+    let create_profile =
+        |byte| Profile::new(OperatorSecret(Secret([byte; 32])).derive_public_keys(), Parameters::new(1024, 1, 100));
     Deployment::new(create_profile(1), create_profile(2)).unwrap()
 }
 

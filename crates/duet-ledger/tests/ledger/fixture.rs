@@ -7,8 +7,8 @@ use duet_ledger::{
     SegmentId, Submission, Verdict,
 };
 use duet_protocol::{
-    Deployment, DeviceId, Digest, OperatorSecret, PROFILE_VERSION, Parameters, Party, Profile, Secret, Signed,
-    SigningKey, UploadId, Version, decode, encode, hash_bytes,
+    Deployment, DeviceId, Digest, OperatorSecret, Parameters, Party, Profile, Secret, Signed, SigningKey, UploadId,
+    Version, decode, encode, hash_bytes,
 };
 
 pub const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
@@ -30,15 +30,8 @@ impl Keys {
         let secrets = [1, 2].map(|byte| OperatorSecret(Secret([byte; 32])));
         let parameters = Parameters { max_staleness, ..Parameters::new(2000, min_round_size, MAX_ROUND_SIZE) };
         assert_eq!(parameters.get_shard_count(), SHARD_COUNT);
-        let [leader, helper] = secrets.each_ref().map(|secret| Profile {
-            format_version: PROFILE_VERSION,
-            coordinators: Vec::new(),
-            endpoints: Vec::new(),
-            token_issuers: Vec::new(),
-            authority_pem: String::new(),
-            keys: secret.derive_public_keys(),
-            parameters: parameters.clone(),
-        });
+        let [leader, helper] =
+            secrets.each_ref().map(|secret| Profile::new(secret.derive_public_keys(), parameters.clone()));
         let deployment = Arc::new(Deployment::new(leader, helper).unwrap());
         let receipt_key = secrets[1].derive_worker_secrets(&deployment, Party::Helper).derive_receipt_key();
         Self { deployment, identity_keys: secrets.map(|secret| secret.derive_identity_key()), receipt_key }

@@ -111,15 +111,7 @@ pub fn derive_opening_key(request: &Request, party: Party) -> OpeningKey {
 
 pub fn create_profile(party: Party) -> Profile {
     let parameters = r#"{"catalog_rows": 20000, "seed": 7, "min_round_size": 2, "max_round_size": 100}"#;
-    Profile {
-        format_version: PROFILE_VERSION,
-        coordinators: Vec::new(),
-        endpoints: Vec::new(),
-        token_issuers: Vec::new(),
-        authority_pem: String::new(),
-        keys: get_secret(party).derive_public_keys(),
-        parameters: serde_json::from_str(parameters).unwrap(),
-    }
+    Profile::new(get_secret(party).derive_public_keys(), serde_json::from_str(parameters).unwrap())
 }
 
 /// Lane `j` of row `i` is `100 * i - j`.

@@ -1,8 +1,6 @@
 //! Shows that each check can fail, on histories that both operators have signed.
 
-use duet_protocol::{
-    BlockHeader, CosignedHeader, OperatorSecret, PROFILE_VERSION, Parameters, Profile, Secret, UploadTree,
-};
+use duet_protocol::{BlockHeader, CosignedHeader, OperatorSecret, Parameters, Profile, Secret, UploadTree};
 
 use super::*;
 
@@ -91,15 +89,10 @@ fn get_secret(party: Party) -> OperatorSecret {
 }
 
 fn build_profile(party: Party) -> Profile {
-    Profile {
-        format_version: PROFILE_VERSION,
-        coordinators: Vec::new(),
-        endpoints: Vec::new(),
-        token_issuers: Vec::new(),
-        authority_pem: String::new(),
-        keys: get_secret(party).derive_public_keys(),
-        parameters: Parameters { max_staleness: MAX_STALENESS, ..Parameters::new(10, 2, 3) },
-    }
+    Profile::new(
+        get_secret(party).derive_public_keys(),
+        Parameters { max_staleness: MAX_STALENESS, ..Parameters::new(10, 2, 3) },
+    )
 }
 
 fn build_list(bytes: &[u8]) -> Vec<UploadId> {

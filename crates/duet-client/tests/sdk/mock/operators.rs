@@ -56,13 +56,9 @@ impl Operators {
         let secrets = PARTIES.map(|_| OperatorSecret(Secret::generate(&mut rand::rng())));
         let parameters = serde_json::json!({"catalog_rows": CATALOG_ROWS, "min_round_size": 1, "max_round_size": 100});
         let [leader, helper] = secrets.each_ref().map(|secret| Profile {
-            format_version: PROFILE_VERSION,
-            coordinators: Vec::new(),
             endpoints: urls[..1].to_vec(),
-            token_issuers: Vec::new(),
             authority_pem: authority_pem.into(),
-            keys: secret.derive_public_keys(),
-            parameters: serde_json::from_value(parameters.clone()).unwrap(),
+            ..Profile::new(secret.derive_public_keys(), serde_json::from_value(parameters.clone()).unwrap())
         });
         let deployment = Deployment::new(leader, helper).unwrap();
         let service = ServiceInfo {
