@@ -1,102 +1,193 @@
 //! Decides how much a session discloses about each rated row.
 //!
-//! A round's sum hides a contribution only among the other contributions to the same row. So a phone
-//! measures each row's *rate*, its contributions per round, from the activity lane. `docs/privacy.md`
-//! explains each limit, and `journal/sum-leakage.md` has the measurements behind it.
+//! A round's sum hides a contribution only among the other contributions to the same row. A row's *rate* is its
+//! number of contributions per round. `docs/privacy.md` explains each limit, and `journal/sum-leakage.md` has the
+//! measurements behind it.
 
-use std::ops::Range;
-
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
-use crate::participation::RowHistory;
+use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT};
-use crate::{MAX_RATING_COUNT, Participation, Rating, Row, Settings};
+use crate::{MAX_RATING_COUNT, Participation, Row, SessionInput, Settings};
 
 /// The lowest rate at which a row is busy, if every round has the same devices.
 const BASE_RATE: f32 = 2.0;
 /// Added when the devices vary between rounds. At a Poisson rate of 7, 0.1% of contributions are alone.
 const VARIATION_RATE: f32 = 5.0;
-/// Added for each further session. Evidence that a device rates a row grows with sessions divided by rate.
-/// It is drawn anew for each row, so that the last contributions to many rows do not come from the same phone.
-const REPEAT_RATE: Range<f32> = 11.0..22.0;
-/// The most quiet rows in a bootstrap session. It keeps a few large libraries from making most lone updates.
-const BOOTSTRAP_QUIET_ROW_QUOTA: usize = 40;
-/// The most quiet rows in any other session. A single row cannot be grouped with another.
-const QUIET_ROW_QUOTA: usize = 1;
+/// Added for each repeat. Evidence that a device rates a row grows with its repeats divided by the rate.
+const REPEAT_RATE: f32 = 16.0;
+/// The share of those two terms that a phone requires of the rate that it measures. It is well below 1 so that the
+/// row's lanes, which all raters see alike, normally end their contributions first.
+const MEASURED_RATE_SHARE: f32 = 0.5;
+
+/// The rate from which a contribution has no noise, if every round has the same devices.
+const NOISELESS_RATE: f32 = 7.0;
+/// Added when the devices vary. A row must lose 99% of its raters before a noiseless contribution is often alone.
+const VARIATION_NOISELESS_RATE: f32 = 200.0;
+/// The signal share of a contribution to a quiet row when the devices vary. It is all that such a row's embedding
+/// learns from. If every round has the same devices it is zero, because two raters make a row busy.
+const QUIET_SIGNAL_SHARE: f32 = 0.05;
+
+/// The expected number of lone contributions at which a bootstrap session stops adding quiet rows. It keeps a few
+/// large libraries from making most lone updates.
+const BOOTSTRAP_LONE_BUDGET: f32 = 10.0;
+/// The assumed probability that a contribution is alone at version 0, which has no counts to estimate it from.
+const INITIAL_LONE_PROBABILITY: f32 = 0.5;
 
 /// What a session contributes to a row.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Disclosure {
-    /// Nothing.
-    Withheld,
-    /// A contribution that is mostly noise, because it may be alone in its round. At most one for each row.
-    Masked,
-    /// A contribution to a row that had `rate` contributions per round since the phone last fetched it.
-    /// Only `assured_rate` of them are relied on now, because near the threshold the other raters are stopping.
-    Busy { rate: f32, assured_rate: f32 },
-    /// A contribution that the operators' noise protects.
-    OperatorNoise,
+pub(crate) struct Disclosure {
+    /// The largest share of the gradient's energy that is signal. The rest is noise.
+    pub signal_share: f32,
+    /// The row's rate since the phone last fetched it, or zero if that is unknown.
+    pub rate: f32,
 }
 
-/// Returns each rating's disclosure and the history of its row as of this fetch.
+impl Disclosure {
+    /// For the differential-privacy mode, in which the operators add the noise.
+    const NOISELESS: Self = Self { signal_share: 1.0, rate: 0.0 };
+}
+
+/// Returns a disclosure for each row of [`SessionInput::list_rows`], or `None` if the row is withheld, and the row's
+/// history as of this fetch.
 pub(crate) fn choose_disclosures(
     settings: &Settings,
     participation: &Participation,
-    version: u64,
-    ratings: &[Rating],
-    fetched: &[Row],
+    input: &SessionInput,
     rng: &mut impl Rng,
-) -> Vec<(Disclosure, RowHistory)> {
+) -> Vec<(Option<Disclosure>, RowHistory)> {
+    let SessionInput { version, ratings, rated_rows, .. } = *input;
     let session = participation.session_count;
-    let rounds_per_epoch = settings.rounds_per_epoch as f32;
-    // The probability that a given device is absent from a round. Without absences, lists tell nothing.
-    let absence = 1.0 - 1.0 / rounds_per_epoch;
-    // In the first epoch every phone is new. Later the lists show which few phones are, so they get no larger quota.
-    let is_bootstrap = session == 0 && version < settings.rounds_per_epoch.into();
-    // A row that is new in a sampled session may have been rated long ago. Treating it as old makes all its
-    // raters stop in the same epoch, so that none contributes alone afterward.
+    let policy = Policy::new(settings, version);
+    // A row that is new in a sampled session may have been rated long ago, so it is treated as old.
     let first_session = if ratings.len() >= MAX_RATING_COUNT { 0 } else { session };
 
-    let mut choices = Vec::with_capacity(ratings.len());
-    let mut quiet_indices = Vec::new();
-    for (index, (rating, row)) in ratings.iter().zip(fetched).enumerate() {
-        let previous = participation.histories.get(&rating.row);
+    let mut choices = Vec::new();
+    let (mut quiet_indices, mut cover_index) = (Vec::new(), None);
+    for (index, (row_index, row)) in input.list_rows().enumerate() {
+        let previous = participation.histories.get(&row_index);
         let history = RowHistory {
             first_session: previous.map_or(first_session, |previous| previous.first_session),
             version,
             activity: row[ACTIVITY_LANE],
-            is_counted: previous.is_some_and(|previous| previous.is_counted),
+            role: previous.map_or(Role::Uncounted, |previous| previous.role),
         };
-        let repeat_rate = rng.random_range(REPEAT_RATE) * history.count_repeats(session) as f32;
-        let min_rate = BASE_RATE + absence * (VARIATION_RATE + repeat_rate);
-        let rate = previous.map_or(0.0, |previous| {
-            history.activity.wrapping_sub(previous.activity) as f32
-                / version.saturating_sub(previous.version).max(1) as f32
-        });
-        // The rater count overestimates the rate of a row that was once popular, so it never lifts the mask.
-        let estimated_rate = row[COUNT_LANE] as f32 / rounds_per_epoch.min(version.max(1) as f32);
+        let is_rated = index < ratings.len();
         let disclosure = match &settings.noise {
-            Some(noise) if session < noise.max_session_count => Disclosure::OperatorNoise,
-            Some(_) => Disclosure::Withheld,
-            None if rate >= min_rate => Disclosure::Busy { rate, assured_rate: rate - min_rate + BASE_RATE },
-            None if history.is_counted || row[COUNT_LANE] >= MAX_RATER_COUNT as i32 => Disclosure::Withheld,
-            None if is_bootstrap && estimated_rate >= min_rate => Disclosure::Masked,
+            Some(noise) => (is_rated && session < noise.max_session_count).then_some(Disclosure::NOISELESS),
+            None if !is_rated && history.role != Role::Cover => {
+                cover_index = (rng.random::<f32>() < policy.compute_cover_probability(row)).then_some(index);
+                None
+            }
             None => {
-                quiet_indices.push(index);
-                Disclosure::Withheld
+                let disclosure = policy.disclose_if_busy(row, previous, history.count_repeats(session));
+                if disclosure.is_none() && history.is_countable(row) {
+                    quiet_indices.push(index);
+                }
+                disclosure
             }
         };
         choices.push((disclosure, history));
     }
-    let quota = if is_bootstrap { BOOTSTRAP_QUIET_ROW_QUOTA } else { QUIET_ROW_QUOTA };
-    for &index in quiet_indices.sample(rng, quota) {
-        choices[index].0 = Disclosure::Masked;
+    // In the first epoch every phone is new. Later the lists show which few phones are, so they get no larger budget.
+    let chosen_indices = if session == 0 && version < settings.rounds_per_epoch.into() {
+        choose_bootstrap_rows(quiet_indices, version, rated_rows, rng).into_iter().chain(cover_index).collect()
+    } else {
+        // A single row cannot be grouped with another row of its round.
+        Vec::from_iter(quiet_indices.choose(rng).copied().or(cover_index))
+    };
+    for index in chosen_indices {
+        choices[index].0 = Some(Disclosure { signal_share: policy.get_quiet_signal_share(), rate: 0.0 });
     }
     choices
 }
 
+/// Returns those of `indices` that are least likely to be alone, until they exhaust [`BOOTSTRAP_LONE_BUDGET`].
+fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row], rng: &mut impl Rng) -> Vec<usize> {
+    let get_rate = |index: usize| fetched[index][COUNT_LANE].max(0) as f32 / version.max(1) as f32;
+    indices.shuffle(rng);
+    indices.sort_by(|&left, &right| get_rate(right).total_cmp(&get_rate(left)));
+    let mut expected_lone_count = 0.0;
+    let is_within_budget = |&index: &usize| {
+        // The Poisson probability that no other phone contributes in the same round.
+        expected_lone_count += if version == 0 { INITIAL_LONE_PROBABILITY } else { (-get_rate(index)).exp() };
+        expected_lone_count <= BOOTSTRAP_LONE_BUDGET
+    };
+    indices.into_iter().take_while(is_within_budget).collect()
+}
+
+/// The limits that apply to the rows of one version.
+struct Policy {
+    version: u64,
+    rounds_per_epoch: f32,
+    /// The probability that a given device is absent from a round. Without absences, the lists reveal nothing.
+    absence: f32,
+}
+
+impl Policy {
+    fn new(settings: &Settings, version: u64) -> Self {
+        let rounds_per_epoch = settings.rounds_per_epoch as f32;
+        Self { version, rounds_per_epoch, absence: 1.0 - 1.0 / rounds_per_epoch }
+    }
+
+    /// Returns the disclosure for a row if both its lanes and the phone's own measurement show that it is busy.
+    fn disclose_if_busy(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
+        let (rate, round_count) = self.measure_rate(row, previous)?;
+        // A mean over more than an epoch is weak evidence that the other raters are still contributing.
+        let assured_rate = rate * (self.rounds_per_epoch / round_count).min(1.0);
+        let is_busy =
+            self.is_open(row) && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
+        let signal_share = assured_rate / (NOISELESS_RATE + self.absence * VARIATION_NOISELESS_RATE);
+        is_busy.then_some(Disclosure { signal_share: signal_share.clamp(self.get_quiet_signal_share(), 1.0), rate })
+    }
+
+    /// Returns the row's rate, and the number of rounds over which it was measured.
+    fn measure_rate(&self, row: &Row, previous: Option<&RowHistory>) -> Option<(f32, f32)> {
+        if self.absence == 0.0 && row[ACTIVITY_LANE] == row[COUNT_LANE] {
+            // No rater has repeated yet, and all of them are in the next round, so they all start in it together.
+            return Some((row[COUNT_LANE] as f32, 1.0));
+        }
+        let previous = previous?;
+        let round_count = self.version.saturating_sub(previous.version).max(1) as f32;
+        Some((row[ACTIVITY_LANE].wrapping_sub(previous.activity) as f32 / round_count, round_count))
+    }
+
+    /// Returns whether the row has enough raters for the repeats that they have made on average. It depends on the
+    /// lanes alone, so all raters stop at the same version and none is left to contribute alone.
+    fn is_open(&self, row: &Row) -> bool {
+        let rater_count = row[COUNT_LANE].max(1) as f32;
+        let mean_repeat_count = (row[ACTIVITY_LANE].cast_unsigned() as f32 / rater_count - 1.0).max(0.0);
+        // A count at its cap is only a lower bound on the raters, so the measured rate decides alone.
+        rater_count >= MAX_RATER_COUNT as f32
+            || rater_count / self.rounds_per_epoch >= self.compute_min_rate(1.0, mean_repeat_count)
+    }
+
+    /// Returns the probability that a candidate becomes a cover row. Like ratings, cover goes to quiet rows in proportion
+    /// to their raters, so it does not outnumber them. A row that could have a single rater always takes it.
+    fn compute_cover_probability(&self, row: &Row) -> f32 {
+        match row[COUNT_LANE] {
+            ..=1 => 1.0,
+            _ if self.is_open(row) => 0.0,
+            rater_count => rater_count as f32 / self.rounds_per_epoch / self.compute_min_rate(1.0, 0.0),
+        }
+    }
+
+    fn compute_min_rate(&self, share: f32, repeat_count: f32) -> f32 {
+        BASE_RATE + share * self.absence * (VARIATION_RATE + REPEAT_RATE * repeat_count)
+    }
+
+    fn get_quiet_signal_share(&self) -> f32 {
+        self.absence * QUIET_SIGNAL_SHARE
+    }
+}
+
 impl RowHistory {
+    /// Returns whether the phone's next contribution adds it to the rater count of `row`.
+    pub fn is_countable(&self, row: &Row) -> bool {
+        self.role == Role::Uncounted && row[COUNT_LANE] < MAX_RATER_COUNT as i32
+    }
+
     /// Returns the number of sessions before `session` in which the row's rate could have been known.
     pub fn count_repeats(&self, session: u32) -> u32 {
         session.saturating_sub(self.first_session).saturating_sub(1)

@@ -1,9 +1,10 @@
 //! The model that Duet trains, and everything that a phone computes from it.
 //!
 //! The operators only add updates, so a [`Row`] stores sums and the phone divides them by a count
-//! after fetching. A training session is [`select_ratings`], a private fetch of the selected rows,
-//! [`train`], an upload, and [`Participation::record_ack`]. A [`Listener`] predicts and ranks.
+//! after fetching. A training session is [`select_ratings`], [`select_cover_rows`], a private fetch of the
+//! selected rows, [`train`], an upload, and [`Participation::record_ack`]. A [`Listener`] predicts and ranks.
 
+mod cover;
 mod differential_privacy;
 mod disclosure;
 mod linear;
@@ -16,6 +17,7 @@ mod row;
 mod rule;
 mod settings;
 
+pub use cover::select_cover_rows;
 pub use differential_privacy::NoiseSettings;
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;
@@ -23,5 +25,5 @@ pub use listener::Listener;
 pub use noise::add_noise;
 pub use participation::{Participation, PendingUpdate};
 pub use row::{DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track, generate_initial_rows};
-pub use rule::{MAX_RATING_COUNT, Rating, Update, select_ratings, train};
+pub use rule::{MAX_RATING_COUNT, Rating, SessionInput, Update, select_ratings, train};
 pub use settings::{DEFAULT_MIN_ROUND_SIZE, Error, Settings};

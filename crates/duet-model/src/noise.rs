@@ -51,6 +51,14 @@ mod tests {
         assert_eq!(sample_rows(1, 4, i32::MAX), expected);
     }
 
+    /// A worker that is upgraded during a round must release the same noise as its predecessor: two different draws
+    /// could be averaged. So an update of `prio` or `rand` that changes this answer must not be taken.
+    #[test]
+    fn noise_matches_a_known_answer() {
+        let bytes: Vec<u8> = sample_rows(1, 20, 0).as_flattened().iter().flat_map(|lane| lane.to_le_bytes()).collect();
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "7cc91fad6873e71d");
+    }
+
     #[test]
     fn each_lane_has_its_deviation() {
         let rows = sample_rows(3, 600, 0);

@@ -29,8 +29,19 @@ pub(crate) struct RowHistory {
     /// The version of the last fetch, and the row's activity lane in it.
     pub version: u64,
     pub activity: i32,
-    /// Whether the row's rater count includes this phone.
-    pub is_counted: bool,
+    pub role: Role,
+}
+
+/// Whether a row's rater count includes the phone, and why. Version 0.1.0 stored the first two variants as a `bool`,
+/// which has the same encoding.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Role {
+    /// The count does not include the phone.
+    Uncounted,
+    /// The phone has contributed a rating.
+    Rater,
+    /// The phone has contributed noise, and has not rated the row.
+    Cover,
 }
 
 impl Participation {

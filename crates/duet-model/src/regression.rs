@@ -1,5 +1,8 @@
 //! The ridge regression of one listener's ratings on the track embeddings.
 
+use rand::{Rng, RngExt};
+use rand_distr::StandardNormal;
+
 use crate::linear::{Matrix, Vector, add_scaled, dot, invert, multiply};
 use crate::{DIMENSION, Rating, Row, Settings, Track};
 
@@ -15,7 +18,7 @@ const MAX_RESIDUAL: f32 = 3.0;
 /// The posterior of a listener's parameters.
 pub(crate) struct Regression {
     /// The decoded row of each rating.
-    pub tracks: Vec<Track>,
+    tracks: Vec<Track>,
     pub vector: Vector,
     pub bias: f32,
     /// The mean of the rated embeddings, shrunk toward zero. Centering on it eliminates the bias from the system.
@@ -70,6 +73,12 @@ impl Regression {
         let mut gradient = self.vector.map(|value| value * residual);
         add_scaled(&mut gradient, -self.variance, &multiply(&self.inverse, &subtract(embedding, &self.center)));
         (residual, gradient)
+    }
+
+    /// Like [`Self::compute_gradient`] for a cover row: a random residual of this listener's size, and no gradient.
+    pub fn sample_cover_gradient(&self, rng: &mut impl Rng) -> (f32, Vector) {
+        let residual = self.variance.sqrt() * rng.sample::<f32, _>(StandardNormal);
+        (residual.clamp(-MAX_RESIDUAL, MAX_RESIDUAL), [0.0; DIMENSION])
     }
 }
 

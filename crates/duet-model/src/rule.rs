@@ -10,8 +10,9 @@ use rand_distr::StandardNormal;
 
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm};
+use crate::participation::Role;
 use crate::regression::Regression;
-use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, MAX_RATER_COUNT, SCALE, limit_increment};
+use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, SCALE, limit_increment};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
 
 /// The most rows that one session fetches and updates.
@@ -25,18 +26,16 @@ const MAX_DECAY_REPEAT_COUNT: u32 = 30;
 /// The penalty on an embedding's squared norm, which its raters share.
 const WEIGHT_DECAY: f32 = 50.0;
 
-/// The largest norm of a gradient, and of one that is masked.
+/// The largest norm of a gradient, and of one that gets noise.
 const MAX_GRADIENT_NORM: f32 = 4.0;
-const MAX_MASKED_GRADIENT_NORM: f32 = 2.0;
-/// The largest share of a masked gradient's energy that is signal.
-const MASKED_SIGNAL_SHARE: f32 = 0.05;
-/// Below this assured rate a busy row's gradient also gets noise. Its signal share is proportional to the rate.
-const NOISELESS_RATE: f32 = 20.0;
-/// A noisy gradient is weighted by this multiple of its signal share, up to 1.
-const NOISY_GRADIENT_GAIN: f32 = 1.5;
-/// The standard deviation of the noise on a phone's first bias residual in a row. Without it, the residuals of
-/// one phone differ by whole rating steps, which identifies them.
-const RESIDUAL_NOISE: f32 = 0.3;
+const MAX_NOISY_GRADIENT_NORM: f32 = 1.5;
+/// A noisy gradient is weighted by its signal share times `GAIN + rater_count / RATERS_PER_GAIN`, up to 1. The noise of
+/// many raters averages out, so their row tolerates more of it.
+const GAIN: f32 = 3.0;
+const RATERS_PER_GAIN: f32 = 10.0;
+/// The standard deviation of the noise on a bias residual with no signal share. Without it, the residuals of one phone
+/// differ by whole rating steps, which identifies them.
+const RESIDUAL_NOISE: f32 = 0.4;
 
 /// A listener's rating of the track in one row.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +44,19 @@ pub struct Rating {
     pub row: u32,
     /// The rating, in the units of [`Settings`].
     pub value: f32,
+}
+
+/// The rows that a session fetched, all from one model version. It has no `Debug` output.
+#[derive(Clone, Copy)]
+pub struct SessionInput<'a> {
+    /// The model version.
+    pub version: u64,
+    /// The result of [`select_ratings`].
+    pub ratings: &'a [Rating],
+    /// `rated_rows[i]` is the row of `ratings[i]`.
+    pub rated_rows: &'a [Row],
+    /// The result of [`select_cover_rows`](crate::select_cover_rows), each index with its row.
+    pub cover_rows: &'a [(u32, Row)],
 }
 
 /// The result of one training session.
@@ -58,8 +70,6 @@ pub struct Update {
 
 /// One row's update before rounding, in units of [`SCALE`].
 pub(crate) struct Contribution {
-    /// The index among the session's ratings.
-    pub index: usize,
     pub embedding: Vector,
     pub bias: f32,
     /// Whether the phone adds itself to the rater count.
@@ -74,85 +84,84 @@ pub fn select_ratings(ratings: &[Rating], rng: &mut impl Rng) -> Vec<Rating> {
     ratings.sample(rng, MAX_RATING_COUNT).copied().collect()
 }
 
-/// Computes a phone's update from the result of [`select_ratings`]. `fetched[i]` is the row of `ratings[i]` in
-/// model `version`. The privacy noise comes from `rng`, so a real phone must seed it secretly.
-pub fn train(
-    settings: &Settings,
-    participation: &Participation,
-    version: u64,
-    ratings: &[Rating],
-    fetched: &[Row],
-    rng: &mut impl Rng,
-) -> Update {
-    let ratings = &ratings[..ratings.len().min(MAX_RATING_COUNT)];
-    let regression = Regression::solve(settings, ratings, fetched);
+/// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.
+pub fn train(settings: &Settings, participation: &Participation, input: SessionInput, rng: &mut impl Rng) -> Update {
+    let rating_count = input.ratings.len().min(input.rated_rows.len()).min(MAX_RATING_COUNT);
+    let input = SessionInput { ratings: &input.ratings[..rating_count], ..input };
+    let regression = Regression::solve(settings, input.ratings, input.rated_rows);
     let session = participation.session_count;
     let mut pending = PendingUpdate { histories: Vec::new(), session_count: session.saturating_add(1) };
-    let mut contributions = Vec::new();
-    let choices = choose_disclosures(settings, participation, version, ratings, fetched, rng);
-    for (index, (disclosure, mut history)) in choices.into_iter().enumerate() {
-        if disclosure != Disclosure::Withheld {
-            let track = &regression.tracks[index];
-            let (mut bias, mut embedding) = regression.compute_gradient(index);
-            let gain = add_gradient_noise(&mut embedding, disclosure, rng);
-            let repeat_count = history.count_repeats(session).min(MAX_DECAY_REPEAT_COUNT);
-            let step = gain * EMBEDDING_STEP / (1.0 + STEP_DECAY * repeat_count as f32);
-            let is_first = !history.is_counted && track.rater_count < MAX_RATER_COUNT;
-            if is_first {
-                // The divisor grows by one, so the sums grow by the current parameters as well as by the step.
-                embedding = embedding.map(|value| step * value);
-                add_scaled(&mut embedding, 1.0, &track.embedding);
-                bias += track.bias + RESIDUAL_NOISE * rng.sample::<f32, _>(StandardNormal);
-                history.is_counted = true;
-            } else {
-                let (rater_count, damping) = compute_sharing(settings, track, disclosure);
-                add_scaled(&mut embedding, -WEIGHT_DECAY / rater_count, &track.embedding);
-                embedding = embedding.map(|value| damping * step * value);
-                bias = damping * (bias - BIAS_PRIOR / rater_count * track.bias);
+    let (mut targets, mut contributions) = (Vec::new(), Vec::new());
+    let choices = choose_disclosures(settings, participation, &input, rng);
+    for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {
+        let is_rated = index < rating_count;
+        if let Some(disclosure) = disclosure {
+            let (bias, embedding) =
+                if is_rated { regression.compute_gradient(index) } else { regression.sample_cover_gradient(rng) };
+            let mut contribution = Contribution { embedding, bias, is_first: history.is_countable(row) };
+            contribution.add_noise(disclosure.signal_share, rng);
+            contribution.scale_to_step(settings, row, disclosure, history.count_repeats(session));
+            if contribution.is_first || history.role == Role::Cover {
+                history.role = if is_rated { Role::Rater } else { Role::Cover };
             }
-            contributions.push(Contribution { index, embedding, bias, is_first });
+            targets.push((row_index, row));
+            contributions.push(contribution);
         }
-        pending.histories.push((ratings[index].row, history));
+        if is_rated || history.role == Role::Cover {
+            pending.histories.push((row_index, history));
+        }
     }
     if settings.noise.is_some() {
         differential_privacy::clip_contributions(&mut contributions);
     }
-    let rows = contributions.iter().map(|contribution| {
-        (ratings[contribution.index].row, contribution.quantize(settings, &fetched[contribution.index], rng))
-    });
+    let rows = (targets.into_iter().zip(&contributions))
+        .map(|((row_index, row), contribution)| (row_index, contribution.quantize(settings, row, rng)));
     Update { rows: rows.collect(), pending }
 }
 
-/// Clips `gradient`, adds the noise that `disclosure` calls for, and returns the weight that the result deserves.
-fn add_gradient_noise(gradient: &mut Vector, disclosure: Disclosure, rng: &mut impl Rng) -> f32 {
-    let norm = clip_norm(gradient, MAX_GRADIENT_NORM);
-    let (signal_norm, signal_share) = match disclosure {
-        Disclosure::Busy { assured_rate, .. } if assured_rate < NOISELESS_RATE => (norm, assured_rate / NOISELESS_RATE),
-        Disclosure::Masked => {
-            // The noise does not depend on the gradient's norm, which is similar in all rows of one phone.
-            clip_norm(gradient, MAX_MASKED_GRADIENT_NORM);
-            (MAX_MASKED_GRADIENT_NORM, MASKED_SIGNAL_SHARE)
-        }
-        _ => return 1.0,
-    };
-    let deviation = signal_norm * ((1.0 / signal_share - 1.0) / DIMENSION as f32).sqrt();
-    gradient.iter_mut().for_each(|value| *value += deviation * rng.sample::<f32, _>(StandardNormal));
-    (NOISY_GRADIENT_GAIN * signal_share).min(1.0)
-}
-
-/// Returns the number of raters who share the row's penalties, and the factor on each one's repeated step.
-fn compute_sharing(settings: &Settings, track: &Track, disclosure: Disclosure) -> (f32, f32) {
-    let Disclosure::Busy { rate, .. } = disclosure else {
-        // A noisy count can be zero, so the divisor of the embedding stands in for it.
-        return (Track::compute_weights(settings, track.rater_count).0, 1.0);
-    };
-    // A row gets at most one full step in an epoch. Otherwise stale uploads to a row that has more
-    // contributors than its capped count would overshoot.
-    let rater_count = track.rater_count.max(1) as f32;
-    (rater_count, (rater_count / (rate * settings.rounds_per_epoch as f32)).min(1.0))
+impl SessionInput<'_> {
+    /// Returns the index and the lanes of the rated rows, and then of the cover rows.
+    pub(crate) fn list_rows(&self) -> impl Iterator<Item = (u32, &Row)> {
+        let rated_rows = self.ratings.iter().map(|rating| rating.row).zip(self.rated_rows);
+        rated_rows.chain(self.cover_rows.iter().map(|(index, row)| (*index, row))).take(MAX_RATING_COUNT)
+    }
 }
 
 impl Contribution {
+    /// Clips the gradient, and adds noise to it and to the residual unless `signal_share` is 1.
+    fn add_noise(&mut self, signal_share: f32, rng: &mut impl Rng) {
+        if signal_share >= 1.0 {
+            clip_norm(&mut self.embedding, MAX_GRADIENT_NORM);
+            return;
+        }
+        let mut sample_normal = || rng.sample::<f32, _>(StandardNormal);
+        self.bias += RESIDUAL_NOISE * (1.0 - signal_share) * sample_normal();
+        if signal_share > 0.0 {
+            // The noise does not depend on the gradient's norm, which is similar in all rows of one phone.
+            clip_norm(&mut self.embedding, MAX_NOISY_GRADIENT_NORM);
+            let deviation = MAX_NOISY_GRADIENT_NORM * ((1.0 / signal_share - 1.0) / DIMENSION as f32).sqrt();
+            self.embedding.iter_mut().for_each(|value| *value += deviation * sample_normal());
+        }
+    }
+
+    /// Turns the gradient and the residual into increments to the sums of `fetched`.
+    fn scale_to_step(&mut self, settings: &Settings, fetched: &Row, disclosure: Disclosure, repeat_count: u32) {
+        let track = Track::decode(settings, fetched);
+        let gain = (disclosure.signal_share * (GAIN + track.rater_count as f32 / RATERS_PER_GAIN)).min(1.0);
+        let step = gain * EMBEDDING_STEP / (1.0 + STEP_DECAY * repeat_count.min(MAX_DECAY_REPEAT_COUNT) as f32);
+        if self.is_first {
+            // The divisor grows by one, so the sums grow by the current parameters as well as by the step.
+            self.embedding = self.embedding.map(|value| step * value);
+            add_scaled(&mut self.embedding, 1.0, &track.embedding);
+            self.bias += track.bias;
+        } else {
+            let (rater_count, damping) = compute_sharing(settings, &track, disclosure.rate);
+            add_scaled(&mut self.embedding, -WEIGHT_DECAY / rater_count, &track.embedding);
+            self.embedding = self.embedding.map(|value| damping * step * value);
+            self.bias = damping * (self.bias - BIAS_PRIOR / rater_count * track.bias);
+        }
+    }
+
     fn quantize(&self, settings: &Settings, fetched: &Row, rng: &mut impl Rng) -> Row {
         let has_operator_noise = settings.noise.is_some();
         let mut lanes = [0; LANE_COUNT];
@@ -165,6 +174,18 @@ impl Contribution {
         lanes[ACTIVITY_LANE] = (!has_operator_noise).into();
         lanes
     }
+}
+
+/// Returns the number of raters who share the row's penalties, and the factor on each one's repeated step.
+fn compute_sharing(settings: &Settings, track: &Track, rate: f32) -> (f32, f32) {
+    if settings.noise.is_some() {
+        // A noisy count can be zero, so the divisor of the embedding stands in for it.
+        return (Track::compute_weights(settings, track.rater_count).0, 1.0);
+    }
+    // A row gets at most one full step in an epoch. Otherwise stale uploads to a row that has more
+    // contributors than its capped count would overshoot.
+    let rater_count = track.rater_count.max(1) as f32;
+    (rater_count, (rater_count / (rate * settings.rounds_per_epoch as f32)).min(1.0))
 }
 
 impl std::fmt::Debug for Rating {

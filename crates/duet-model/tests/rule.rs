@@ -1,8 +1,8 @@
 //! Properties of single sessions, and of one row under loads that a data set cannot reach.
 
 use duet_model::{
-    DIMENSION, LANE_COUNT, Listener, MAX_RATING_COUNT, NoiseSettings, Participation, Rating, Row, Settings, Track,
-    Update, generate_initial_rows, select_ratings, train,
+    DIMENSION, LANE_COUNT, Listener, MAX_RATING_COUNT, NoiseSettings, Participation, Rating, Row, SessionInput,
+    Settings, Track, Update, generate_initial_rows, select_cover_rows, select_ratings, train,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -28,8 +28,12 @@ impl Phone {
         Self { settings, ratings, participation: Participation::default(), rng }
     }
 
+    /// Trains on a model whose catalog is `rows`.
     fn run_session(&mut self, version: u64, rows: &[Row]) -> Update {
-        let update = train(&self.settings, &self.participation, version, &self.ratings, rows, &mut self.rng);
+        let cover_indices = select_cover_rows(&self.participation, &self.ratings, rows.len() as u32, &mut self.rng);
+        let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, rows[index as usize])));
+        let input = SessionInput { version, ratings: &self.ratings, rated_rows: rows, cover_rows };
+        let update = train(&self.settings, &self.participation, input, &mut self.rng);
         self.participation.record_ack(&update.pending, version);
         update
     }
@@ -47,43 +51,107 @@ fn create_arbitrary_rows(rng: &mut ChaCha12Rng, row_count: usize) -> Vec<Row> {
     (0..row_count).map(|_| std::array::from_fn(|_| rng.random::<i32>() >> (shift + rng.random_range(0..8)))).collect()
 }
 
-/// Returns the number of rows that a phone updates in each epoch, when its one row has `get_rate(epoch)`.
-fn count_contributions(get_rate: impl Fn(u64) -> i32, epoch_count: u64) -> Vec<usize> {
+/// Returns the number of rows that a phone updates in each epoch, when its one row has `rater_count` raters and
+/// `get_rate(epoch)` contributions per round in the epoch before.
+fn count_contributions(rater_count: i32, get_rate: impl Fn(u64) -> i32) -> Vec<usize> {
     let mut phone = Phone::new(Settings::default(), 1, 1);
     let rounds_per_epoch = phone.settings.rounds_per_epoch;
     let mut rows = create_rows(1);
-    rows[0][COUNT_LANE] = 100_000;
-    rows[0][ACTIVITY_LANE] = i32::MAX;
+    rows[0][COUNT_LANE] = rater_count;
     let run_epoch = |epoch| {
-        rows[0][ACTIVITY_LANE] = rows[0][ACTIVITY_LANE].wrapping_add(get_rate(epoch) * rounds_per_epoch as i32);
+        let added_count = if epoch == 0 { 0 } else { get_rate(epoch) * rounds_per_epoch as i32 };
+        rows[0][ACTIVITY_LANE] = rows[0][ACTIVITY_LANE].wrapping_add(added_count);
         phone.run_session(epoch * u64::from(rounds_per_epoch), &rows).rows.len()
     };
-    (0..epoch_count).map(run_epoch).collect()
+    (0..5).map(run_epoch).collect()
 }
 
 #[test]
 fn quiet_rows_get_one_contribution_and_busy_rows_get_more() {
-    assert_eq!(count_contributions(|_| 1, 5), [1, 0, 0, 0, 0]);
-    assert_eq!(count_contributions(|_| 10, 5), [1, 1, 0, 0, 0]);
-    assert_eq!(count_contributions(|_| 1_000, 5), [1, 1, 1, 1, 1]);
+    for (rate, expected) in [(1, [1, 0, 0, 0, 0]), (10, [1, 1, 0, 0, 0]), (1_000, [1; 5])] {
+        assert_eq!(count_contributions(200 * rate, |_| rate), expected, "rate={rate}");
+    }
 }
 
 #[test]
 fn a_row_that_was_once_popular_is_withheld() {
-    assert_eq!(count_contributions(|epoch| if epoch < 2 { 1_000 } else { 1 }, 5), [1, 1, 0, 0, 0]);
+    assert_eq!(count_contributions(200_000, |epoch| if epoch < 2 { 1_000 } else { 1 }), [1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_row_at_the_count_cap_stays_busy_when_its_activity_lane_wraps() {
+    assert_eq!(count_contributions(1 << 20, |_| 10_000_000), [0, 1, 1, 1, 1]);
+}
+
+/// The phones fetched the row at different versions, so they measure different rates.
+#[test]
+fn all_raters_of_a_row_stop_at_the_same_version() {
+    const RATE: i32 = 15;
+    let create_row = |version: u64| {
+        let mut rows = create_rows(1);
+        (rows[0][COUNT_LANE], rows[0][ACTIVITY_LANE]) = (200 * RATE, version as i32 * RATE);
+        rows
+    };
+    // The mean number of repeats reaches (15 - 7) / 16 at version 300.
+    for (version, expected_row_count) in [(299, 1), (301, 0)] {
+        for first_version in [0, 100, 199] {
+            let mut phone = Phone::new(Settings::default(), 1, 1);
+            phone.run_session(first_version, &create_row(first_version));
+            assert_eq!(phone.run_session(version, &create_row(version)).rows.len(), expected_row_count);
+        }
+    }
 }
 
 #[test]
 fn quiet_rows_are_rationed_and_counted_once() {
-    let mut phone = Phone::new(Settings::default(), 1, 42);
-    let rows = create_rows(42);
+    let mut phone = Phone::new(Settings::default(), 1, 22);
+    let rows = create_rows(22);
     let updates: Vec<Update> = (0..4).map(|version| phone.run_session(version, &rows)).collect();
-    assert_eq!(updates.iter().map(|update| update.rows.len()).collect::<Vec<_>>(), [40, 1, 1, 0]);
-    let mut counts = [0; 42];
+    assert_eq!(updates.iter().map(|update| update.rows.len()).collect::<Vec<_>>(), [20, 1, 1, 0]);
+    let mut counts = [0; 22];
     for (row, lanes) in updates.iter().flat_map(|update| &update.rows) {
         counts[*row as usize] += lanes[COUNT_LANE];
     }
-    assert_eq!(counts, [1; 42]);
+    assert_eq!(counts, [1; 22]);
+}
+
+#[test]
+fn a_phone_with_no_quiet_rating_left_adds_at_most_16_cover_rows() {
+    let mut phone = Phone::new(Settings::default(), 1, 3);
+    let rows = create_rows(10_000);
+    let updates: Vec<Update> = (200..225).map(|version| phone.run_session(version, &rows)).collect();
+    let row_counts: Vec<usize> = updates.iter().map(|update| update.rows.len()).collect();
+    assert_eq!(row_counts, [vec![1; 3 + 16], vec![0; 6]].concat());
+    for (session, (row, lanes)) in updates.iter().flat_map(|update| &update.rows).enumerate() {
+        assert_eq!((*row < 3, lanes[COUNT_LANE], lanes[ACTIVITY_LANE]), (session < 3, 1, 1));
+    }
+}
+
+/// Otherwise the row's real rater would repeat alone.
+#[test]
+fn a_cover_row_is_repeated_with_its_raters_and_counted_once() {
+    let mut phone = Phone::new(Settings { rounds_per_epoch: 1, ..Settings::default() }, 1, 0);
+    let mut rows = create_rows(1);
+    let mut count_increments = Vec::new();
+    for (version, count, activity) in [(0, 0, 0), (1, 1, 1), (2, 2, 2), (3, 2, 4)] {
+        (rows[0][COUNT_LANE], rows[0][ACTIVITY_LANE]) = (count, activity);
+        if version == 3 {
+            phone.ratings.push(Rating { row: 0, value: 5.0 });
+        }
+        count_increments.push(phone.run_session(version, &rows).rows.first().map(|(_, lanes)| lanes[COUNT_LANE]));
+    }
+    assert_eq!(count_increments, [Some(1), None, Some(0), Some(0)]);
+}
+
+/// The state of a phone that has contributed to row 0 and withheld row 1, as version 0.1.0 encoded it.
+#[test]
+fn a_participation_of_version_0_1_0_continues_training() {
+    let histories = [(0_u32, (0_u32, 0_u64, 0_i32, true)), (1, (0, 0, 0, false))];
+    let stored = borsh::to_vec(&(std::collections::BTreeMap::from(histories), 1_u32, 1_u64)).unwrap();
+    let mut phone =
+        Phone { participation: borsh::from_slice(&stored).unwrap(), ..Phone::new(Settings::default(), 1, 2) };
+    let update = phone.run_session(1, &create_rows(2));
+    assert_eq!(Vec::from_iter(update.rows.iter().map(|(row, lanes)| (*row, lanes[COUNT_LANE]))), [(1, 1)]);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! [`Backend`], which is either [`PlaintextBackend`] or a cluster, and measures the model after each
 //! round. Both backends produce the same rows bit for bit.
 
+mod churn;
 mod dataset;
 mod generator;
 pub mod leakage;

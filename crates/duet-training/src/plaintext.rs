@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 
-use duet_model::{Participation, Rating, Row, Update, add_noise, generate_initial_rows, select_ratings, train};
+use duet_model::{
+    Participation, Rating, Row, SessionInput, Update, add_noise, generate_initial_rows, select_cover_rows,
+    select_ratings, train,
+};
 use rand::RngExt;
 use rayon::prelude::*;
 
@@ -72,9 +75,16 @@ impl<'a> PlaintextBackend<'a> {
         let participation = &self.participations[user as usize];
         let staleness = (self.versions.len() as u64 - 1).min(round - participation.get_min_version());
         let mut rng = self.plan.create_session_rng(round, user);
-        let ratings = select_ratings(&self.plan.dataset.ratings[user as usize], &mut rng);
-        let fetched = gather_rows(&self.versions[staleness as usize], &ratings);
-        train(&self.plan.settings, participation, round - staleness, &ratings, &fetched, &mut rng)
+        let ratings = select_ratings(&self.plan.get_ratings(round, user), &mut rng);
+        let rows = &self.versions[staleness as usize];
+        let cover_indices = select_cover_rows(participation, &ratings, self.plan.get_row_count(), &mut rng);
+        let input = SessionInput {
+            version: round - staleness,
+            ratings: &ratings,
+            rated_rows: &gather_rows(rows, &ratings),
+            cover_rows: &Vec::from_iter(cover_indices.into_iter().map(|index| (index, rows[index as usize]))),
+        };
+        train(&self.plan.settings, participation, input, &mut rng)
     }
 
     /// Adds the noise of both operators, if the differential-privacy mode is on.

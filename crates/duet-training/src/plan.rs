@@ -1,10 +1,12 @@
 //! Everything that determines the result of a training run.
 
-use duet_model::{NoiseSettings, Settings};
+use std::borrow::Cow;
+
+use duet_model::{NoiseSettings, Rating, Settings};
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 
-use crate::{Dataset, Schedule};
+use crate::{Dataset, Schedule, churn};
 
 /// The choices that a caller makes for a run.
 #[derive(Clone, Debug)]
@@ -29,6 +31,7 @@ pub struct Plan {
     pub schedule: Schedule,
     /// The seed of version 0 and of the sessions.
     pub seed: u64,
+    has_churn: bool,
 }
 
 impl Default for PlanOptions {
@@ -45,7 +48,22 @@ impl Plan {
         let settings =
             Settings { rounds_per_epoch: schedule.rounds_per_epoch, noise: options.noise, ..dataset.derive_settings() };
         settings.validate(schedule.round_size, 0)?;
-        Ok(Self { dataset, settings, schedule, seed: options.seed })
+        Ok(Self { dataset, settings, schedule, seed: options.seed, has_churn: false })
+    }
+
+    /// Makes users join late and upload at different frequencies, adds ratings during the run, and lets some tracks
+    /// lose most of their raters.
+    pub fn with_churn(mut self) -> Self {
+        self.schedule.apply_churn(self.seed, self.dataset.ratings.len() as u32);
+        Self { has_churn: true, ..self }
+    }
+
+    /// Returns the ratings that `user` has in `round`.
+    pub fn get_ratings(&self, round: u64, user: u32) -> Cow<'_, [Rating]> {
+        if self.has_churn {
+            return churn::filter_ratings(self, round, user).into();
+        }
+        self.dataset.ratings[user as usize].as_slice().into()
     }
 
     /// Returns the number of rows in the model.

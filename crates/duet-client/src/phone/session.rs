@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use duet_model::{Listener, select_ratings, train};
+use duet_model::{Listener, SessionInput, select_cover_rows, select_ratings, train};
 use duet_protocol::Version;
 use rand::rngs::ChaCha12Rng;
 use tokio::time::timeout;
@@ -23,7 +23,9 @@ pub struct TrainingInput {
     pub ratings: Vec<Rating>,
     /// `rows[i]` is the row of `ratings[i]`.
     pub rows: Vec<Row>,
-    /// The number of selected ratings whose row had no slot in the fetch key.
+    /// The unrated rows that the phone may contribute noise to, each index with its row.
+    pub cover_rows: Vec<(u32, Row)>,
+    /// The number of selected rows that had no slot in the fetch key.
     pub dropped_row_count: usize,
 }
 
@@ -72,7 +74,8 @@ impl Phone {
         self.raise_min_version(version).await
     }
 
-    /// The first step of a session: calls [`Phone::wait_for_publication`], selects ratings and fetches their rows.
+    /// The first step of a session: calls [`Phone::wait_for_publication`], selects ratings and cover rows, and
+    /// fetches them.
     pub async fn fetch_training_input(
         &mut self,
         ratings: &[Rating],
@@ -80,7 +83,11 @@ impl Phone {
     ) -> Result<TrainingInput, Error> {
         self.validate_ratings(ratings)?;
         self.wait_for_publication().await?;
-        self.fetch_rated_rows(select_ratings(ratings, rng)).await
+        let selected_ratings = select_ratings(ratings, rng);
+        let participation = self.store.read(|state| Ok(state.participation)).await?;
+        let catalog_row_count = self.connection.get_deployment().get_catalog().row_count();
+        let cover_indices = select_cover_rows(&participation, &selected_ratings, catalog_row_count, rng);
+        self.fetch_selected_rows(selected_ratings, cover_indices).await
     }
 
     /// The second step of a session: trains, and puts the upload into the outbox for [`Phone::flush_outbox`].
@@ -93,7 +100,7 @@ impl Phone {
         mut rng: ChaCha12Rng,
     ) -> Result<PreparedUpload, Error> {
         let connection = self.connection.clone();
-        let TrainingInput { version, ratings, rows, .. } = input;
+        let TrainingInput { version, ratings, rows, cover_rows, .. } = input;
         let upload = self.fill_outbox(version, move |participation| {
             let min_version = participation.get_min_version();
             if version.0 < min_version {
@@ -101,8 +108,9 @@ impl Phone {
                 return Err(Error::InvalidArgument(message));
             }
             let deployment = connection.get_deployment();
-            let update =
-                train(&deployment.get_parameters().learning, participation, version.0, &ratings, &rows, &mut rng);
+            let input =
+                SessionInput { version: version.0, ratings: &ratings, rated_rows: &rows, cover_rows: &cover_rows };
+            let update = train(&deployment.get_parameters().learning, participation, input, &mut rng);
             Draft::new(deployment.get_catalog(), update.rows, update.pending)
         });
         upload.await
@@ -124,7 +132,7 @@ impl Phone {
         self.validate_row_indices(candidates.iter().copied())?;
         let mut excluded_rows = self.validate_ratings(ratings)?;
         let selected_ratings = select_ratings(ratings, &mut rand::rng());
-        let input = self.fetch_rated_rows(selected_ratings).await?;
+        let input = self.fetch_selected_rows(selected_ratings, Vec::new()).await?;
         // Candidates are filtered only after the last fetch, so that no fetch depends on the ratings.
         let mut rows = Vec::with_capacity(candidates.len());
         for row_indices in candidates.chunks(duet_dpf::MAX_ROWS) {
@@ -136,12 +144,18 @@ impl Phone {
         Ok(Listener::fit(settings, &input.ratings, &input.rows).rank(unrated, count))
     }
 
-    async fn fetch_rated_rows(&mut self, selected_ratings: Vec<Rating>) -> Result<TrainingInput, Error> {
-        let row_indices: Vec<u32> = selected_ratings.iter().map(|rating| rating.row).collect();
+    async fn fetch_selected_rows(
+        &mut self,
+        ratings: Vec<Rating>,
+        cover_indices: Vec<u32>,
+    ) -> Result<TrainingInput, Error> {
+        let row_indices: Vec<u32> = ratings.iter().map(|rating| rating.row).chain(cover_indices.clone()).collect();
         let fetched = self.fetch_rows(&row_indices).await?;
-        let (ratings, rows): (Vec<_>, Vec<_>) =
-            selected_ratings.into_iter().zip(fetched.rows).filter_map(|(rating, row)| Some((rating, row?))).unzip();
-        Ok(TrainingInput { version: fetched.version, dropped_row_count: row_indices.len() - rows.len(), ratings, rows })
+        let dropped_row_count = fetched.rows.iter().filter(|row| row.is_none()).count();
+        let mut fetched_rows = fetched.rows.into_iter();
+        let (ratings, rows) = ratings.into_iter().filter_map(|rating| Some((rating, fetched_rows.next()??))).unzip();
+        let cover_rows = cover_indices.into_iter().filter_map(|index| Some((index, fetched_rows.next()??))).collect();
+        Ok(TrainingInput { version: fetched.version, ratings, rows, cover_rows, dropped_row_count })
     }
 
     /// Returns the rated rows.

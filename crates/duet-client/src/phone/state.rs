@@ -10,7 +10,9 @@ use duet_protocol::{Digest, Payload, Secret, UploadId, Version};
 use crate::{Error, Storage};
 
 /// The first byte of the stored state. The Borsh encoding of [`State`] follows it.
-const STATE_FORMAT_VERSION: u8 = 1;
+const STATE_FORMAT_VERSION: u8 = 2;
+/// Format 2 only adds cover rows to the training history, so a state of format 1 is also a valid state of format 2.
+const MIN_STATE_FORMAT_VERSION: u8 = 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
@@ -106,9 +108,11 @@ fn store_state(storage: &mut dyn Storage, state: &State) -> io::Result<()> {
 
 fn decode_state(mut bytes: &[u8]) -> io::Result<State> {
     match u8::deserialize(&mut bytes)? {
-        STATE_FORMAT_VERSION => State::try_from_slice(bytes),
+        MIN_STATE_FORMAT_VERSION..=STATE_FORMAT_VERSION => State::try_from_slice(bytes),
         version => {
-            let message = format!("format version {version} is unsupported, expected {STATE_FORMAT_VERSION}");
+            let message = format!(
+                "format version {version} is unsupported, expected {MIN_STATE_FORMAT_VERSION} to {STATE_FORMAT_VERSION}"
+            );
             Err(io::Error::new(io::ErrorKind::InvalidData, message))
         }
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use duet_client::*;
-use duet_model::{Listener, Participation, select_ratings, train};
+use duet_model::{Listener, Participation, SessionInput, select_cover_rows, select_ratings, train};
 use duet_protocol::RequestKind;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -25,9 +25,15 @@ async fn fetch_returns_the_requested_rows_in_order() {
 
 #[tokio::test]
 async fn seeded_sessions_equal_plaintext_training() {
+    // The first phone samples its ratings, and the second has room for cover rows.
+    compare_sessions_with_plaintext(400).await;
+    compare_sessions_with_plaintext(5).await;
+}
+
+async fn compare_sessions_with_plaintext(rating_count: u32) {
     let cluster = MockCluster::start(1);
     let (mut phone, _) = cluster.create_phone();
-    let (ratings, settings) = (create_ratings(400), &cluster.deployment.get_parameters().learning);
+    let (ratings, settings) = (create_ratings(rating_count), &cluster.deployment.get_parameters().learning);
     let mut expected_rows = cluster.lock().get_latest_rows().to_vec();
     let mut participation = Participation::default();
     for round in 0..3 {
@@ -40,7 +46,10 @@ async fn seeded_sessions_equal_plaintext_training() {
         let mut rng = ChaCha12Rng::seed_from_u64(round);
         let selected = select_ratings(&ratings, &mut rng);
         let fetched: Vec<Row> = selected.iter().map(|rating| expected_rows[rating.row as usize]).collect();
-        let update = train(settings, &participation, round, &selected, &fetched, &mut rng);
+        let cover_indices = select_cover_rows(&participation, &selected, expected_rows.len() as u32, &mut rng);
+        let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, expected_rows[index as usize])));
+        let input = SessionInput { version: round, ratings: &selected, rated_rows: &fetched, cover_rows };
+        let update = train(settings, &participation, input, &mut rng);
         participation.record_ack(&update.pending, round);
         assert!(upload.rows == update.rows && upload.dropped_rows.is_empty());
         for (index, lanes) in update.rows {

@@ -13,6 +13,8 @@ const WITHIN_ROUND_QUERY_COUNT: usize = 40_000;
 /// Queries across rounds, each of which scans every lone update of the run.
 const ACROSS_ROUND_QUERY_COUNT: usize = 5_000;
 
+/// A query, and the guess about its nearest neighbor.
+type Link<'a> = (&'a Change, Guess);
 type Similarity = fn(&Change, &Change) -> f32;
 
 const SIMILARITIES: [(&str, Similarity); 3] = [
@@ -21,27 +23,33 @@ const SIMILARITIES: [(&str, Similarity); 3] = [
     ("bias residual", |left, right| -(left.residual - right.residual).abs()),
 ];
 
+/// The score of one method over all queries, and over those that are ratings.
+pub(super) struct LinkOutcome {
+    pub all: Outcome,
+    pub rated: Outcome,
+}
+
 /// Links each sampled lone update to the most similar one of its round.
-pub(super) fn link_within_rounds(transcript: &Transcript) -> Vec<Outcome> {
+pub(super) fn link_within_rounds(transcript: &Transcript) -> Vec<LinkOutcome> {
     let queries = sample_queries(transcript, WITHIN_ROUND_QUERY_COUNT);
     let outcomes = SIMILARITIES.map(|(name, similarity)| {
-        let guesses: Vec<Guess> = (queries.par_iter())
+        let links: Vec<Link> = (queries.par_iter())
             .filter_map(|&query| {
                 let others = transcript.lone_updates[query.round].iter().filter(|other| !std::ptr::eq(query, *other));
-                Some(find_neighbor(query, others, similarity)?.1)
+                Some((query, find_neighbor(query, others, similarity)?.1))
             })
             .collect();
-        Outcome::from_guesses(format!("same round, by {name}"), guesses.into_iter())
+        score_links(&format!("same round, by {name}"), &links)
     });
     outcomes.into()
 }
 
 /// Links each sampled lone update to the most similar one of any other round, and then names a device
 /// that is in both lists. Returns the outcomes of the linking and of the naming.
-pub(super) fn link_across_rounds(transcript: &Transcript) -> (Outcome, Outcome) {
+pub(super) fn link_across_rounds(transcript: &Transcript) -> (LinkOutcome, Outcome) {
     let mut lists = transcript.plan.schedule.rounds.clone();
     lists.iter_mut().for_each(|list| list.sort_unstable());
-    let (links, names): (Vec<Guess>, Vec<Guess>) = (sample_queries(transcript, ACROSS_ROUND_QUERY_COUNT).par_iter())
+    let (links, names): (Vec<Link>, Vec<Guess>) = (sample_queries(transcript, ACROSS_ROUND_QUERY_COUNT).par_iter())
         .filter_map(|&query| {
             let others = transcript.lone_updates.iter().flatten().filter(|other| other.round != query.round);
             let (neighbor, link) = find_neighbor(query, others, compare_directions)?;
@@ -52,13 +60,21 @@ pub(super) fn link_across_rounds(transcript: &Transcript) -> (Outcome, Outcome) 
                 0 => chance,
                 count => f64::from(is_in_both(&query.contributors[0])) / count as f64,
             };
-            Some((link, Guess { success, chance }))
+            Some(((query, link), Guess { success, chance }))
         })
         .unzip();
     (
-        Outcome::from_guesses("other rounds, by direction".into(), links.into_iter()),
+        score_links("other rounds, by direction", &links),
         Outcome::from_guesses("lists of linked lone updates".into(), names.into_iter()),
     )
+}
+
+fn score_links(method: &str, links: &[Link]) -> LinkOutcome {
+    let rated_links = links.iter().filter(|(query, _)| query.is_rated);
+    LinkOutcome {
+        all: Outcome::from_guesses(method.into(), links.iter().map(|link| link.1)),
+        rated: Outcome::from_guesses(method.into(), rated_links.map(|link| link.1)),
+    }
 }
 
 fn sample_queries<'a>(transcript: &'a Transcript, count: usize) -> Vec<&'a Change> {

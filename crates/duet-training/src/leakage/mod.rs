@@ -27,6 +27,9 @@ pub struct LeakageReport {
     pub lone_update_count: usize,
     /// Guesses that two lone updates are from the same phone.
     pub linking: Vec<Outcome>,
+    /// The same guesses, without those that start from cover. An operator cannot select them, so no limit applies.
+    /// They show how much of a low rate in `linking` is due to the number of cover updates.
+    pub rated_linking: Vec<Outcome>,
     /// Guesses that a listed device contributed to a row.
     pub naming: Vec<Outcome>,
 }
@@ -47,18 +50,19 @@ pub struct Outcome {
 /// Trains `plan` in plaintext and runs every method.
 pub fn evaluate_leakage(plan: &Plan, report_progress: impl FnMut(Progress)) -> LeakageReport {
     let (transcript, rows) = Transcript::record(plan, report_progress);
-    let mut linking = linking::link_within_rounds(&transcript);
     let mut naming = naming::name_devices(&transcript);
     let (linked, named) = linking::link_across_rounds(&transcript);
-    linking.push(linked);
     naming.push(named);
-    for outcomes in [&mut linking, &mut naming] {
+    let links = linking::link_within_rounds(&transcript).into_iter().chain([linked]);
+    let (mut linking, mut rated_linking) = links.map(|outcome| (outcome.all, outcome.rated)).unzip();
+    for outcomes in [&mut linking, &mut rated_linking, &mut naming] {
         outcomes.retain(|outcome| outcome.guess_count > 0);
     }
     LeakageReport {
         test_rmse: measure_rmse(&plan.dataset, &plan.settings, &rows),
         lone_update_count: transcript.lone_updates.iter().map(Vec::len).sum(),
         linking,
+        rated_linking,
         naming,
     }
 }

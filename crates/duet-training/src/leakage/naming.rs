@@ -34,6 +34,7 @@ pub(super) fn name_devices(transcript: &Transcript) -> Vec<Outcome> {
         devices.iter().for_each(|&device| rounds_by_device[device as usize].push(round));
     }
     let guesses: Vec<(usize, [Guess; METHODS.len()])> = (transcript.histories.par_iter())
+        .filter(|history| !history.is_empty())
         .flat_map_iter(|history| {
             let evidence = collect_evidence(history, schedule.rounds.len(), schedule.rounds_per_epoch as usize);
             let scores: Vec<Scores> = rounds_by_device.iter().map(|rounds| score_device(&evidence, rounds)).collect();

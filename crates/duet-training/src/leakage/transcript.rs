@@ -1,14 +1,16 @@
 //! Records an operator's view of a training run, together with the true contributors.
 
-use duet_model::{Row, Settings, Track, Vector, add_scaled, dot};
+use duet_model::{Row, Track, Vector, add_scaled, dot};
 use rand::seq::index;
 use rayon::prelude::*;
 
 use crate::plan::derive_rng;
 use crate::{PlaintextBackend, Plan, Progress};
 
-/// The most rows whose every change is kept. At 2,000 rounds they take at most 1.2 GB.
-const MAX_TRACKED_ROW_COUNT: usize = 2_000;
+/// Every change of a row is kept for at least this many rows. At 2,000 rounds they take at most 1.2 GB.
+const MIN_TRACKED_ROW_COUNT: usize = 2_000;
+/// Naming scores every upload against every tracked row. More rows are tracked while that takes under a minute.
+const MAX_SCORE_COUNT: usize = 2_000_000_000;
 
 /// What an operator saw.
 pub(super) struct Transcript<'a> {
@@ -23,6 +25,8 @@ pub(super) struct Transcript<'a> {
 #[derive(Clone)]
 pub(super) struct Change {
     pub round: usize,
+    /// Whether a contributor has rated the row. Otherwise the change is cover. It only scores guesses.
+    pub is_rated: bool,
     /// The embedding change as a unit vector, or zero.
     pub direction: Vector,
     /// The length of the embedding change.
@@ -38,7 +42,9 @@ impl<'a> Transcript<'a> {
     pub fn record(plan: &'a Plan, mut report_progress: impl FnMut(Progress)) -> (Self, Vec<Row>) {
         let row_count = plan.get_row_count() as usize;
         let mut rng = derive_rng(plan.seed, "tracked rows", [0, 0]);
-        let tracked_rows = index::sample(&mut rng, row_count, row_count.min(MAX_TRACKED_ROW_COUNT));
+        let upload_count: usize = plan.schedule.rounds.iter().map(Vec::len).sum();
+        let tracked_row_count = (MAX_SCORE_COUNT / upload_count.max(1)).max(MIN_TRACKED_ROW_COUNT);
+        let tracked_rows = index::sample(&mut rng, row_count, row_count.min(tracked_row_count));
         let mut transcript = Self { plan, lone_updates: Vec::new(), histories: vec![Vec::new(); tracked_rows.len()] };
         let mut backend = PlaintextBackend::new(plan);
         for (round, users) in plan.schedule.rounds.iter().enumerate() {
@@ -49,8 +55,9 @@ impl<'a> Transcript<'a> {
             });
             let mut changes: Vec<Option<Change>> = (contributors, &previous_rows, backend.get_latest_rows())
                 .into_par_iter()
-                .map(|(users, before, after)| {
-                    (!users.is_empty()).then(|| Change::new(&plan.settings, round, before, after, users))
+                .enumerate()
+                .map(|(row, (users, before, after))| {
+                    (!users.is_empty()).then(|| Change::new(plan, round, row as u32, [before, after], users))
                 })
                 .collect();
             let lone_updates = changes.iter().flatten().filter(|change| change.contributors.len() == 1);
@@ -65,8 +72,11 @@ impl<'a> Transcript<'a> {
 }
 
 impl Change {
-    fn new(settings: &Settings, round: usize, before: &Row, after: &Row, contributors: Vec<u32>) -> Self {
-        let (before, after) = (Track::decode(settings, before), Track::decode(settings, after));
+    fn new(plan: &Plan, round: usize, row: u32, versions: [&Row; 2], contributors: Vec<u32>) -> Self {
+        let Plan { settings, dataset, .. } = plan;
+        let [before, after] = versions.map(|lanes| Track::decode(settings, lanes));
+        let has_rated =
+            |&user: &u32| dataset.ratings[user as usize].binary_search_by_key(&row, |rating| rating.row).is_ok();
         let (embedding_weight, bias_weight) = Track::compute_weights(settings, after.rater_count);
         // Every term of an update that the operator can predict is parallel to the old embedding.
         let mut direction = after.embedding;
@@ -75,6 +85,7 @@ impl Change {
         let length = dot(&direction, &direction).sqrt().max(f32::MIN_POSITIVE);
         Self {
             round,
+            is_rated: contributors.iter().any(has_rated),
             direction: direction.map(|value| value / length),
             norm: length * embedding_weight,
             residual: (after.bias - before.bias) * bias_weight,

@@ -68,9 +68,11 @@ fn a_sudden_hit_is_learned_without_harming_other_rows() {
         (measure_rmse(&plan.dataset, &plan.settings, rows).unwrap(), Track::decode(&plan.settings, &rows[100]))
     };
     let (rmse_before, hit) = run_rounds(0..8, 1_000);
-    assert_eq!(hit.rater_count, 0);
+    // Each of 1,000 phones starts with one cover row of 101.
+    let cover_count = hit.rater_count;
+    assert!(cover_count < 20, "{cover_count}");
     let (rmse_after, hit) = run_rounds(8..11, 1_500);
-    assert_eq!(hit.rater_count, 500);
+    assert_eq!(hit.rater_count, cover_count + 500);
     assert!((1.2..1.7).contains(&hit.bias) && hit.embedding.iter().all(|value| value.abs() < 0.3), "{hit:?}");
     assert!(rmse_after < 1.01 * rmse_before, "{rmse_before} became {rmse_after}");
 }

@@ -31,6 +31,9 @@ pub struct Arguments {
     /// The number of generated tracks
     #[arg(long, default_value_t = 10_000, conflicts_with = "ratings", value_parser = value_parser!(u32).range(100..=2_000_000))]
     tracks: u32,
+    /// Let phones join late and upload unevenly, add ratings during the run, and let some tracks lose most raters
+    #[arg(long)]
+    churn: bool,
     /// Print one JSON object instead of tables
     #[arg(long)]
     json: bool,
@@ -48,6 +51,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }),
     };
     let plan = arguments.plan.create_plan(dataset, arguments.round_size)?;
+    let plan = if arguments.churn { plan.with_churn() } else { plan };
     if !arguments.json {
         print_plan(&plan);
     }
@@ -75,7 +79,11 @@ fn print_report(report: &LeakageReport) {
         println!("test RMSE {test_rmse:.4}");
     }
     println!("{} times a row had a single contributor in a round", report.lone_update_count);
-    for (title, outcomes) in [("Linking lone updates", &report.linking), ("Naming a contributor", &report.naming)] {
+    for (title, outcomes) in [
+        ("Linking lone updates", &report.linking),
+        ("Linking from ratings only (no limit applies)", &report.rated_linking),
+        ("Naming a contributor", &report.naming),
+    ] {
         println!("\n{title:<50}{:>9}{:>9}{:>9}{:>7}", "guesses", "right", "chance", "ratio");
         for outcome in outcomes {
             let (success, chance) = (100.0 * outcome.success_rate, 100.0 * outcome.chance_rate);

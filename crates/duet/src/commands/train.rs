@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     print_warnings(&plan);
 
     let (learning_curve, rows) = train_model(&plan, arguments.plaintext)?;
-    let Plan { dataset, settings, schedule, seed } = &*plan;
+    let Plan { dataset, settings, schedule, seed, .. } = &*plan;
     let epsilon = settings.noise.as_ref().map(|noise| noise.compute_epsilon(DELTA));
     let report = Report {
         format_version: 1,
