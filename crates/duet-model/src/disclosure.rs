@@ -16,7 +16,7 @@ const BASE_RATE: f32 = 2.0;
 /// Added when the devices vary between rounds. At a Poisson rate of 7, 0.1% of contributions are alone.
 const VARIATION_RATE: f32 = 5.0;
 /// Added for each repeat. Evidence that a device rates a row grows with its repeats divided by the rate.
-const REPEAT_RATE: f32 = 16.0;
+const REPEAT_RATE: f32 = 32.0;
 /// The share of those two terms that a phone requires of the rate that it measures. It is well below 1 so that the
 /// row's lanes, which all raters see alike, normally end their contributions first.
 const MEASURED_RATE_SHARE: f32 = 0.5;

@@ -92,8 +92,8 @@ fn all_raters_of_a_row_stop_at_the_same_version() {
         (rows[0][COUNT_LANE], rows[0][ACTIVITY_LANE]) = (200 * RATE, version as i32 * RATE);
         rows
     };
-    // The mean number of repeats reaches (15 - 7) / 16 at version 300.
-    for (version, expected_row_count) in [(299, 1), (301, 0)] {
+    // The mean number of repeats reaches (15 - 7) / 32 at version 250.
+    for (version, expected_row_count) in [(249, 1), (251, 0)] {
         for first_version in [0, 100, 199] {
             let mut phone = Phone::new(Settings::default(), 1, 1);
             phone.run_session(first_version, &create_row(first_version));
