@@ -163,13 +163,12 @@ impl Policy {
             || rater_count / self.rounds_per_epoch >= self.compute_min_rate(1.0, mean_repeat_count)
     }
 
-    /// Returns the probability that a candidate becomes a cover row. Like ratings, cover goes to quiet rows in proportion
-    /// to their raters, so it does not outnumber them. A row that could have a single rater always takes it.
+    /// Returns the probability that a candidate becomes a cover row. A row that could have a single rater always does.
+    /// Other rows are quiet only if the devices vary, and take cover in proportion to their raters, who thus outnumber it.
     fn compute_cover_probability(&self, row: &Row) -> f32 {
         match row[COUNT_LANE] {
             ..=1 => 1.0,
-            _ if self.is_open(row) => 0.0,
-            rater_count => rater_count as f32 / self.rounds_per_epoch / self.compute_min_rate(1.0, 0.0),
+            rater_count => self.absence * rater_count as f32 / self.rounds_per_epoch / self.compute_min_rate(1.0, 0.0),
         }
     }
 
