@@ -1,5 +1,4 @@
-//! Memory on huge pages, for large buffers. In a virtual machine a TLB miss takes 20 to 40 ns with
-//! huge pages, and 60 to 380 ns without.
+//! Memory on huge pages, for large buffers. In a virtual machine a page walk takes several times as long without them.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::io;

@@ -14,8 +14,8 @@ define_backend!(
     ["avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "vaes", "vpclmulqdq", "gfni", "bmi2"]
 );
 
-/// For each byte position of 8 blocks, the indices of its bytes. They run from the last block to the first, because GFNI
-/// numbers the rows of a matrix from its top byte.
+/// For each byte position of 8 blocks, the indices of its bytes. They run from the last block to the first, because
+/// GFNI numbers the rows of a matrix from its top byte.
 const BYTE_TRANSPOSITION: [[u8; 8]; 16] = {
     let mut indices = [[0; 8]; 16];
     let mut index = 0;
@@ -93,7 +93,8 @@ impl Vector for Avx512 {
 
         fn slice_vectors(vectors: [Self; 8]) -> [Self; 8] {
             let [a, b, c, d, e, f, g, h] = vectors;
-            transpose_bits(interleave_bytes(interleave_bytes(interleave_bytes([h, g, f, e, d, c, b, a]))), UNIT_VECTORS.swap_bytes())
+            let words = interleave_bytes(interleave_bytes(interleave_bytes([h, g, f, e, d, c, b, a])));
+            transpose_bits(words, UNIT_VECTORS.swap_bytes())
         }
         fn restore_vectors(slices: [Self; 8]) -> [Self; 8] {
             // Seven interleavings are the identity.
@@ -108,7 +109,8 @@ impl Vector for Avx512 {
             let Self(high) = Self::gather::<1>([&blocks[4..], &blocks[5..], &blocks[6..], &blocks[7..]]);
             let mut words = [Self(low); 8];
             for index in 0..Self::PACKED_VECTORS {
-                words[index] = Self(_mm512_permutex2var_epi8(low, Self::load(&BYTE_TRANSPOSITION[8 * index..]).0, high));
+                let Self(indices) = Self::load(&BYTE_TRANSPOSITION[8 * index..]);
+                words[index] = Self(_mm512_permutex2var_epi8(low, indices, high));
             }
             transpose_bits(words, UNIT_VECTORS.swap_bytes())
         }
