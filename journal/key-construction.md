@@ -8,7 +8,7 @@ thread, at 200,000 rows. `update-kernel.md` describes the two machines and the m
 
 One DPF for each row costs 300 leaf expansions per (phone, row), and DPFs in cuckoo buckets cost 3. One tree with cuckoo
 tables of correction words costs 1, at the price of 4 conditional corrections for each node. `benchmarks/peer-dpf`
-builds the buckets on fss-rs, and is 16 to 40 times slower in the same run (`docs/performance.md`).
+builds the buckets on fss-rs, and is 35 to 67 times slower in the same run on a loaded machine (`docs/performance.md`).
 fss-rs ties the seed to the output size, which would have meant 34 AES blocks for each node. We gave it
 16-byte seeds and our 17-block leaf instead, so that it is not compared at its worst.
 

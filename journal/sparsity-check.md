@@ -24,6 +24,9 @@ These were decided on paper.
 | One vector's corrections after each AES round, instead of all after the last | 0.99 |
 | Pin the control masks, which the compiler recomputed through a mask register | 0.94; 2.51 on Zen 3 |
 | Prefetch the weights | 1.45 to 1.01 at 2,000,000 rows on Zen 5, with the median from 2.93 to 1.37; no gain on Zen 3 |
+| The weights on huge pages, where a tenth of the time went to their page walks | 2.13 to 2.02 at 2,000,000 rows on a loaded Zen 5 |
+| Chunks of 4,096, 65,536 or 131,072 rows instead of 16,384 (dropped) | No gain |
+| Slots premultiplied in 16 bits, which saves a shift for each correction (dropped) | 2.31 to 2.25 at 200,000 rows, but 2.53 to 2.75 at 2,000,000 |
 
 That is 2.6 block times on an idle Zen 5 core. The three polynomials use the hardware's carry-less multiplication, and so
 do the table (30 ms at 2,000,000 rows, once for each verify key) and the phone's proof.

@@ -93,10 +93,52 @@ We also expected small working sets to win with all cores busy. They did not: wi
 spans and chunks took 31.1 to 32.6 ns and the smaller 32.8 to 34.4. Sequential streams from L3 are cheap, and random
 misses are not.
 
+## Second pass: the kernel under contention
+
+In the saturated cluster the kernel took 55 block times against 30 alone. Counting bytes explained part of that: about
+130 bytes for each (phone, row) came from beyond L2, and with other cores busy the tree's loads and stores took 29% of
+a profile, where its AES rounds need 8%.
+
+The Zen 5 was again shared, at load averages of 20 to 70. So both versions were linked into one program that alternated
+them every 50 ms and measured the thread's CPU time, with the accumulator on huge pages, at 2,000,000 rows without
+decoding. Figures are median ns per (phone, row). They fall into two modes, about 11 and about 18, which we attribute to
+an idle and a busy sibling hyperthread. Only the pairs compare.
+
+| Change | Commit | One thread | 32 threads |
+|---|---|---|---|
+| Expand the bottom level inside the leaf loop, for 4 keys at a time over 1,024 rows whose sums stay in L2 | 7e50c65 | 12.1 to 11.5 | 20.1 to 18.9 |
+| Prefetch the next key's upper levels | 7e50c65 | 11.5 to 11.3; 18.6 to 18.0 | 18.9 to 18.0 |
+| Chunks of 32,768 rows instead of 16,384 | 7e50c65 | 11.1 to 10.7; 16.6 to 15.9 | 17.3 to 16.5 |
+| Fuse 17 loads into their additions | 5ad2b71 | Within noise | |
+| The plane of sums on huge pages, and a prefetch of the sorted rows | 9f8d21c | 18.6 to 18.0 | |
+| **All of them, against version 0.1.0** | b141030 | 11.8 to 10.8; 22.2 to 18.0 | 19.4 to 15.0 |
+
+That is 26 block times in the fast mode, 32 in the slow one and 37 with 32 threads. The first three changes took AVX2 from 30.8 to 26.7
+and AES-NI from 66.9 to 60.4. The first resembles 2d86f57, which failed because it cycled through the words of all 64
+keys. With 4 keys they stay in L2, and the next 4 arrive as a sequential prefetch.
+
+None of these gained, and none was committed:
+
+| Change | Result |
+|---|---|
+| Groups of 1, 2 or 8 keys; spans of 512 or 2,048 rows; 1 or 3 levels for each span | All within 3% |
+| Chunks of 8,192 or 12,288 rows, so that a plane fits in L2 | 8% and 5% slower than 16,384 |
+| Chunks of 65,536 rows | Within 1% of 32,768 |
+| Compute the next key's corrections between the AES rounds | 17.9 to 18.0 |
+| Prefetch exactly the next strip's words into L1 | 18.2 to 18.4 |
+| Prefetch the words into L2 only | Within noise |
+| Advance the first two rounds of 4 vectors in step | 10.8 to 10.8 |
+| Store slots premultiplied, which saves a shift for each correction | Within noise |
+
+We expected the leaf phase to be bound by memory, and the first change to gain 20%. It gained 6%. In the slow mode every
+part of the profile grows alike, the AES loop included, so what remains there is the instruction count.
+
 ## What is left
 
-The kernel executes 160 AES rounds for each (phone, row), which is 16 block times. Without the payloads it takes about
-22, and with them 27 to 28 on an idle Zen 5 core. With a busy sibling the median is 32 to 35, and single runs reach 51. Running the lookups between
-the AES rounds could hide about 2 block times on an idle core, and none on a shared one. An accumulator kept in planes by
-the caller would save the 5 strided passes over it, about 5%. A call costs about 65 ns a row whatever the batch, so one
-key takes 79 ns, 4 take 22 each and 16 take 13; small batches have no path of their own.
+The kernel executes 160 AES rounds for each (phone, row), which is 16 block times, among about 100 instructions. The
+leaves take 55% of the time, the tree 17% and the payloads 23%.
+
+A call costs about 75 ns a row whatever the batch, so against 64 keys, 32 cost about 10% more each, 16 cost 25 to 30% more and
+4 cost over twice as much. Batches of 128 would therefore gain about 5%, and were not built. Masked additions would beat
+the lookup tables only below about 8 keys, by our count, and a busy worker's passes are larger. Decoding a key takes 45
+microseconds, which is 2% of its update at 200,000 rows.
