@@ -96,7 +96,7 @@ misses are not.
 ## Second pass: the kernel under contention
 
 In the saturated cluster the kernel took 55 block times against 30 alone. Counting bytes explained part of that: about
-130 bytes for each (phone, row) came from beyond L2, and with other cores busy the tree's loads and stores took 29% of
+130 bytes for each (phone, row) came from beyond L2, and with other cores busy the tree took 29% of
 a profile, where its AES rounds need 8%.
 
 The Zen 5 was again shared, at load averages of 20 to 70. So both versions were linked into one program that alternated
