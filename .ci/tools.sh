@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Installs the programs that the checks need. Source it from the repository's root.
 
-TOOL_DIRECTORY="${CARGO_TARGET_DIR:-$PWD/target}/ci-tools"
+TARGET_DIRECTORY="${CARGO_TARGET_DIR:-$PWD/target}"
+TOOL_DIRECTORY="$TARGET_DIRECTORY/ci-tools"
 PATH="$TOOL_DIRECTORY/python/bin:$TOOL_DIRECTORY/conda/bin:$PATH"
 
 # Installs Debian packages, unless all of them are installed.
@@ -30,5 +31,5 @@ install_conda_program() {
 # Builds the executable that `cargo test --workspace` builds, and puts it on PATH.
 build_duet() {
     cargo test --workspace --locked --no-run --quiet
-    PATH="$TOOL_DIRECTORY/../debug:$PATH"
+    PATH="$TARGET_DIRECTORY/debug:$PATH"
 }
