@@ -25,6 +25,72 @@ would be 30 s of fetches. The simulator instead counts the sessions that are exp
 guards. Late phones may hold only the uploads that the open round does not need, or the round never seals. And a tenth
 of a round is kept for returning phones, or a short run has none and P3 is never exercised.
 
+## When several shards stop
+
+With a fixed share for each machine, the slowest of 164 finished alone, and the last round took 27 to 29 s against 20 to 27 s.
+
+| Option | Verdict |
+|---|---|
+| Shards claim uploads from a shared counter | Needs a server, and the coordinators are the bottleneck. |
+| Stop at the first ack beyond the last round | The uploads in flight form a round of any size. Below `min_round_size` it is never published, and its acks cannot be checked. |
+| The same, with each shard adding between its part of `min_round_size` and its part of a round | Chosen. It needs no messages, and the extra round can always be sealed. |
+
+No shard knows when the others have finished, so `duet seal` or `duet check` seals the extra round.
+
+## Checking one run among several
+
+Checking the records of several runs together would need one fingerprint key and one numbering of phones for all of them, and
+all records in one place. The checker instead reads the lists from the run's first fetched version to the head, and checks the
+rounds from the first to the last that acks or lists one of the run's uploads. Lists cost 16 bytes an upload. Taking the range
+from the acks alone would miss an upload that is applied again in a later round.
+
+## Load on a large cluster
+
+**The primaries.** One-sided uploads need the epoch and the workers' addresses, and every shard asked both primaries for their
+whole status every 2 s: 80 statuses of 400 workers a second at 160 shards. The interval now grows with the number of shards, and
+the epoch is extrapolated. Each shard also stored on every worker, which is up to 128,000 connections, and now uses 4 of each
+operator's. The effect on a primary was not measured.
+
+**Handshakes.** A worker lists 32 random workers, so in a large cluster each refresh replaced nearly the whole sample: every 10 s,
+and twice a second after a failure. The load now keeps 64 workers for a minute (`worker_retention`), a probe's connection is
+reused, and a worker's load doubles with each 0.5 s of silence. One run each, with 100 workers for each operator on 4 cores, 2 shards,
+680 sessions, 2,000 rows, and 2 of the leader's workers stopped after 20 s:
+
+| | Before | After |
+|---|---|---|
+| Connections for each acked upload | 0.59 | 0.21 |
+| Upload p99 in the three rounds, s | 1.9, 1.7, 2.9 | 1.5, 1.4, 1.3 |
+| Slowest upload, s | 9.8 | 5.8 |
+
+Sending an upload to a second worker while the first is probed was not built. It would act after 2.25 s at the earliest.
+
+**CPU.** A session at 200,000 rows costs 4.1 to 4.3 ms on loopback, before and after these changes. The profile is flat: Curve25519 22%,
+key generation and the proof 18%, the kernel 14%, copying 7%, training 5%, and generating ratings and recording under 3%. A cheaper
+session would no longer run the real SDK.
+
+The checker's time went into regenerating each fetch's ratings and reading its rows from memory. It now draws only the row indices,
+into a hash set, and combines a CRC-32 of each row. On a record of about 20,000 fetches at 200,000 rows, its user time on one core fell from
+2.0 to 2.4 s to 1.0 to 1.4 s in three runs each, downloads included. A cheaper Zipf sampler would change every scenario's ratings.
+
+## An idle period under overload
+
+With slow phones at more than the cluster's capacity, the machine went idle before the last round. There were two causes, both in
+the simulator. They were measured at 20,000 rows with 1,200 arrivals a second, on a development build with the phones on one core.
+
+- The task that starts sessions yielded after a few dozen arrivals, and then waited behind thousands of sessions. It fell 8.5 s behind
+  in 23 s. Without Tokio's cooperative budget the delay stays at about 2 s.
+- The sessions that are kept for returning phones start at the first publication. They queued for a slot behind every waiting upload,
+  and began their training when the cluster had nearly nothing left to do. Fetches and uploads now share the slots fairly.
+
+| 4 rounds of 4,000, with 20 s of training | The last fetches wait, s | Idle, s | Run, s |
+|---|---|---|---|
+| One queue | 32 | about 16 | 100 |
+| Each step queues at most as many sessions as there are slots | 23 | about 11 | 89 |
+| Each step queues an eighth of that | 12 | none | 78 |
+
+The first guess was that uploads had expired and been replaced, but none of these runs had an expired upload. The run with 100,000 phones in which
+the idle period was first seen has not been repeated.
+
 ## Faults in sequence
 
 Faults at fixed progress overlap on a fast machine, and two overlapping wipes lose a quorum that neither would lose
