@@ -14,6 +14,9 @@ const MAX_BLOCK_UPLOADS: usize = 16_384;
 const MAX_QUEUED_UPLOADS: usize = 8 * MAX_BLOCK_UPLOADS;
 /// A submission that no block has taken by then is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Segments that no round needs are deleted within 30 s. Disks that are still full after this long hold the open round,
+/// which only a publication can free.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// The next block, and the tickets of its submissions in order.
 pub struct Step<T> {
@@ -31,6 +34,9 @@ pub struct Proposer<T> {
     next_epoch_time: Duration,
     /// The open round, and when this primary first saw it.
     open_round: Option<(Round, Duration)>,
+    /// When a block last took a submission.
+    submission_time: Duration,
+    are_disks_full: bool,
     requested_seal: Option<Round>,
     is_block_requested: bool,
 }
@@ -44,6 +50,8 @@ impl<T> Proposer<T> {
             queued_upload_count: 0,
             next_epoch_time: now + EPOCH_DURATION,
             open_round: None,
+            submission_time: now,
+            are_disks_full: false,
             requested_seal: None,
             is_block_requested: true,
         }
@@ -62,6 +70,11 @@ impl<T> Proposer<T> {
     /// Seals `round` in the next block, if it is open and has the minimum size.
     pub fn request_seal(&mut self, round: Round) {
         self.requested_seal = Some(round);
+    }
+
+    /// Records whether either operator refuses uploads for lack of disk space.
+    pub fn set_disks_full(&mut self, are_disks_full: bool) {
+        self.are_disks_full = are_disks_full;
     }
 
     /// Makes the next block due even if it is empty.
@@ -95,6 +108,7 @@ impl<T> Proposer<T> {
                 upload_count += submission.leader_shares.len();
                 body.submissions.push(submission);
                 tickets.push(ticket);
+                self.submission_time = now;
             }
             body.seal = self.requested_seal.take().or_else(|| self.find_overdue_round(now, chain));
         }
@@ -111,7 +125,8 @@ impl<T> Proposer<T> {
         let opening_time = self.open_round.filter(|(known, _)| *known == round).map_or(now, |(_, time)| time);
         self.open_round = Some((round, opening_time));
         let has_minimum = chain.get_open_upload_count() >= chain.get_deployment().get_parameters().min_round_size;
-        (has_minimum && now - opening_time >= self.policy.round_deadline).then_some(round)
+        let cannot_grow = self.are_disks_full && now - self.submission_time >= FULL_DISK_TIMEOUT;
+        (has_minimum && (cannot_grow || now - opening_time >= self.policy.round_deadline)).then_some(round)
     }
 
     fn pop_submission(&mut self) -> Option<(Submission, T)> {

@@ -279,6 +279,15 @@ impl Scheduler {
         self.storage.is_catching_up()
     }
 
+    /// Returns whether either operator has too few workers with disk space to store an upload.
+    pub fn are_disks_full(&self) -> bool {
+        let is_full = |directory: &Arc<Directory>| {
+            let members = directory.list_active();
+            members.iter().filter(|member| member.has_space).count() < self.policy.copy_count.min(members.len())
+        };
+        is_full(&self.membership.directory) || self.peer_directory.as_ref().is_some_and(is_full)
+    }
+
     /// Returns the number of registered workers.
     pub fn count_workers(&self) -> usize {
         self.membership.workers.len()

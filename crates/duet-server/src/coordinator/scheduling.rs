@@ -40,6 +40,7 @@ impl Term {
                     let manifest = scheduler.find_stored_manifest(chain)?;
                     Some((Attestation(chain.derive_next_record(&manifest)?.compute_hash()), manifest))
                 });
+                self.proposer.lock().set_disks_full(scheduler.are_disks_full());
                 self.update_stored_version(stored);
                 if let Some(plan) = scheduler.get_plan().filter(|plan| logged_plan.as_ref() != Some(*plan)) {
                     tracing::info!(round = plan.round.0, accumulator_count = plan.members.len(), "evaluated a round");

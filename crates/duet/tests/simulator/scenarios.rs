@@ -34,6 +34,7 @@ test_scenarios! {
     permanent_faults,
     quorum_lost,
     role_outages,
+    round_exceeds_disk,
     smallest,
     three_disks_lost,
     unreliable_phones,
