@@ -1,6 +1,6 @@
-//! The threads that run the kernels. Their scheduling priorities keep acks ahead of all else. Fetches run ahead of
-//! evaluation while that keeps up, and behind it otherwise: a fetch starts a session, so a saturated worker finishes the
-//! work that it has before it admits more.
+//! The threads that run the kernels. Their scheduling priorities keep acks ahead of all else. Fetches run ahead of long
+//! passes while evaluation keeps up, and behind them otherwise: a fetch starts a session, so a saturated worker finishes
+//! the work that it has before it admits more.
 
 use std::sync::Arc;
 
@@ -22,11 +22,11 @@ pub(super) enum Priority {
     Check,
     /// Scans of the model for waiting phones.
     Fetch,
-    /// Scans while evaluation has a backlog.
+    /// Scans while [`Worker::is_evaluation_first`] holds.
     DeferredFetch,
     /// Work that a publication waits for.
     Evaluation,
-    /// Passes of the open round while evaluation has no backlog.
+    /// Passes of the open round unless [`Worker::is_evaluation_first`] holds.
     DeferredEvaluation,
 }
 

@@ -24,7 +24,7 @@ const BATCH_SLOTS: usize = 3;
 /// thread scans keeps that fixed cost under 2% of the worker's cores.
 const LINGER_PER_ROW: Duration = Duration::from_nanos(2500);
 const MAX_LINGER: Duration = Duration::from_millis(600);
-/// Each range of a scan costs one more answer to write and merge for each key, or as much as 30,000 rows.
+/// Each range of a scan costs one more answer to write and merge for each key.
 const MIN_SCAN_RANGE_ROWS: usize = 250_000;
 
 impl Worker {

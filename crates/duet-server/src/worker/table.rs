@@ -16,7 +16,7 @@ const MAX_RETAINED_TABLES: usize = 4;
 /// Each thread clears whole huge pages.
 const CLEAR_CHUNK_BYTES: usize = 4 << 20;
 
-/// Reuses dropped tables, because faulting in new pages costs up to 40 times as much as clearing old ones.
+/// Reuses dropped tables, because faulting in new pages took up to 4 s for each GiB in a virtual machine.
 #[derive(Clone, Default)]
 pub(super) struct TablePool(Arc<Mutex<PoolState>>);
 
@@ -26,7 +26,7 @@ struct PoolState {
     lent_count: usize,
 }
 
-/// Rows on huge pages where the system has them, which makes the kernels about 10% faster.
+/// Rows on huge pages where the system has them, which makes evaluation about 10% faster.
 pub(super) struct Table {
     /// `None` only while the table is dropped.
     memory: Option<MmapMut>,
