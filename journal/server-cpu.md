@@ -124,9 +124,9 @@ of two rounds pays that in full, and a running cluster does not.
 
 | Change | Gain by itself |
 |---|---|
-| Versions and accumulators share one pool of huge-page tables, and an unused version gives up its table | Largest worker 2,550 to 2,070 MiB on 32 CPUs. No measurable gain in the fetch kernel. Start-up faults rose from 11 to 18 s to about 28 s in the large load, or by 6% of that run. |
+| Versions and accumulators share one pool of huge-page tables, and an unused version gives up its table | Largest worker 2,550 to 2,070 MiB on 32 CPUs. No measurable gain in the fetch kernel. In the large load, start-up faults take about 28 s, where they took 7 to 18 s: 5 to 10% more CPU in that run. |
 | Scans outrank the open round's passes unless there is a backlog | Fetch p99 at 70% from 2.0 and 2.6 s to 1.0 and 1.1 s. No change for uploads. |
-| The leader pauses between scans while batches are assigned late | Median seal to publish in the small load from 3.1 to 4.8 s back to 2.0 to 2.2 s. Fetch p99 there rose from about 1.1 to 1.7 s. |
+| The leader pauses between scans while batches are assigned late | Median seal to publish in the small load was 3.1 to 4.8 s without it and 2.0 to 2.2 s with it. Fetch p99 there rose from about 1.1 to 1.7 s. |
 | One scan range up to 500,000 rows, instead of two | Fetch threads outside the kernel from 1.4 s to 0.6 to 1.0 s of about 110 s |
 | A sealed round's last pass waits for batches that are being loaded | Not timed alone |
 | A pass's ranges follow the kernel's optimum and the thread count | Not timed in the cluster; 4% in the kernel |
@@ -183,5 +183,5 @@ one after the other. Running them at the same time needs a second call for each 
 
 `measure_session` on one virtual CPU, at a load average of 33, took a median of 9.6 to 10.6 ms at both sizes with the
 phone's files on ext4, and 8.1 to 8.6 ms at 200,000 rows with them on tmpfs. The operating system took 58% of the
-samples, for synced writes, sockets and threads. Keys, proof, training and TLS together take the rest, and no function among them exceeds
-3% of the session, so we changed nothing.
+samples, for synced writes, sockets and threads. Keys, proof, training and TLS together take the rest, and no
+function among them exceeds 3% of the session, so we changed nothing.
