@@ -33,6 +33,8 @@ pub(crate) trait Vector: Pod {
 
     /// Returns the vector unchanged, at no cost, but makes the compiler compute pinned values in program order.
     /// Left alone, it runs the AES rounds of one block back to back to save registers, which stalls the AES units.
+    ///
+    /// It also hides the value from the optimizer, which could turn a secret mask into a branch or a masked load.
     fn pin(self) -> Self;
     fn xor(self, other: Self) -> Self;
     fn and(self, other: Self) -> Self;
@@ -48,7 +50,7 @@ pub(crate) trait Vector: Pod {
     fn broadcast_lane(self, lane: usize) -> Self;
     /// Returns the lanes that have the single bit of `bit` set.
     fn test_lanes(self, bit: Self) -> Self::Mask;
-    /// Adds `other` to the lanes in `mask`.
+    /// Adds `other` to the lanes in `mask`. `mask` must be public, because it may also mask the load of `other`.
     fn add_masked(self, other: Self, mask: Self::Mask) -> Self;
 
     /// Converts the low [`LOOKUP_BITS`](Self::LOOKUP_BITS) of each lane to the indices of a lookup.

@@ -9,7 +9,7 @@ use super::{define_backend, intrinsic_methods, sse};
 use crate::kernels::vector::{MAX_WIDTH, Vector};
 use crate::prg::Block;
 
-define_backend!(Avx2(__m256i, ymm_reg), is_x86_feature_detected, ["avx2", "vaes", "vpclmulqdq"]);
+define_backend!(Avx2(__m256i, ymm_reg), is_x86_feature_detected, ["avx2", "vaes", "pclmulqdq", "vpclmulqdq"]);
 
 impl Vector for Avx2 {
     type Mask = Self;

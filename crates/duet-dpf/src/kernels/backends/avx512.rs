@@ -11,7 +11,7 @@ use crate::prg::Block;
 define_backend!(
     Avx512(__m512i, zmm_reg),
     is_x86_feature_detected,
-    ["avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "vaes", "vpclmulqdq", "gfni", "bmi2"]
+    ["avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "vaes", "pclmulqdq", "vpclmulqdq", "gfni", "bmi2"]
 );
 
 /// For each byte position of 8 blocks, the indices of its bytes. They run from the last block to the first, because

@@ -48,7 +48,8 @@ pub(super) fn answer_fetches<V: Vector>(
 #[inline(always)]
 fn add_row<V: Vector>(sums: &mut [V], row: &RowBytes, candidates: &Candidates, bits: V) {
     for table in 0..TABLE_COUNT {
-        let mask = bits.pin().shift_left(31 - table as u32).extend_signs();
+        // Without the second `pin`, AVX-512 loads `row` under a mask register, and may skip the load if the bit is 0.
+        let mask = bits.pin().shift_left(31 - table as u32).extend_signs().pin();
         let sums = &mut sums[candidates.get_slot(table) * count_columns::<V>()..][..count_columns::<V>()];
         for (column, sum) in sums.iter_mut().enumerate() {
             *sum = sum.xor(V::load(&row[get_column_offset::<V>(column)..]).and(mask));
