@@ -1,8 +1,8 @@
 //! Keys reconstruct what was asked for, and every back end computes exactly what the reference does.
 
 use duet_dpf::{
-    Backend, FETCH_BATCH_SIZE, KeyShares, LANE_COUNT, MAX_ROWS, Party, ROW_BYTES, Row, TILE_ROWS, UPDATE_BATCH_SIZE,
-    bench, generate_fetch, generate_update,
+    Backend, Evaluator, FETCH_BATCH_SIZE, KeyShares, LANE_COUNT, MAX_ROWS, Party, ROW_BYTES, Row, TILE_ROWS,
+    UPDATE_BATCH_SIZE, bench, generate_fetch, generate_update,
 };
 use rand::RngExt;
 
@@ -70,6 +70,33 @@ fn a_fetch_spans_full_chunks_with_new_and_cached_row_orders() {
         let mut actual = evaluator.answer_fetches(&keys, 0, head).remove(2);
         xor_bytes(&mut actual, &evaluator.answer_fetches(&keys, split as u32, tail)[2]);
         assert!(actual == expected, "split={split}");
+    }
+}
+
+#[test]
+fn pooled_buffers_carry_nothing_into_a_later_call() {
+    let mut fixture = Fixture::new(3001);
+    let model = fixture.generate_model();
+    let (mut update_keys, mut fetch_keys) = (Vec::new(), Vec::new());
+    for _ in 0..34 {
+        let update_shares = fixture.generate_random_update();
+        let fetch_shares = generate_fetch(&fixture.catalog, &[], &mut fixture.rng).unwrap().0;
+        update_keys.push(fixture.decode_update(Party::Leader, &update_shares));
+        fetch_keys.push(fixture.decode_fetch(Party::Leader, &fetch_shares));
+    }
+    // The first call is the largest, so no later one gets new buffers. They alternate between both fetch kernels.
+    let calls = [(0..34, 0..3001), (5..6, 1024..1061), (7..10, 0..1500), (1..3, 2048..3001), (9..18, 1024..1025)];
+    for reused_evaluator in fixture.list_evaluators() {
+        for (keys, rows) in calls.clone() {
+            let new_evaluator = Evaluator::new(fixture.catalog.clone(), reused_evaluator.backend());
+            let [actual, expected] = [&reused_evaluator, &new_evaluator].map(|evaluator| {
+                let mut accumulator = vec![[0; LANE_COUNT]; rows.len()];
+                evaluator.accumulate_updates(&update_keys[keys.clone()], rows.start as u32, &mut accumulator);
+                let row_bytes = &model[rows.start * ROW_BYTES..rows.end * ROW_BYTES];
+                (accumulator, evaluator.answer_fetches(&fetch_keys[keys.clone()], rows.start as u32, row_bytes))
+            });
+            assert!(actual == expected, "{reused_evaluator:?} keys={keys:?} rows={rows:?}");
+        }
     }
 }
 
