@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use x25519_dalek::StaticSecret;
 
 use crate::{
-    Deployment, Domain, OpeningKey, OperatorKeys, Party, Round, SealingKey, SealingKeyId, Secret, Signed, SigningKey,
-    Version, hash_value,
+    Deployment, Digest, Domain, OpeningKey, OperatorKeys, Party, Round, SealingKey, SealingKeyId, Secret, Signed,
+    SigningKey, Version,
 };
 
 /// Each verify key costs a table of 8 bytes a row, so many versions share one. An upload names its base version and is
@@ -23,7 +23,7 @@ impl OperatorSecret {
             identity: self.derive_identity_key().get_public_key(),
             receipt: SigningKey::from_seed(&self.derive_seed("receipt")).get_public_key(),
             exchange: x25519_dalek::PublicKey::from(&self.derive_exchange_key()).to_bytes(),
-            noise_commitment: hash_value(Domain::NoiseCommitment, &self.derive_seed("noise")),
+            noise_commitment: Digest(self.derive_seed("noise").derive(Domain::NoiseCommitment, &()).0),
         }
     }
 
