@@ -12,7 +12,7 @@ use std::time::Duration;
 use duet_protocol::{PublicKey, SealingKeys, SigningKey, Version};
 use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 pub use self::fetch::FetchedRows;
 pub use self::outbox::PreparedUpload;
@@ -28,6 +28,9 @@ pub struct PhoneOptions {
     pub retry: RetryPolicy,
     /// The time from the start of training to the upload is drawn from this range before training. Its start must
     /// exceed the slowest training and storage write, or the upload time shows the number of ratings.
+    ///
+    /// Each fetch is delayed too, by 1 to 2 times the start of this range or 50 ms, whichever is less. That hides the
+    /// time of its key generation.
     pub upload_delay: RangeInclusive<Duration>,
 }
 
@@ -126,4 +129,11 @@ impl Phone {
 /// fork or a restored snapshot, and two keys with the same seeds would reveal their rows.
 fn create_secret_rng() -> ChaCha12Rng {
     ChaCha12Rng::try_from_rng(&mut SysRng).expect("the operating system supplies random bytes")
+}
+
+/// Returns at once if `deadline` has passed, where [`sleep_until`] would wait for the timer's next millisecond.
+async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        sleep_until(deadline).await;
+    }
 }

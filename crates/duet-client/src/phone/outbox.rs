@@ -4,10 +4,10 @@ use duet_dpf::KeyShares;
 use duet_model::{Participation, PendingUpdate};
 use duet_protocol::http::Outcome;
 use duet_protocol::{Request, RequestKind, Round, UploadId, Version};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::state::Outbox;
-use super::{Phone, create_secret_rng};
+use super::{Phone, create_secret_rng, wait_until};
 use crate::{Error, Row, VerifiedAck};
 
 /// An upload that is in the outbox. It names rated rows, so it has no `Debug` output.
@@ -71,10 +71,9 @@ impl Phone {
     ///
     /// After an error the upload stays in the outbox, unless [`Error::ends_upload`] is true.
     pub async fn flush_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
-        if self.upload_at > Instant::now() {
-            sleep_until(self.upload_at).await;
-        }
+        // The time to load the state grows with the number of ratings, so it must not follow the wait.
         let Some(request) = &self.get_outbox().await? else { return Ok(None) };
+        wait_until(self.upload_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
         let send = |worker| async move { connection.send_upload(&worker, token, request).await };
         let error = match self.retry_attempt(send).await {

@@ -74,19 +74,20 @@ impl Phone {
         self.raise_min_version(version).await
     }
 
-    /// The first step of a session: calls [`Phone::wait_for_publication`], selects ratings and cover rows, and
-    /// fetches them.
+    /// The first step of a session: selects ratings and cover rows, calls [`Phone::wait_for_publication`], and
+    /// fetches the rows.
     pub async fn fetch_training_input(
         &mut self,
         ratings: &[Rating],
         rng: &mut ChaCha12Rng,
     ) -> Result<TrainingInput, Error> {
         self.validate_ratings(ratings)?;
-        self.wait_for_publication().await?;
+        // The selection precedes every request, so that no interval between two requests includes it.
         let selected_ratings = select_ratings(ratings, rng);
         let participation = self.store.read(|state| Ok(state.participation)).await?;
         let catalog_row_count = self.connection.get_deployment().get_catalog().row_count();
         let cover_indices = select_cover_rows(&participation, &selected_ratings, catalog_row_count, rng);
+        self.wait_for_publication().await?;
         self.fetch_selected_rows(selected_ratings, cover_indices).await
     }
 

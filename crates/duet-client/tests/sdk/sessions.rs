@@ -87,6 +87,19 @@ async fn upload_is_not_sent_before_its_drawn_time() {
 }
 
 #[tokio::test]
+async fn fetch_is_not_sent_before_its_drawn_time() {
+    let cluster = MockCluster::start(1);
+    let options = PhoneOptions { upload_delay: PhoneOptions::default().upload_delay, ..create_phone_options() };
+    let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), options).unwrap();
+    phone.set_token(TOKEN);
+    // The first fetch includes service discovery and the handshake.
+    phone.fetch_rows(&[1]).await.unwrap();
+    let started_at = Instant::now();
+    phone.fetch_rows(&[1]).await.unwrap();
+    assert!(started_at.elapsed() >= Duration::from_millis(50));
+}
+
+#[tokio::test]
 async fn next_session_waits_for_the_last_upload() {
     let cluster = MockCluster::start(1);
     let (mut phone, ratings) = (cluster.create_phone_without_retries(), create_ratings(5));
