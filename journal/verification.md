@@ -100,3 +100,24 @@ The simulation found none in the unchanged logic, in 30,000 seeds. The expectati
 - **P0.** Two groups of 100 phones, with 1 rating and with 300, are compared bit by bit and in windows, with a total
   false-alarm probability below 1e-14. That detects a bit whose frequency differs by 71 points, or a zero block in a fifth
   of the keys. It is a check against mistakes and no proof, and it does not cover timing.
+
+## Review of the cryptographic code, 2027-01-07
+
+This covered the rewritten kernels, the pooled buffers, the gateways, cover rows and every `unsafe` block.
+
+The compiled kernels were checked for secret-dependent branches and addresses, in a release build. For AES-NI and the
+portable back end, Valgrind's Memcheck ran 35 keys over 6,001 rows with the secret shares and the verify key marked
+undefined, and reported nothing. Valgrind lacks VAES, so the two wide back ends ran 3 keys over 300 rows in single steps,
+with two sets of secrets. The hashes of all instruction and operand addresses were equal, over 3.7 and 5.6 million steps.
+Both methods detected a deliberate leak. Neither sees a mask register, so masked instructions were read in the disassembly.
+
+| Finding | Fix |
+|---|---|
+| In the AVX-512 kernel for one or two fetches, LLVM turned `row & mask` into a load under a mask register that held a secret selection bit. A processor may skip such a load. | The mask passes through `pin`. One key takes 21 to 23 ns a row, as before. |
+| A fetch key took 447 µs to generate for no rows, 276 µs for 300 of the first 20,000 and 166 µs for 300 of the first 1,000, at 2,000,000 rows. Padding equalizes the number of rows but not of tree nodes, and the leader saw that time between two requests. | The time of a fetch is drawn first, 50 to 100 ms ahead. |
+| The phone loaded its state, which grows with its ratings, after waiting for the upload time. It selected cover rows between two requests. | Both now happen earlier. |
+| The wide back ends called `pclmulqdq` and detected only `vpclmulqdq`. | They detect both. |
+| The noise commitment left its seed in freed memory. | It uses `Secret::derive`, which hashes the same bytes. |
+| Reuse of the pooled buffers was tested only with equal batch sizes. | A test alternates sizes and kernels. It found nothing. |
+
+Not covered: the Arm back end was only read, and these checks are not in CI, so a new compiler needs them again.
