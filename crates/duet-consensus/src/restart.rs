@@ -23,7 +23,7 @@ pub(crate) enum Decision {
 }
 
 /// Decides for the member `own`. `reports` includes its own report, and `fence_term` is its earlier `Fence` decision.
-pub(crate) fn decide(own: &Identity, reports: &Reports, fence_term: Option<u64>) -> Decision {
+pub(crate) fn decide_restart(own: &Identity, reports: &Reports, fence_term: Option<u64>) -> Decision {
     let stores = || reports.iter_group(own.group);
     let term = stores().map(|store| store.term).max().unwrap_or(0);
     let newest_log_id = reports.get_newest_log_id(own.group);
@@ -69,7 +69,7 @@ mod tests {
     }
 
     fn decide_for_first(reports: Vec<Option<Report>>, fence_term: Option<u64>) -> Decision {
-        decide(&create_report(0, reports.len(), 0, 0).identity, &Reports(reports), fence_term)
+        decide_restart(&create_report(0, reports.len(), 0, 0).identity, &Reports(reports), fence_term)
     }
 
     /// Member 0 has forgotten term 2 and entry 9, which a majority that included it had. Bit i of a mask is member i.

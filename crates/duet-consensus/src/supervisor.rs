@@ -121,7 +121,7 @@ impl Supervisor {
                 return Transition::Abandon;
             }
             if reports.is_complete() || has_outlasted_votes {
-                match restart::decide(&identity, &reports, fence_term) {
+                match restart::decide_restart(&identity, &reports, fence_term) {
                     Decision::Wait => {}
                     Decision::Fence { term } => fence_term = Some(term),
                     Decision::Start { term, log_floor } => return Transition::Resume { store, term, log_floor },

@@ -157,12 +157,12 @@ impl Ledger {
     /// Applies a command that Raft has committed. A command that fails changes nothing.
     pub fn apply(&mut self, command: Command) -> Result<(), LedgerError> {
         match (self.party, command) {
-            (Party::Leader, Command::Propose(body)) => self.propose(body),
-            (Party::Helper, Command::Append(proposal)) => self.append(&proposal),
-            (Party::Leader, Command::Commit(helper_signature)) => self.commit(helper_signature),
-            (_, Command::Adopt(checkpoint)) => self.adopt(*checkpoint),
+            (Party::Leader, Command::Propose(body)) => self.propose_block(body),
+            (Party::Helper, Command::Append(proposal)) => self.append_block(&proposal),
+            (Party::Leader, Command::Commit(helper_signature)) => self.commit_block(helper_signature),
+            (_, Command::Adopt(checkpoint)) => self.adopt_checkpoint(*checkpoint),
             (_, Command::Configure(change)) => {
-                self.configure(change);
+                self.change_settings(change);
                 Ok(())
             }
             (party, _) => Err(LedgerError::WrongParty(party)),
@@ -180,12 +180,12 @@ impl Ledger {
 
     /// Replaces the state with one of this operator's snapshots.
     pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) {
-        self.chain.restore(snapshot.checkpoint);
+        self.chain.restore_checkpoint(snapshot.checkpoint);
         self.pending = snapshot.pending.map(|body| self.sign_block(body));
         self.settings = snapshot.settings;
     }
 
-    fn propose(&mut self, body: BlockBody) -> Result<(), LedgerError> {
+    fn propose_block(&mut self, body: BlockBody) -> Result<(), LedgerError> {
         if self.pending.is_some() {
             return Err(LedgerError::BlockPending(self.chain.get_height() + 1));
         }
@@ -199,7 +199,7 @@ impl Ledger {
         Arc::new((Proposal { body, header }, block))
     }
 
-    fn append(&mut self, proposal: &Proposal) -> Result<(), LedgerError> {
+    fn append_block(&mut self, proposal: &Proposal) -> Result<(), LedgerError> {
         let deployment = self.chain.get_deployment();
         let header =
             proposal.header.verify(&deployment.get_profile(Party::Leader).keys.identity, deployment.get_id())?;
@@ -208,22 +208,22 @@ impl Ledger {
             return Err(LedgerError::HeaderMismatch { expected: block.header.height, actual: header.height });
         }
         let helper_signature = self.identity_key.sign(deployment.get_id(), header);
-        self.chain.apply(&block, proposal.attach(helper_signature));
+        self.chain.apply(&block, proposal.attach_signature(helper_signature));
         Ok(())
     }
 
-    fn commit(&mut self, helper_signature: Signature) -> Result<(), LedgerError> {
+    fn commit_block(&mut self, helper_signature: Signature) -> Result<(), LedgerError> {
         let pending = self.pending.clone().ok_or(LedgerError::NoBlockPending)?;
         let (proposal, block) = &*pending;
         let deployment = self.chain.get_deployment();
         let helper_key = deployment.get_profile(Party::Helper).keys.identity;
         helper_key.verify(deployment.get_id(), &block.header, &helper_signature)?;
-        self.chain.apply(block, proposal.attach(helper_signature));
+        self.chain.apply(block, proposal.attach_signature(helper_signature));
         self.pending = None;
         Ok(())
     }
 
-    fn adopt(&mut self, checkpoint: Checkpoint) -> Result<(), LedgerError> {
+    fn adopt_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), LedgerError> {
         if checkpoint.get_height() <= self.chain.get_height() {
             return Err(LedgerError::StaleCheckpoint {
                 current: self.chain.get_height(),
@@ -231,12 +231,12 @@ impl Ledger {
             });
         }
         checkpoint.verify(self.chain.get_deployment())?;
-        self.chain.restore(checkpoint);
+        self.chain.restore_checkpoint(checkpoint);
         self.pending = None;
         Ok(())
     }
 
-    fn configure(&mut self, change: Change) {
+    fn change_settings(&mut self, change: Change) {
         match change {
             Change::SetPaused(is_paused) => self.settings.is_paused = is_paused,
             Change::RotateSealingKey(id) => self.settings.sealing_key_id = id,
@@ -250,7 +250,7 @@ impl Ledger {
 
 impl Proposal {
     /// Returns the header with both signatures, without checking `helper_signature`.
-    pub fn attach(&self, helper_signature: Signature) -> CosignedHeader {
+    pub fn attach_signature(&self, helper_signature: Signature) -> CosignedHeader {
         CosignedHeader { header: self.header.value.clone(), leader_signature: self.header.signature, helper_signature }
     }
 }

@@ -70,14 +70,14 @@ impl ProcessGroup {
             self.send_signal(id, signal)?;
             self.send_signal(id, Signal::CONT)?;
         }
-        running_ids.into_iter().try_for_each(|id| self.reap(id).map(drop))
+        running_ids.into_iter().try_for_each(|id| self.reap_process(id).map(drop))
     }
 
     pub(crate) fn collect_exits(&mut self) -> Result<&[(NodeId, ExitStatus)]> {
         let process_ids: Vec<_> = self.children.iter().map(|(id, child)| (*id, Pid::from_child(child))).collect();
         for (id, process_id) in process_ids {
             if wait_for_change(process_id, WaitIdOptions::NOHANG)? {
-                let status = self.reap(id)?;
+                let status = self.reap_process(id)?;
                 self.exits.push((id, status));
             }
         }
@@ -102,7 +102,7 @@ impl ProcessGroup {
         self.usage.peak_worker_rss_bytes = peaks.fold(self.usage.peak_worker_rss_bytes, u64::max);
     }
 
-    fn reap(&mut self, id: NodeId) -> Result<ExitStatus> {
+    fn reap_process(&mut self, id: NodeId) -> Result<ExitStatus> {
         let mut child = self.children.remove(&id).with_context(|| format!("{id} is not running"))?;
         wait_for_change(Pid::from_child(&child), WaitIdOptions::empty())?;
         self.usage.cpu_seconds += read_cpu_seconds(child.id()).unwrap_or_default();

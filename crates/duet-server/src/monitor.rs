@@ -43,14 +43,14 @@ impl Monitor {
         self.is_ready.store(is_ready, Ordering::Relaxed);
     }
 
-    fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+    fn register_metric<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
         self.registry.lock().register(name, help, metric.clone());
         metric
     }
 
     /// Adds the gauge `duet_NAME`.
     pub fn register_gauge(&self, name: &str, help: &str) -> Gauge {
-        self.register(name, help, Gauge::default())
+        self.register_metric(name, help, Gauge::default())
     }
 }
 
@@ -110,27 +110,35 @@ impl WorkerMetrics {
         let create_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.004, 2.0, 14));
         let create_size_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(1.0, 2.0, 9));
         Self {
-            requests: monitor.register("requests", "The fetches and uploads of phones, by result", Family::default()),
-            request_duration: monitor.register(
+            requests: monitor.register_metric(
+                "requests",
+                "The fetches and uploads of phones, by result",
+                Family::default(),
+            ),
+            request_duration: monitor.register_metric(
                 "request_duration_seconds",
                 "The time from a request's last byte to its successful response",
                 Family::new_with_constructor(create_histogram),
             ),
-            batch_size: monitor.register(
+            batch_size: monitor.register_metric(
                 "batch_size",
                 "The keys in each pass over the model or an accumulator",
                 Family::new_with_constructor(create_size_histogram),
             ),
-            evaluated_uploads: monitor.register(
+            evaluated_uploads: monitor.register_metric(
                 "evaluated_uploads",
                 "The uploads added to accumulators",
                 Counter::default(),
             ),
-            hedged_calls: monitor.register("hedged_calls", "The calls repeated to another worker", Counter::default()),
+            hedged_calls: monitor.register_metric(
+                "hedged_calls",
+                "The calls repeated to another worker",
+                Counter::default(),
+            ),
             loaded_version: monitor.register_gauge("loaded_version", "The newest version in memory, or -1"),
             stored_bytes: monitor.register_gauge("stored_bytes", "The size of all blobs on this worker's disk"),
             has_space: monitor.register_gauge("has_space", "1 while the disk has room for uploads"),
-            corrupt_blobs: monitor.register(
+            corrupt_blobs: monitor.register_metric(
                 "corrupt_blobs",
                 "The stored blobs that failed verification",
                 Counter::default(),

@@ -75,7 +75,7 @@ impl PrimaryClient {
         if let Some(index) = *self.primary.borrow() {
             return index;
         }
-        self.search(None).await
+        self.search_coordinators(None).await
     }
 
     /// Like [`Self::call`], for a call that the primary answers at once. If it is slow, the other coordinators are asked
@@ -88,7 +88,7 @@ impl PrimaryClient {
         let find_successor = async {
             sleep(SUSPICION_DELAY).await;
             let suspect = *self.primary.borrow();
-            self.search(suspect).await;
+            self.search_coordinators(suspect).await;
             std::future::pending().await
         };
         tokio::select! {
@@ -97,7 +97,7 @@ impl PrimaryClient {
         }
     }
 
-    async fn search(&self, excluded_index: Option<usize>) -> usize {
+    async fn search_coordinators(&self, excluded_index: Option<usize>) -> usize {
         let probe = async |index: usize| {
             while self.client.call(self.side, &self.addresses[index], WaitForPrimacy {}, PROBE_TIMEOUT).await
                 != Ok(true)

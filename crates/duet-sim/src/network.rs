@@ -157,13 +157,14 @@ impl Network {
     }
 
     async fn wait_until_connected(&self, from: Peer, to: Peer) {
-        let is_connected = |partitions: &Vec<Partition>| !partitions.iter().any(|partition| partition.blocks(from, to));
+        let is_connected =
+            |partitions: &Vec<Partition>| !partitions.iter().any(|partition| partition.is_blocking(from, to));
         wait_until(&self.partitions, is_connected).await;
     }
 }
 
 impl Partition {
-    fn blocks(&self, from: Peer, to: Peer) -> bool {
+    fn is_blocking(&self, from: Peer, to: Peer) -> bool {
         let contains = |peer| matches!(peer, Peer::Node(node) if self.nodes.contains(&node));
         match (contains(from), contains(to)) {
             _ if from == Peer::Administrator || to == Peer::Administrator => false,

@@ -125,7 +125,7 @@ impl CredentialFile {
         let mut loaded = self.loaded.lock();
         if loaded.read_at.elapsed() >= RELOAD_INTERVAL {
             loaded.read_at = Instant::now();
-            let error = self.reload(&mut loaded).err().map(|error| format!("{error:#}"));
+            let error = self.reload_credential(&mut loaded).err().map(|error| format!("{error:#}"));
             if error.is_some() && error != loaded.error {
                 tracing::warn!(path = %self.path.display(), error, "invalid credential file; keeping the previous one");
             }
@@ -134,7 +134,7 @@ impl CredentialFile {
         loaded.key.clone()
     }
 
-    fn reload(&self, loaded: &mut LoadedCredential) -> Result<()> {
+    fn reload_credential(&self, loaded: &mut LoadedCredential) -> Result<()> {
         let (key, role) = read_credential(&self.path, self.verifier.as_ref())?;
         ensure!(role == self.role, "the certificate's role is {role:?}, expected {:?}", self.role);
         if key.cert != loaded.key.cert {

@@ -42,13 +42,13 @@ impl Chain {
             acks: Vec::new(),
         };
         if let Some(publication) = &body.publication {
-            execution.publish(publication);
+            execution.execute_publication(publication);
         }
         // Signatures take most of the time, and the helper starts on a block only when the leader has executed it.
         let submissions = body.submissions.par_iter().with_min_len(MIN_RECEIPTS_PER_THREAD);
         let validities: Vec<bool> = submissions.map(|submission| self.is_valid(submission)).collect();
         let get_verdicts = |(submission, is_valid): (&Submission, bool)| match is_valid {
-            true => execution.submit(submission),
+            true => execution.execute_submission(submission),
             false => vec![Verdict::Declined(Decline::VoidSegment); submission.leader_shares.len()],
         };
         let verdicts = body.submissions.iter().zip(validities).map(get_verdicts).collect();
@@ -91,7 +91,7 @@ struct Execution<'a> {
 }
 
 impl Execution<'_> {
-    fn publish(&mut self, Publication { manifest, attestation }: &Publication) {
+    fn execute_publication(&mut self, Publication { manifest, attestation }: &Publication) {
         let deployment = &self.chain.deployment;
         let Some(record) = self.chain.derive_next_record(manifest) else { return };
         let record_hash = record.compute_hash();
@@ -109,7 +109,7 @@ impl Execution<'_> {
     }
 
     /// Executes a submission whose receipt is valid.
-    fn submit(&mut self, Submission { receipt, leader_shares }: &Submission) -> Vec<Verdict> {
+    fn execute_submission(&mut self, Submission { receipt, leader_shares }: &Submission) -> Vec<Verdict> {
         let receipt = &receipt.value;
         let is_open = self.close_segment(receipt.segment);
         let mut batches: Vec<(Round, Batch)> = Vec::new();
@@ -122,7 +122,7 @@ impl Execution<'_> {
             let verdict =
                 self.find_final_verdict(upload).or_else(|| self.find_decline(upload, is_open).map(Verdict::Declined));
             let verdict = verdict.unwrap_or_else(|| {
-                let round = self.include(upload);
+                let round = self.include_upload(upload);
                 if batches.last().is_none_or(|(last_round, _)| *last_round != round) {
                     batches.push((round, Batch { segment: receipt.segment, mask: 0, uploads: Vec::new() }));
                 }
@@ -193,7 +193,7 @@ impl Execution<'_> {
         }
     }
 
-    fn include(&mut self, upload: &CheckedUpload) -> Round {
+    fn include_upload(&mut self, upload: &CheckedUpload) -> Round {
         let round = self.delta.summary.open_round;
         self.uploads.insert(upload.id, round);
         self.devices.insert((round, upload.device));

@@ -202,7 +202,7 @@ impl Chain {
         assert_eq!((&block.header, block.header.height), (&head.header, self.get_height() + 1));
         let delta = &block.delta;
         if let Some((record, manifest)) = &delta.publication {
-            self.publish(SignedVersion { record: record.clone(), header: head.clone() }, manifest.clone());
+            self.publish_version(SignedVersion { record: record.clone(), header: head.clone() }, manifest.clone());
         }
         let first_open_round = self.get_open_round();
         self.state.head = Some(head);
@@ -223,7 +223,7 @@ impl Chain {
     }
 
     /// Replaces the state with a checkpoint that is verified or was written by this operator.
-    pub(crate) fn restore(&mut self, checkpoint: Checkpoint) {
+    pub(crate) fn restore_checkpoint(&mut self, checkpoint: Checkpoint) {
         self.state = checkpoint;
         let uploads = self.state.lists.iter().map(|(round, list)| (*round, list.iter().copied().collect()));
         let segments = self.state.segments.iter().map(|(epoch, hashes)| (*epoch, hashes.iter().copied().collect()));
@@ -233,7 +233,7 @@ impl Chain {
         self.index.add_batches(&self.state, batches);
     }
 
-    fn publish(&mut self, version: SignedVersion, manifest: Arc<Vec<Digest>>) {
+    fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Vec<Digest>>) {
         let number = version.record.version;
         if let Some(round) = number.get_source_round() {
             let sealed = self.index.sealed_rounds.remove(&round).expect("only a sealed round is published");

@@ -58,7 +58,7 @@ enum BatchState {
 
 impl Evaluation {
     /// Adds the chain's new batches and drops its published rounds.
-    pub(super) fn synchronize(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) {
+    pub(super) fn synchronize_rounds(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) {
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
             (0..work.batches.len() as u32)
                 .for_each(|index| work.set_state(index, BatchState::Unassigned(now), membership));
@@ -76,7 +76,12 @@ impl Evaluation {
     }
 
     /// Credits `worker` with an existing accumulator, unless it repeats a batch or overlaps another worker's.
-    pub(super) fn adopt(&mut self, worker: WorkerId, report: &AccumulatorReport, membership: &mut Membership) -> bool {
+    pub(super) fn adopt_accumulator(
+        &mut self,
+        worker: WorkerId,
+        report: &AccumulatorReport,
+        membership: &mut Membership,
+    ) -> bool {
         let Some(work) = self.rounds.get_mut(&report.round) else { return false };
         let indices: BTreeSet<u32> = report.evaluated.iter().chain(&report.pending).copied().collect();
         if indices.len() < report.evaluated.len() + report.pending.len() || !indices.is_subset(&work.unassigned) {
@@ -138,7 +143,7 @@ impl Evaluation {
     }
 
     /// Fills the workers' queues, oldest round first.
-    pub(super) fn assign(
+    pub(super) fn assign_batches(
         &mut self,
         now: Duration,
         chain: &Chain,
@@ -151,14 +156,16 @@ impl Evaluation {
             let is_sealed = round < chain.get_open_round();
             work.index_batches(now, storage, copy_count);
             // Every holder is served before any batch is stolen.
-            queues.fill(work, membership, is_sealed, false, |work, worker| work.take_local_batch(now, worker, storage));
+            queues.fill_queues(work, membership, is_sealed, false, |work, worker| {
+                work.take_local_batch(now, worker, storage)
+            });
             let get_steal_delay = |batch: &BatchWork| match is_sealed {
                 false => STEAL_DELAY + queues.round_trip,
                 true if batch.get_holders(storage).is_empty() => RETRY_DELAY + queues.round_trip,
                 true => Duration::ZERO,
             };
             let mut first_index = 0;
-            queues.fill(work, membership, is_sealed, true, |work, _| {
+            queues.fill_queues(work, membership, is_sealed, true, |work, _| {
                 let index = work.unassigned.range(first_index..).copied().find(|&index| {
                     let batch = &work.batches[index as usize];
                     batch.has_waited(now, get_steal_delay(batch))
@@ -263,7 +270,7 @@ struct Queues {
 impl Queues {
     /// Gives the batch that `find_batch` returns to the worker that will finish its queue first, until every worker is
     /// full or has no batch.
-    fn fill(
+    fn fill_queues(
         &self,
         work: &mut RoundWork,
         membership: &mut Membership,

@@ -3,30 +3,29 @@
 //! The caller passes in workers' messages with the `handle_*` methods, calls [`Scheduler::step`] every few
 //! milliseconds, and delivers the results of [`Scheduler::poll_orders`].
 
+mod broadcast;
 mod build;
 mod evaluation;
 mod isolation;
 mod membership;
+mod progress;
 mod storage;
 
 use std::collections::BTreeSet;
-use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use build::{Build, find_stored_manifest};
-use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, Version};
 use evaluation::Evaluation;
 use isolation::Isolation;
 use membership::{Membership, Worker};
-use serde::Serialize;
+pub use progress::{Progress, WorkerStatus};
 use storage::Storage;
 
 use crate::{
-    Admission, BlobId, Chain, Directory, Event, ModelOrder, Order, Plan, Policy, Registration, Session, Status,
-    WorkerId, WorkerInfo, WorkerLoad,
+    Admission, BlobId, Chain, Directory, Event, Order, Plan, Policy, Registration, Session, Status, WorkerId,
+    WorkerInfo, WorkerLoad,
 };
 
 /// A new primary gives workers this long to register before it treats their accumulators and copies as lost.
@@ -57,34 +56,6 @@ pub struct Conditions {
 #[derive(Debug, thiserror::Error)]
 #[error("the worker's session is not registered with this primary")]
 pub struct UnknownSession;
-
-/// One worker, as an administrator sees it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct WorkerStatus {
-    /// The worker's addresses.
-    #[serde(flatten)]
-    pub info: WorkerInfo,
-    /// The worker's last report.
-    #[serde(flatten)]
-    pub load: WorkerLoad,
-    /// The uploads that are assigned to it and not yet evaluated.
-    pub queued_upload_count: u32,
-    /// Whether it is being drained.
-    pub is_draining: bool,
-    /// Whether it is being drained and can now be stopped at no cost.
-    pub is_drained: bool,
-}
-
-/// The outstanding work of one operator.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Progress {
-    /// The co-signed uploads that are not yet evaluated.
-    pub backlog_upload_count: u64,
-    /// The required blobs that lack copies.
-    pub underreplicated_blob_count: u64,
-    /// The stored shards of the next version.
-    pub built_shard_count: u32,
-}
 
 /// The state of one primary's term. It starts empty and learns everything from the chain and the workers.
 pub struct Scheduler {
@@ -137,7 +108,7 @@ impl Scheduler {
     /// Starts a session, which replaces the worker's earlier one.
     pub fn handle_registration(&mut self, now: Duration, chain: &Chain, registration: Registration) -> Admission {
         let Registration { session: Session { worker: id, nonce }, info, load, blobs, accumulators } = registration;
-        self.evaluation.synchronize(now, chain, &mut self.membership);
+        self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
         let is_draining = self.membership.workers.get(&id).is_some_and(|worker| worker.is_draining);
         if self.remove_worker(now, id).is_none() {
             self.join_time = now;
@@ -146,7 +117,8 @@ impl Scheduler {
         worker.is_draining = is_draining;
         self.membership.workers.insert(id, worker);
         blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
-        let discarded = accumulators.iter().filter(|report| !self.evaluation.adopt(id, report, &mut self.membership));
+        let discarded =
+            accumulators.iter().filter(|report| !self.evaluation.adopt_accumulator(id, report, &mut self.membership));
         Admission { discarded_rounds: discarded.map(|report| report.round).collect() }
     }
 
@@ -197,7 +169,7 @@ impl Scheduler {
 
     /// Makes the decisions that are due, and returns the workers that timed out.
     pub fn step(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) -> Vec<WorkerInfo> {
-        self.evaluation.synchronize(now, chain, &mut self.membership);
+        self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
         let timed_out = self.remove_silent_workers(now);
         for worker in self.membership.workers.values_mut() {
             let is_draining = conditions.draining_addresses.contains(&worker.info.address);
@@ -208,7 +180,7 @@ impl Scheduler {
         let is_settled =
             chain.get_latest_version().is_none() || now >= self.start_time + REGISTRATION_PERIOD + 4 * self.get_pace();
         if is_settled && let Some(directory) = self.membership.refresh_directory(now) {
-            self.broadcast(Order::SetDirectory(directory));
+            self.broadcast_order(Order::SetDirectory(directory));
         }
         if is_settled {
             self.storage.detect_total_loss(now, chain);
@@ -216,7 +188,7 @@ impl Scheduler {
         self.broadcast_conditions(chain, conditions);
         if is_settled {
             self.spread_model(chain);
-            self.evaluation.assign(now, chain, &self.storage, &mut self.membership, self.policy.copy_count);
+            self.evaluation.assign_batches(now, chain, &self.storage, &mut self.membership, self.policy.copy_count);
             self.scan_blobs(now, chain);
             if self.prepare_build(now, chain) {
                 self.build.start_tasks(now, chain, &self.storage, &mut self.membership);
@@ -293,31 +265,6 @@ impl Scheduler {
         self.membership.workers.len()
     }
 
-    /// Returns the registered workers.
-    pub fn list_workers(&self) -> Vec<WorkerStatus> {
-        let get_status = |(&id, worker): (&WorkerId, &Worker)| WorkerStatus {
-            info: worker.info.clone(),
-            load: worker.load,
-            queued_upload_count: worker.queued_upload_count,
-            is_draining: worker.is_draining,
-            is_drained: worker.is_draining && worker.tasks.is_empty() && self.is_drained(id),
-        };
-        self.membership.workers.iter().map(get_status).collect()
-    }
-
-    /// Returns the outstanding work.
-    pub fn get_progress(&self, chain: &Chain) -> Progress {
-        Progress {
-            backlog_upload_count: self.evaluation.count_backlog(),
-            underreplicated_blob_count: self.storage.count_underreplicated() as u64,
-            built_shard_count: self.storage.list_shards(chain.get_next_version()).count() as u32,
-        }
-    }
-
-    fn is_drained(&self, id: WorkerId) -> bool {
-        self.membership.directory.is_inactive(id) && !self.storage.is_needed(id) && !self.evaluation.is_needed(id)
-    }
-
     fn remove_silent_workers(&mut self, now: Duration) -> Vec<WorkerInfo> {
         // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
         let slack = 4 * self.get_pace();
@@ -337,57 +284,6 @@ impl Scheduler {
         Some(worker.info)
     }
 
-    fn broadcast(&mut self, order: Order) {
-        self.membership.workers.values_mut().for_each(|worker| worker.send_now(order.clone()));
-        self.broadcasts.retain(|earlier| discriminant(earlier) != discriminant(&order));
-        self.broadcasts.push(order);
-    }
-
-    fn broadcast_conditions(&mut self, chain: &Chain, conditions: &Conditions) {
-        if let Some(directory) = &conditions.peer_directory
-            && self.peer_directory.as_ref() != Some(directory)
-        {
-            self.peer_directory = Some(directory.clone());
-            self.broadcast(Order::SetPeerDirectory(directory.clone()));
-        }
-        let refusal = match conditions.unavailability {
-            Some(reason) => Some((ErrorCode::Unavailable, reason)),
-            None if self.is_catching_up() => {
-                Some((ErrorCode::Unavailable, "this operator is restoring its lost files"))
-            }
-            None if chain.get_remaining_capacity(self.policy.round_size) == 0 => {
-                Some((ErrorCode::Overloaded, "two sealed rounds await publication"))
-            }
-            None => None,
-        };
-        let status = Arc::new(Status {
-            epoch: chain.get_epoch(),
-            open_round: chain.get_open_round(),
-            next_version: chain.get_next_version(),
-            serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),
-            refusal: refusal.map(|(code, reason)| (code, reason.into())),
-            sealing_keys: conditions.sealing_keys.clone(),
-            copy_count: self.policy.copy_count as u32,
-            pace_ms: self.get_pace().as_millis() as u32,
-        });
-        if self.status.as_ref() != Some(&status) {
-            self.status = Some(status.clone());
-            self.broadcast(Order::SetStatus(status));
-        }
-    }
-
-    fn spread_model(&mut self, chain: &Chain) {
-        let Some(version) = chain.get_latest_version() else { return };
-        let number = version.record.version;
-        if self.spread_version.replace(number) == Some(number) {
-            return;
-        }
-        let manifest = chain.get_manifest(number).expect("the latest model is retained").clone();
-        let holders =
-            BlobId::list_shards(number, &manifest).map(|blob| self.storage.get_holders(&blob).to_vec()).collect();
-        self.broadcast(Order::LoadModel(Arc::new(ModelOrder { version: version.clone(), manifest, holders })));
-    }
-
     fn scan_blobs(&mut self, now: Duration, chain: &Chain) {
         let position = (chain.get_open_round(), chain.get_next_version());
         let pace_count = if self.storage.is_repair_expected() { 1 } else { PACES_PER_IDLE_SCAN };
@@ -395,34 +291,7 @@ impl Scheduler {
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
             self.storage.collect_garbage(chain, &mut self.membership);
-            self.storage.repair(now, chain, &mut self.membership, self.policy.copy_count);
+            self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }
-    }
-
-    /// Sends the reduce plan if it has changed, and returns whether the next version can be built.
-    fn prepare_build(&mut self, now: Duration, chain: &Chain) -> bool {
-        let Some(round) = chain.get_next_version().get_source_round() else {
-            let is_imported = chain.get_deployment().get_parameters().initial_model_hash.is_some();
-            // The first workers of a large cluster would otherwise hold every shard, and serve it to all the others.
-            let are_workers_joining = now < self.join_time + 8 * self.get_pace();
-            return !is_imported
-                && !are_workers_joining
-                && self.membership.directory.list_active().len() >= self.policy.copy_count;
-        };
-        let Some(sealed) = chain.get_sealed_round(round) else { return false };
-        let Some(members) = self.evaluation.list_members(round) else {
-            self.plan = None;
-            return false;
-        };
-        let plan = Arc::new(Plan { round, tally: sealed.tally, members: members.keys().copied().collect() });
-        if self.plan.as_ref() != Some(&plan) {
-            for (&id, &tally) in members {
-                let order = Order::VerifyAccumulator(round, tally);
-                self.membership.workers.entry(id).and_modify(|worker| worker.send_now(order));
-            }
-            self.plan = Some(plan.clone());
-            self.broadcast(Order::SetPlan(plan));
-        }
-        true
     }
 }

@@ -107,7 +107,13 @@ impl Storage {
         }
     }
 
-    pub(super) fn repair(&mut self, now: Duration, chain: &Chain, membership: &mut Membership, copy_count: usize) {
+    pub(super) fn repair_blobs(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        membership: &mut Membership,
+        copy_count: usize,
+    ) {
         let delay = REPAIR_DELAY + 2 * membership.get_pace();
         let in_progress: BTreeSet<Task> =
             membership.workers.values().flat_map(|worker| &worker.tasks).copied().collect();

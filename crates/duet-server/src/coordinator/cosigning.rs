@@ -54,7 +54,7 @@ impl Term {
         loop {
             let result = if let Some(pending) = self.coordinator.read_ledger(|ledger| ledger.get_pending().cloned()) {
                 self.cosign_start_time.lock().get_or_insert_with(Instant::now);
-                self.cosign(&pending.0, &pending.1, &mut tickets).await
+                self.cosign_block(&pending.0, &pending.1, &mut tickets).await
             } else {
                 *self.cosign_start_time.lock() = None;
                 // Any tickets that remain belong to a block that was dropped for the helper's checkpoint.
@@ -62,7 +62,7 @@ impl Term {
                 if Instant::now() < next_block_time {
                     sleep_until(next_block_time).await;
                 }
-                self.propose(&mut next_block_time).await.map(|proposed| tickets = proposed)
+                self.propose_block(&mut next_block_time).await.map(|proposed| tickets = proposed)
             };
             if let Err(error) = result {
                 tracing::warn!(error = format!("{error:#}"), "cannot advance the ledger");
@@ -80,7 +80,7 @@ impl Term {
     }
 
     /// Commits the block that is due, if any, and sets the earliest time of the next.
-    async fn propose(&self, next_block_time: &mut Instant) -> Result<BlockTickets> {
+    async fn propose_block(&self, next_block_time: &mut Instant) -> Result<BlockTickets> {
         let publication = self.find_publication();
         let is_paused = self.is_paused();
         let (height, step) = {
@@ -95,7 +95,7 @@ impl Term {
         };
         *next_block_time =
             Instant::now() + MAX_BLOCK_INTERVAL.min(self.scheduler.lock().get_pace() / MAX_BLOCKS_PER_PACE);
-        self.commit(Command::Propose(body)).await?;
+        self.commit_command(Command::Propose(body)).await?;
         Ok(BlockTickets { height, tickets })
     }
 
@@ -108,7 +108,7 @@ impl Term {
         (next_record.compute_hash() == attestation.value.0).then_some(Publication { attestation, ..stored })
     }
 
-    async fn cosign(&self, proposal: &Proposal, block: &Block, tickets: &mut BlockTickets) -> Result<()> {
+    async fn cosign_block(&self, proposal: &Proposal, block: &Block, tickets: &mut BlockTickets) -> Result<()> {
         let coordinator = &self.coordinator;
         match coordinator.peer.call(Cosign { proposal: proposal.clone() }, COSIGN_TIMEOUT).await? {
             CosignReply::Signed(signature) => {
@@ -119,13 +119,13 @@ impl Term {
                     &signature,
                 )?;
                 // Both ledgers hold the block now, so its acks need not wait for the third commit.
-                let results = block.list_results(&proposal.attach(signature));
+                let results = block.list_results(&proposal.attach_signature(signature));
                 for (ticket, result) in
                     std::mem::take(tickets).into_tickets(block.header.height).into_iter().zip(results)
                 {
                     let _ = ticket.send(Ok(result));
                 }
-                self.commit(Command::Commit(signature)).await?;
+                self.commit_command(Command::Commit(signature)).await?;
                 self.is_synchronized.store(true, Ordering::Relaxed);
             }
             CosignReply::HelperIsBehind => {
@@ -135,26 +135,26 @@ impl Term {
             }
             CosignReply::LeaderIsBehind => {
                 coordinator.replica.confirm_primary().await?;
-                self.adopt(coordinator.peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?).await?;
+                self.adopt_checkpoint(coordinator.peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?).await?;
                 self.proposer.lock().request_block();
             }
         }
         Ok(())
     }
 
-    async fn adopt(&self, checkpoint: Checkpoint) -> Result<()> {
+    async fn adopt_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
         tracing::warn!(
             height = checkpoint.get_height(),
             "this ledger is behind; adopting the other operator's checkpoint"
         );
-        self.commit(Command::Adopt(Box::new(checkpoint))).await
+        self.commit_command(Command::Adopt(Box::new(checkpoint))).await
     }
 
     pub(super) async fn handle_cosign(self: Arc<Self>, Cosign { proposal }: Cosign) -> Result<CosignReply> {
         let header = proposal.header.value.clone();
         let get_reply = || self.coordinator.read_ledger(|ledger| ledger.get_cosign_reply(&header));
         match get_reply() {
-            None => self.commit(Command::Append(Box::new(proposal))).await?,
+            None => self.commit_command(Command::Append(Box::new(proposal))).await?,
             Some(_) => self.coordinator.replica.confirm_primary().await?,
         }
         let reply = get_reply().context("the ledger changed during the call")?;
@@ -167,7 +167,7 @@ impl Term {
     }
 
     pub(super) async fn handle_put_checkpoint(self: Arc<Self>, request: PutCheckpoint) -> Result<()> {
-        self.adopt(request.checkpoint).await
+        self.adopt_checkpoint(request.checkpoint).await
     }
 }
 

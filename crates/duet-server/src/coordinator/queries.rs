@@ -46,7 +46,7 @@ impl Term {
 
     pub(super) async fn handle_configure(self: Arc<Self>, Configure { change }: Configure) -> Result<()> {
         tracing::info!(?change, "an administrator changed a setting");
-        self.commit(Command::Configure(change)).await
+        self.commit_command(Command::Configure(change)).await
     }
 
     pub(super) async fn handle_get_ledger_status(self: Arc<Self>, _: GetLedgerStatus) -> Result<LedgerStatus> {

@@ -74,7 +74,7 @@ impl Term {
     }
 
     /// Commits and applies `command`.
-    pub(super) async fn commit(&self, command: Command) -> Result<()> {
+    pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
         self.coordinator.replica.propose(command).await??;
         self.scheduler_signal.notify_one();
         Ok(())

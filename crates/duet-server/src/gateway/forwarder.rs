@@ -37,7 +37,7 @@ impl Forwarder {
     /// Has the primary execute `call` at most once. [`RpcError::NotSent`] means that it never will.
     pub(crate) async fn forward(&self, call: Call) -> Result<Reply, RpcError> {
         let (response, receiver) = oneshot::channel();
-        self.enqueue(PendingCall { call, arrival_time: Instant::now(), response });
+        self.enqueue_call(PendingCall { call, arrival_time: Instant::now(), response });
         receiver.await.unwrap_or_else(|_| Err(RpcError::NoAnswer("the primary's reply is malformed".into())))
     }
 
@@ -65,16 +65,17 @@ impl Forwarder {
             return;
         }
         let request = ExecuteCalls { calls: batch.iter().map(|pending| pending.call.clone()).collect() };
-        let result = match is_heartbeat {
-            true => self.primary.call_as_heartbeat(request, BATCH_TIMEOUT).await,
-            false => self.primary.call(request, BATCH_TIMEOUT).await,
+        let result = if is_heartbeat {
+            self.primary.call_as_heartbeat(request, BATCH_TIMEOUT).await
+        } else {
+            self.primary.call(request, BATCH_TIMEOUT).await
         };
         match result {
             Ok(replies) => {
                 for (pending, result) in batch.into_iter().zip(replies.unpack().unwrap_or_default()) {
                     let has_no_orders = matches!(&result, Ok(Reply::PollOrders(orders)) if orders.is_empty());
                     if has_no_orders && pending.arrival_time.elapsed() < POLL_DURATION {
-                        self.enqueue(pending);
+                        self.enqueue_call(pending);
                     } else {
                         let _ = pending.response.send(result.map_err(RpcError::Failed));
                     }
@@ -84,14 +85,14 @@ impl Forwarder {
             Err(error @ RpcError::NotSent(_)) => {
                 let (recent, expired): (Vec<_>, _) =
                     batch.into_iter().partition(|pending| pending.arrival_time.elapsed() < SEARCH_TIMEOUT);
-                recent.into_iter().for_each(|pending| self.enqueue(pending));
+                recent.into_iter().for_each(|pending| self.enqueue_call(pending));
                 fail_calls(expired, &error);
             }
             Err(error) => fail_calls(batch, &error),
         }
     }
 
-    fn enqueue(&self, pending: PendingCall) {
+    fn enqueue_call(&self, pending: PendingCall) {
         self.queue.lock().push(pending);
         self.queue_signal.notify_one();
     }

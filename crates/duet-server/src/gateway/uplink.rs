@@ -58,7 +58,7 @@ impl Uplink {
     /// See [`PrimaryClient::call`].
     pub(crate) async fn call<M: ForwardedMethod>(&self, request: M, timeout: Duration) -> Result<M::Output, RpcError> {
         let deadline = Instant::now() + timeout;
-        match self.forward(&request, deadline).await {
+        match self.call_gateway(&request, deadline).await {
             Some(result) => result,
             None => self.direct.call(request, deadline - Instant::now()).await,
         }
@@ -71,7 +71,7 @@ impl Uplink {
         timeout: Duration,
     ) -> Result<M::Output, RpcError> {
         let deadline = Instant::now() + timeout;
-        match self.forward(&request, deadline).await {
+        match self.call_gateway(&request, deadline).await {
             Some(result) => result,
             None => self.direct.call_as_heartbeat(request, deadline - Instant::now()).await,
         }
@@ -135,7 +135,11 @@ impl Uplink {
     }
 
     /// Returns `None` if no gateway has passed `request` on.
-    async fn forward<M: ForwardedMethod>(&self, request: &M, deadline: Instant) -> Option<Result<M::Output, RpcError>> {
+    async fn call_gateway<M: ForwardedMethod>(
+        &self,
+        request: &M,
+        deadline: Instant,
+    ) -> Option<Result<M::Output, RpcError>> {
         while let Some(address) = self.find_gateway() {
             let forward = Forward { call: request.clone().into_call() };
             let mut routes = self.routes.subscribe();

@@ -99,15 +99,20 @@ impl<'a> Sampler<'a> {
     /// Returns the figures since the previous call.
     pub(super) async fn sample_interval(&mut self, published_round_count: u64) -> Result<LedgerSample> {
         let start = std::mem::replace(&mut self.previous, Counters::read(self.cluster, self.audit).await?);
-        self.compare(&start, &self.previous, published_round_count).await
+        self.create_sample(&start, &self.previous, published_round_count).await
     }
 
     /// Returns the figures since the start.
     pub(super) async fn sample_total(&self, published_round_count: u64) -> Result<LedgerSample> {
-        self.compare(&self.first, &Counters::read(self.cluster, self.audit).await?, published_round_count).await
+        self.create_sample(&self.first, &Counters::read(self.cluster, self.audit).await?, published_round_count).await
     }
 
-    async fn compare(&self, start: &Counters, end: &Counters, published_round_count: u64) -> Result<LedgerSample> {
+    async fn create_sample(
+        &self,
+        start: &Counters,
+        end: &Counters,
+        published_round_count: u64,
+    ) -> Result<LedgerSample> {
         let seconds = (end.time - start.time).as_secs_f64();
         let mut primary_addresses = Vec::new();
         for party in PARTIES {

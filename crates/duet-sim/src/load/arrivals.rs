@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_protocol::RequestKind;
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 use rand_distr::Exp1;
@@ -10,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use super::Shard;
-use super::slots::{Slots, Step};
+use super::slots::Slots;
 use crate::random::{Stream, create_rng};
 use crate::scenario::{Pattern, Scenario};
 
@@ -52,7 +53,7 @@ impl Arrivals {
     pub async fn wait_for_arrival(&mut self) -> Arrival {
         let seconds = match self.pattern {
             Pattern::Closed => {
-                let slot = Some(self.slots.acquire_slot(Step::Fetch).await);
+                let slot = Some(self.slots.acquire_slot(RequestKind::Fetch).await);
                 return Arrival { time: Instant::now(), slot };
             }
             Pattern::Poisson => self.next_seconds,

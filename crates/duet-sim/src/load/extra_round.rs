@@ -40,9 +40,9 @@ impl ExtraRound {
         );
         Ok(Self {
             round: Round(first_round.0 + u64::from(scenario.rounds)),
-            min_ack_count: shard.divide(min_upload_count.into()),
+            min_ack_count: shard.get_part(min_upload_count.into()),
             ack_count: AtomicU64::new(0),
-            permits: Semaphore::new(shard.divide(round_size.into()) as usize),
+            permits: Semaphore::new(shard.get_part(round_size.into()) as usize),
         })
     }
 

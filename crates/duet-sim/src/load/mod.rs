@@ -7,18 +7,17 @@ mod one_sided;
 mod plan;
 mod population;
 mod session;
+mod shard;
 mod slots;
 
-use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result};
+use anyhow::Result;
 use duet_client::{Connection, ConnectionOptions};
 use duet_config::TokenIssuer;
 use duet_protocol::{Deployment, Round};
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
@@ -30,6 +29,7 @@ pub use self::one_sided::OneSidedSender;
 use self::plan::SessionPlan;
 use self::population::Population;
 use self::session::SessionResult;
+pub use self::shard::Shard;
 use self::slots::Slots;
 use crate::history::UploadKind;
 use crate::random::{Stream, create_rng};
@@ -60,13 +60,6 @@ pub struct LoadTarget {
     pub first_round: Round,
 }
 
-/// One of `count` equal parts of a scenario's load, written `INDEX/COUNT`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Shard {
-    pub(crate) index: u32,
-    pub(crate) count: u32,
-}
-
 /// What all sessions of one machine share.
 pub(crate) struct Load {
     scenario: Scenario,
@@ -89,7 +82,7 @@ pub(crate) struct Load {
 
 impl Load {
     pub fn new(scenario: &Scenario, shard: Shard, target: LoadTarget, recorder: Arc<Recorder>) -> Result<Self> {
-        let slot_count = shard.divide(scenario.arrival.concurrency.into()).max(match scenario.arrival.pattern {
+        let slot_count = shard.get_part(scenario.arrival.concurrency.into()).max(match scenario.arrival.pattern {
             Pattern::Closed => 1,
             Pattern::Poisson | Pattern::Burst => MIN_OPEN_SESSION_LIMIT.into(),
         }) as usize;
@@ -113,7 +106,7 @@ impl Load {
             unreliable_connection: Connection::new(target.deployment.clone(), options)?,
             target,
             slots: Arc::new(Slots::new(slot_count)),
-            quota: AtomicU64::new(shard.divide(scenario.get_upload_count())),
+            quota: AtomicU64::new(shard.get_part(scenario.get_upload_count())),
             late_count: AtomicU64::new(0),
         })
     }
@@ -193,27 +186,6 @@ impl Load {
     }
 }
 
-impl Shard {
-    /// The whole load.
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
-
-    /// Returns this shard's part of `total`. The parts of all shards add up to `total`.
-    fn divide(self, total: u64) -> u64 {
-        (total + u64::from(self.count - 1 - self.index)) / u64::from(self.count)
-    }
-}
-
-impl FromStr for Shard {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let parse =
-            |(index, count): (&str, &str)| Some(Self { index: index.parse().ok()?, count: count.parse().ok()? });
-        let shard = text.split_once('/').and_then(parse).filter(|shard| shard.index < shard.count);
-        shard.with_context(|| format!("the shard {text:?} is not INDEX/COUNT with 0 <= INDEX < COUNT"))
-    }
-}
-
 /// A runtime that may be dropped inside another.
 struct BackgroundRuntime(Option<Runtime>);
 
@@ -222,23 +194,5 @@ impl Drop for BackgroundRuntime {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_parts_of_all_shards_add_up() {
-        for (total, count) in [(0, 3), (5, 7), (600_000, 181), (12, 1)] {
-            assert_eq!((0..count).map(|index| Shard { index, count }.divide(total)).sum::<u64>(), total);
-        }
-    }
-
-    #[test]
-    fn a_shard_index_is_below_the_count() {
-        assert_eq!("2/3".parse::<Shard>().unwrap(), Shard { index: 2, count: 3 });
-        assert!(["3/3", "0/0", "1", "-1/2"].iter().all(|text| text.parse::<Shard>().is_err()));
     }
 }

@@ -37,7 +37,7 @@ impl Population {
             shard,
             next_id: shard.index,
             idle_phones: BTreeMap::new(),
-            max_idle_count: shard.divide(scenario.phones_per_round.into()).min(MAX_IDLE_COUNT) as usize,
+            max_idle_count: shard.get_part(scenario.phones_per_round.into()).min(MAX_IDLE_COUNT) as usize,
             reserved_count: count_reserved_sessions(scenario, shard),
         }
     }

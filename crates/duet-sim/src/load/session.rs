@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy, TrainingInput};
 use duet_model::{LANE_COUNT, Row};
-use duet_protocol::{Request, Round, UploadId};
+use duet_protocol::{Request, RequestKind, Round, UploadId};
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
@@ -18,7 +18,6 @@ use super::arrivals::Arrival;
 use super::interceptor::SessionInterceptor;
 use super::plan::SessionPlan;
 use super::population::{IdlePhone, count_reserved_sessions};
-use super::slots::Step;
 use crate::history::{Attempt, AttemptResult, UploadKind};
 use crate::recorder::wait_until;
 
@@ -48,7 +47,7 @@ impl Load {
     ) -> Result<SessionResult> {
         let mut _slot = match arrival.slot {
             Some(slot) => slot,
-            None => self.slots.acquire_slot(Step::Fetch).await,
+            None => self.slots.acquire_slot(RequestKind::Fetch).await,
         };
         let uplink = self.scenario.phones.uplink_kbit_per_second;
         let interceptor = Arc::new(SessionInterceptor::new(self.recorder.clone(), plan, uplink));
@@ -72,7 +71,7 @@ impl Load {
                 wait_until(&self.recorder.open_round, |open_round| *open_round > round).await;
                 self.late_count.fetch_sub(1, Ordering::Relaxed);
             }
-            _slot = self.slots.acquire_slot(Step::Upload).await;
+            _slot = self.slots.acquire_slot(RequestKind::Upload).await;
         }
 
         let mut permit = None;
@@ -116,7 +115,7 @@ impl Load {
     fn join_late_phones(&self) -> Option<Round> {
         let open_round = self.target.first_round.max(*self.recorder.open_round.borrow());
         let filled_count = (open_round.0 - self.target.first_round.0 + 1) * u64::from(self.scenario.phones_per_round);
-        let needed_count = self.shard.divide(filled_count) + count_reserved_sessions(&self.scenario, self.shard);
+        let needed_count = self.shard.get_part(filled_count) + count_reserved_sessions(&self.scenario, self.shard);
         let max_count = self.quota.load(Ordering::Relaxed).saturating_sub(needed_count);
         let increment = |count| (count < max_count).then_some(count + 1);
         self.late_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).ok().map(|_| open_round)

@@ -2,17 +2,11 @@
 
 use std::sync::Arc;
 
+use duet_protocol::RequestKind;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A step waits for the other step's queue during at most an eighth of the time for which a slot is held.
+/// A request waits for the other kind's queue during at most an eighth of the time for which a slot is held.
 const SLOTS_PER_QUEUE_PERMIT: usize = 8;
-
-/// What a session does with its slot.
-#[derive(Clone, Copy)]
-pub(super) enum Step {
-    Fetch,
-    Upload,
-}
 
 /// Slots that fetches and uploads share fairly.
 ///
@@ -20,7 +14,7 @@ pub(super) enum Step {
 /// their training only when the cluster has nothing left to do.
 pub(super) struct Slots {
     permits: Arc<Semaphore>,
-    /// For each step, limits the sessions that queue for `permits`.
+    /// For each kind of request, limits the sessions that queue for `permits`.
     queue_permits: [Semaphore; 2],
 }
 
@@ -33,8 +27,8 @@ impl Slots {
     }
 
     /// Waits for a slot, which is released when the result is dropped.
-    pub async fn acquire_slot(&self, step: Step) -> OwnedSemaphorePermit {
-        let _queue_permit = self.queue_permits[step as usize].acquire().await;
+    pub async fn acquire_slot(&self, kind: RequestKind) -> OwnedSemaphorePermit {
+        let _queue_permit = self.queue_permits[kind as usize].acquire().await;
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 }
@@ -49,14 +43,14 @@ mod tests {
     #[tokio::test]
     async fn a_fetch_does_not_wait_for_a_backlog_of_uploads() {
         let slots = &Slots::new(2);
-        let run_step = async |step| {
-            let _slot = slots.acquire_slot(step).await;
+        let run_request = async |kind| {
+            let _slot = slots.acquire_slot(kind).await;
             tokio::task::yield_now().await;
-            step
+            kind
         };
-        let steps = std::iter::repeat_n(Step::Upload, 50).chain([Step::Fetch]);
-        let order: Vec<_> = steps.map(run_step).collect::<FuturesUnordered<_>>().collect().await;
-        let fetch_index = order.iter().position(|step| matches!(step, Step::Fetch)).unwrap();
+        let kinds = std::iter::repeat_n(RequestKind::Upload, 50).chain([RequestKind::Fetch]);
+        let order: Vec<_> = kinds.map(run_request).collect::<FuturesUnordered<_>>().collect().await;
+        let fetch_index = order.iter().position(|kind| matches!(kind, RequestKind::Fetch)).unwrap();
         assert!(fetch_index <= 5, "{fetch_index} uploads ended before the fetch");
     }
 }

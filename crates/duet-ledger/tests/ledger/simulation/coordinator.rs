@@ -176,7 +176,7 @@ impl Primary {
     /// Answers the submissions of the pending block as soon as the helper has signed it, before the third commit.
     fn send_results(&mut self, network: &mut Network, signature: Signature) {
         let Some((proposal, block)) = self.ledger.get_pending().map(|pending| &**pending) else { return };
-        let (header, deployment) = (proposal.attach(signature), self.ledger.get_chain().get_deployment());
+        let (header, deployment) = (proposal.attach_signature(signature), self.ledger.get_chain().get_deployment());
         if !self.tickets.is_empty() && header.verify(deployment).is_ok() {
             for ((worker, segment), result) in self.tickets.drain(..).zip(block.list_results(&header)) {
                 network.send(self.node, worker, Message::Submitted(segment, Some(Box::new(result))));

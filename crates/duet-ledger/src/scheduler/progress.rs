@@ -1,0 +1,63 @@
+//! What the scheduler shows to administrators and to monitoring.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use super::Scheduler;
+use super::membership::Worker;
+use crate::{Chain, WorkerId, WorkerInfo, WorkerLoad};
+
+/// One worker, as an administrator sees it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct WorkerStatus {
+    /// The worker's addresses.
+    #[serde(flatten)]
+    pub info: WorkerInfo,
+    /// The worker's last report.
+    #[serde(flatten)]
+    pub load: WorkerLoad,
+    /// The uploads that are assigned to it and not yet evaluated.
+    pub queued_upload_count: u32,
+    /// Whether it is being drained.
+    pub is_draining: bool,
+    /// Whether it is being drained and can now be stopped at no cost.
+    pub is_drained: bool,
+}
+
+/// The outstanding work of one operator.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Progress {
+    /// The co-signed uploads that are not yet evaluated.
+    pub backlog_upload_count: u64,
+    /// The required blobs that lack copies.
+    pub underreplicated_blob_count: u64,
+    /// The stored shards of the next version.
+    pub built_shard_count: u32,
+}
+
+impl Scheduler {
+    /// Returns the registered workers.
+    pub fn list_workers(&self) -> Vec<WorkerStatus> {
+        let get_status = |(&id, worker): (&WorkerId, &Worker)| WorkerStatus {
+            info: worker.info.clone(),
+            load: worker.load,
+            queued_upload_count: worker.queued_upload_count,
+            is_draining: worker.is_draining,
+            is_drained: worker.is_draining && worker.tasks.is_empty() && self.is_drained(id),
+        };
+        self.membership.workers.iter().map(get_status).collect()
+    }
+
+    /// Returns the outstanding work.
+    pub fn get_progress(&self, chain: &Chain) -> Progress {
+        Progress {
+            backlog_upload_count: self.evaluation.count_backlog(),
+            underreplicated_blob_count: self.storage.count_underreplicated() as u64,
+            built_shard_count: self.storage.list_shards(chain.get_next_version()).count() as u32,
+        }
+    }
+
+    fn is_drained(&self, id: WorkerId) -> bool {
+        self.membership.directory.is_inactive(id) && !self.storage.is_needed(id) && !self.evaluation.is_needed(id)
+    }
+}
