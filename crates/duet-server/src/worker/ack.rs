@@ -51,7 +51,7 @@ impl Worker {
     }
 
     pub(super) async fn get_signed_version(&self, version: Version) -> Result<Option<SignedVersion>, Failure> {
-        let result = self.primary.call_with_retry(GetVersion { version }, QUERY_TIMEOUT).await;
+        let result = self.uplink.call_with_retry(GetVersion { version }, QUERY_TIMEOUT).await;
         result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))
     }
 

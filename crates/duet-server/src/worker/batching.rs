@@ -50,7 +50,7 @@ pub(super) struct Queue(mpsc::Sender<Job>);
 
 impl Queue {
     /// Queues a request and returns the body of its response.
-    pub(super) async fn process(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    pub(super) async fn process_request(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
         let (response, receiver) = oneshot::channel();
         self.0
             .try_send(Job { request, token, arrival_time: Instant::now(), response })
@@ -64,7 +64,7 @@ pub(super) struct Batches(mpsc::Receiver<Job>);
 impl Batches {
     /// Waits until `max_size` jobs are queued or the first has waited for `linger`, and then for one of `slots`. Jobs that
     /// arrive meanwhile join the batch, so batches grow with the load.
-    pub(super) async fn gather(
+    pub(super) async fn gather_batch(
         &mut self,
         max_size: usize,
         linger: impl Fn() -> Duration,
@@ -114,7 +114,7 @@ mod tests {
         let (queue, request) = (Arc::new(queue), create_upload(&create_deployment(), 0));
         let send = |_| {
             let (queue, request) = (queue.clone(), request.clone());
-            tokio::spawn(async move { queue.process(request, String::new()).await })
+            tokio::spawn(async move { queue.process_request(request, String::new()).await })
         };
         let responses = (0..request_count).map(send).collect();
         while queue.0.capacity() > QUEUE_CAPACITY - request_count {
@@ -128,7 +128,7 @@ mod tests {
         let (_queue, mut batches, _responses) = queue_requests(5).await;
         let (slots, start_time) = (Arc::new(Semaphore::new(1)), Instant::now());
         for expected in [(3, Duration::ZERO), (2, LINGER)] {
-            let (jobs, _) = batches.gather(3, || LINGER, &slots).await.unwrap();
+            let (jobs, _) = batches.gather_batch(3, || LINGER, &slots).await.unwrap();
             assert_eq!((jobs.len(), start_time.elapsed()), expected);
         }
     }
@@ -137,7 +137,7 @@ mod tests {
     async fn an_abandoned_request_is_skipped_and_a_dropped_job_has_no_verdict() {
         let (_queue, mut batches, mut responses) = queue_requests(2).await;
         responses.remove(0).abort();
-        let (jobs, _) = batches.gather(3, || LINGER, &Arc::new(Semaphore::new(1))).await.unwrap();
+        let (jobs, _) = batches.gather_batch(3, || LINGER, &Arc::new(Semaphore::new(1))).await.unwrap();
         assert_eq!(jobs.len(), 1);
         drop(jobs);
         assert_eq!(responses.remove(0).await.unwrap().unwrap_err().code, ErrorCode::NoVerdict);
@@ -146,10 +146,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_request_is_refused_if_the_queue_is_full_or_no_slot_is_free_in_time() {
         let (queue, mut batches, responses) = queue_requests(QUEUE_CAPACITY).await;
-        let excess = queue.process(create_upload(&create_deployment(), 0), String::new()).now_or_never();
+        let excess = queue.process_request(create_upload(&create_deployment(), 0), String::new()).now_or_never();
         assert_eq!(excess, Some(Err(create_overload_failure())));
         let slots = Arc::new(Semaphore::new(0));
-        assert!(tokio::time::timeout(2 * QUEUE_TIMEOUT, batches.gather(32, || LINGER, &slots)).await.is_err());
+        assert!(tokio::time::timeout(2 * QUEUE_TIMEOUT, batches.gather_batch(32, || LINGER, &slots)).await.is_err());
         for response in responses {
             assert_eq!(response.await.unwrap(), Err(create_overload_failure()));
         }

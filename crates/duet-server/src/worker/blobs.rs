@@ -66,7 +66,7 @@ impl Worker {
 
     pub(super) async fn locate_blob(&self, id: BlobId) -> Result<Vec<WorkerId>> {
         Ok(self
-            .primary
+            .uplink
             .call_with_retry(LocateBlob { id }, LOCATE_TIMEOUT)
             .await?
             .iter()
@@ -100,7 +100,7 @@ impl Worker {
             return Ok(bytes);
         }
         let list = match id {
-            BlobId::List { round, .. } => self.primary.direct.call(ReadList { round }, READ_TIMEOUT).await?,
+            BlobId::List { round, .. } => self.uplink.direct.call(ReadList { round }, READ_TIMEOUT).await?,
             _ => None,
         };
         check_hash(id, list.with_context(|| format!("no worker has a readable copy of {id:?}"))?)

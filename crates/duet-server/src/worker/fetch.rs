@@ -29,13 +29,13 @@ const MIN_SCAN_RANGE_ROWS: usize = 250_000;
 
 impl Worker {
     /// Returns the encoded response to `request`.
-    pub(super) async fn fetch(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    pub(super) async fn handle_fetch(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
         // Under overload, sessions are refused at their start, before any work is spent on them.
         if let Some(refusal) = self.view.find_refusal().await.filter(|refusal| refusal.code == ErrorCode::Overloaded) {
             return Err(refusal);
         }
         self.models.wait_for_version(request.get_header().version).await?;
-        self.fetch_queue.process(request, token).await
+        self.fetch_queue.process_request(request, token).await
     }
 
     pub(super) async fn run_fetches(self: Arc<Self>, mut batches: Batches) -> Result<()> {
@@ -44,7 +44,7 @@ impl Worker {
         let linger = (LINGER_PER_ROW * rows_per_thread).min(MAX_LINGER);
         loop {
             tokio::time::sleep(self.accumulators.get_fetch_pause()).await;
-            let (jobs, slot) = batches.gather(FETCH_BATCH_SIZE, || linger, &slots).await?;
+            let (jobs, slot) = batches.gather_batch(FETCH_BATCH_SIZE, || linger, &slots).await?;
             tokio::spawn(self.clone().process_fetches(jobs, slot));
         }
     }
@@ -80,7 +80,8 @@ impl Worker {
             min_version = min_version.max(latest.record.version);
         }
         self.models.wait_for_version(min_version).await?;
-        let model = self.models.choose(min_version.max(status.serving_version.unwrap_or_default()), min_version)?;
+        let model =
+            self.models.choose_version(min_version.max(status.serving_version.unwrap_or_default()), min_version)?;
         let version = model.get_signed_version().clone();
         let request = RelayFetches {
             version: version.record.version,

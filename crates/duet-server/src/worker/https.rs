@@ -61,8 +61,8 @@ async fn post_request(
         let token = get_bearer_token(&headers)?;
         let request = Request::decode(&worker.deployment, kind, bytes)?;
         let response = match kind {
-            RequestKind::Fetch => worker.fetch(request, token).await?,
-            RequestKind::Upload => worker.upload(request, token).await?,
+            RequestKind::Fetch => worker.handle_fetch(request, token).await?,
+            RequestKind::Upload => worker.handle_upload(request, token).await?,
         };
         Ok::<_, Failure>((response, start_time.elapsed()))
     }

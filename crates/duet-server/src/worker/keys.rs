@@ -82,7 +82,7 @@ impl Worker {
         let authenticate = move |worker: &Self| -> Vec<_> {
             requests
                 .into_par_iter()
-                .map(|request| request.and_then(|(request, token)| worker.authenticate(request, &token)))
+                .map(|request| request.and_then(|(request, token)| worker.authenticate_request(request, &token)))
                 .collect()
         };
         // Keys are requested only now, so that strangers cannot make the worker call its primary.
@@ -142,14 +142,14 @@ impl Worker {
         // enough to cost the primary its quorum.
         let cell = self.keys.opening_keys.lock().get_or_insert(id, Arc::default).clone();
         let load = async || {
-            let seed = self.primary.call_with_retry(GetOpeningSeed { id }, SEED_TIMEOUT).await?;
+            let seed = self.uplink.call_with_retry(GetOpeningSeed { id }, SEED_TIMEOUT).await?;
             anyhow::Ok(Arc::new(OpeningKey::from_seed(id, &seed)))
         };
         let key = timeout(SEED_TIMEOUT, cell.get_or_try_init(load)).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
         key.cloned().map_err(|error| Failure::from_outage("an operator's ledger is unreachable", error))
     }
 
-    fn authenticate(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
+    fn authenticate_request(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
         let issuers = &self.deployment.get_profile(self.party).token_issuers;
         let device = verify_token(issuers, token, &request.get_header().device_key)?;
         request.verify_signature()?;

@@ -3,6 +3,7 @@
 //! An upload passes through `https`, `upload` and `ack` on the leader and `relay` on the helper, and later through
 //! `evaluation`, `reduce` and `build` on both. A fetch passes through `https` and `fetch`, and reads `model`.
 
+mod accumulators;
 mod ack;
 mod batching;
 mod blobs;
@@ -71,7 +72,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let worker = Arc::new(Worker {
         party,
         id: info.get_id(),
-        primary: Uplink::new(primary.clone(), client.clone(), info.get_id()),
+        uplink: Uplink::new(primary.clone(), client.clone(), info.get_id()),
         forwarder: Arc::new(Forwarder::new(primary)),
         info,
         client,
@@ -85,7 +86,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         peers: peers::Peers::default(),
         intake: intake::Intake::default(),
         tables: table::TablePool::default(),
-        accumulators: evaluation::Accumulators::default(),
+        accumulators: accumulators::Accumulators::default(),
         totals: reduce::Totals::default(),
         models: model::Models::default(),
         task_limits: build::TaskLimits::default(),
@@ -113,7 +114,7 @@ struct Worker {
     info: WorkerInfo,
     deployment: Deployment,
     client: Client,
-    primary: Uplink,
+    uplink: Uplink,
     forwarder: Arc<Forwarder>,
     evaluator: Evaluator,
     compute: compute::Compute,
@@ -124,7 +125,7 @@ struct Worker {
     peers: peers::Peers,
     intake: intake::Intake,
     tables: table::TablePool,
-    accumulators: evaluation::Accumulators,
+    accumulators: accumulators::Accumulators,
     totals: reduce::Totals,
     models: model::Models,
     task_limits: build::TaskLimits,
@@ -138,7 +139,7 @@ impl Worker {
     /// Runs both sides of the gateway protocol. Any worker may be chosen as a gateway.
     async fn run_gateway_loops(self: Arc<Self>) -> Result<()> {
         let get_interval = || get_batch_interval(&self.view.get_directory(Side::Own));
-        tokio::join!(self.forwarder.run(get_interval), self.primary.run_pings());
+        tokio::join!(self.forwarder.run(get_interval), self.uplink.run_pings());
         Ok(())
     }
 

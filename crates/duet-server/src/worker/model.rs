@@ -59,7 +59,7 @@ impl Model {
     }
 
     pub(super) fn get_version(&self) -> Version {
-        get_number(&self.order)
+        get_ordered_version(&self.order)
     }
 
     pub(super) fn copy_rows(&self, rows: Range<u32>) -> Payload {
@@ -77,9 +77,10 @@ impl Model {
 
 impl Models {
     /// Records a published version, unless a later one is known.
-    pub(super) fn announce(&self, order: Arc<ModelOrder>) {
+    pub(super) fn announce_version(&self, order: Arc<ModelOrder>) {
         self.announced.send_if_modified(|announced| {
-            let is_newer = announced.as_ref().is_none_or(|known| get_number(known) < get_number(&order));
+            let is_newer =
+                announced.as_ref().is_none_or(|known| get_ordered_version(known) < get_ordered_version(&order));
             if is_newer {
                 *announced = Some(order);
             }
@@ -105,7 +106,7 @@ impl Models {
     }
 
     /// Returns the oldest version from `preferred` on or, failing that, the newest from `min_version` on.
-    pub(super) fn choose(&self, preferred: Version, min_version: Version) -> Result<Arc<Model>, Failure> {
+    pub(super) fn choose_version(&self, preferred: Version, min_version: Version) -> Result<Arc<Model>, Failure> {
         let models = self.loaded.borrow();
         let model = models.iter().find(|model| model.get_version() >= preferred).or(models.last());
         model
@@ -134,21 +135,21 @@ impl Worker {
         loop {
             let loaded_version = models.get_loaded_version();
             let order = wait_for_value(&models.announced, |order| {
-                order.clone().filter(|order| Some(get_number(order)) > loaded_version)
+                order.clone().filter(|order| Some(get_ordered_version(order)) > loaded_version)
             })
             .await;
-            let version = get_number(&order);
+            let version = get_ordered_version(&order);
             // Free the tables that this version makes obsolete, so that it takes one of them.
             models.loading.send_replace(None);
             models.release_before(version);
-            self.accumulators.discard(|round| round.get_output_version() <= version);
+            self.accumulators.discard_rounds(|round| round.get_output_version() <= version);
             let table = RwLock::new(self.compute(Priority::Evaluation, Self::take_table).await?);
             let loaded_shards = order.manifest.iter().map(|_| OnceCell::new()).collect();
             let model = Arc::new(Model { order, table, loaded_shards });
             models.loading.send_replace(Some(model.clone()));
             // Two publications later the shards may have been deleted.
             let is_superseded = |order: &Option<Arc<ModelOrder>>| {
-                order.as_ref().filter(|order| get_number(order).0 > version.0 + 1).map(|_| ())
+                order.as_ref().filter(|order| get_ordered_version(order).0 > version.0 + 1).map(|_| ())
             };
             let start_time = Instant::now();
             tokio::select! {
@@ -210,7 +211,7 @@ impl Worker {
     }
 }
 
-fn get_number(order: &ModelOrder) -> Version {
+fn get_ordered_version(order: &ModelOrder) -> Version {
     order.version.record.version
 }
 

@@ -64,23 +64,23 @@ struct CallGuard<'a>(&'a Peers, (Side, WorkerId));
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
-        self.0.update(self.1, |state| state.call_count -= 1);
+        self.0.update_state(self.1, |state| state.call_count -= 1);
     }
 }
 
 impl Peers {
-    fn update<T>(&self, key: (Side, WorkerId), update: impl FnOnce(&mut PeerState) -> T) -> T {
+    fn update_state<T>(&self, key: (Side, WorkerId), update: impl FnOnce(&mut PeerState) -> T) -> T {
         update(self.states.lock().entry(key).or_default())
     }
 
     fn start_call(&self, key: (Side, WorkerId)) -> CallGuard<'_> {
-        self.update(key, |state| state.call_count += 1);
+        self.update_state(key, |state| state.call_count += 1);
         CallGuard(self, key)
     }
 
     /// Orders workers by suspicion, then by load, at random in proportion to their weights.
-    fn rank(&self, side: Side, member: &Member) -> (bool, u32) {
-        self.update((side, member.id), |state| {
+    fn rank_member(&self, side: Side, member: &Member) -> (bool, u32) {
+        self.update_state((side, member.id), |state| {
             let is_suspect = state.failure_time.is_some_and(|time| time.elapsed() < SUSPICION_DURATION);
             (is_suspect, (state.call_count * 1024 + rand::random_range(0..1024)) / member.weight)
         })
@@ -102,7 +102,7 @@ impl Worker {
         neighbors.sort_by_key(|member| shares_zone(member));
         neighbors.truncate(NEIGHBOR_COUNT);
         neighbors.sort_by_cached_key(|member| {
-            let (is_suspect, load) = self.peers.rank(side, member);
+            let (is_suspect, load) = self.peers.rank_member(side, member);
             (is_suspect, shares_zone(member), load)
         });
         neighbors.into_iter().map(|member| member.info.clone()).collect()
@@ -128,7 +128,7 @@ impl Worker {
             }
         };
         let is_connected = !matches!(result, Err(RpcError::NotSent(_)));
-        if side == Side::Own && self.peers.update((side, id), |state| state.record_connection(is_connected)) {
+        if side == Side::Own && self.peers.update_state((side, id), |state| state.record_connection(is_connected)) {
             tracing::warn!(address, "reporting an unreachable worker");
             self.events.push(Event::Unreachable(id), true);
         }
@@ -160,7 +160,7 @@ impl Worker {
             if let Some(id) = candidates.get(tried.len()).filter(|_| tried.len() < MAX_ATTEMPTS).map(WorkerInfo::get_id)
             {
                 if let Some(&previous) = tried.last() {
-                    self.peers.update((side, previous), |state| state.failure_time = Some(Instant::now()));
+                    self.peers.update_state((side, previous), |state| state.failure_time = Some(Instant::now()));
                     self.metrics.hedged_calls.inc();
                 }
                 tried.push(id);

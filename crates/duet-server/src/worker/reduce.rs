@@ -37,7 +37,7 @@ pub(super) struct Totals(Mutex<BTreeMap<(Round, u32), TotalCell>>);
 type TotalCell = Arc<OnceCell<Payload>>;
 
 impl Totals {
-    pub(super) fn discard(&self, predicate: impl Fn(Round) -> bool) {
+    pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
         self.0.lock().retain(|(round, _), _| !predicate(*round));
     }
 }
@@ -115,7 +115,9 @@ impl Worker {
     async fn sum_group(&self, round: Round, shard_index: u32, members: &[WorkerId]) -> Result<PartialSum> {
         let read_member = async |member: WorkerId| {
             if member == self.id {
-                return self.accumulators.read(round, self.deployment.get_parameters().get_shard_rows(shard_index));
+                return self
+                    .accumulators
+                    .read_rows(round, self.deployment.get_parameters().get_shard_rows(shard_index));
             }
             let request = SumAccumulators { round, shard_index, members: vec![member] };
             Ok(self.call_worker(Side::Own, member, request, SUM_TIMEOUT).await?)

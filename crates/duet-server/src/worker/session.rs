@@ -34,7 +34,7 @@ impl Worker {
                 std::future::pending().await
             };
             let registration = tokio::select! {
-                result = self.register(session) => result,
+                result = self.register_session(session) => result,
                 never = refuse_after_delay => never,
             };
             let error = match registration {
@@ -49,13 +49,13 @@ impl Worker {
                 Err(error) => error,
             };
             tracing::warn!(%error, "has no session with the primary");
-            self.primary.handle_session_end();
+            self.uplink.handle_session_end();
             // Hundreds of workers lose their sessions at the same moment, so they spread their registrations.
             sleep(RETRY_DELAY + self.view.get_pace().mul_f64(rand::random())).await;
         }
     }
 
-    async fn register(&self, session: Session) -> Result<(), RpcError> {
+    async fn register_session(&self, session: Session) -> Result<(), RpcError> {
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         let registration = Registration {
@@ -65,11 +65,11 @@ impl Worker {
             blobs: self.store.list_blobs(),
             accumulators: self.accumulators.take_reports(&self.events),
         };
-        let (admission, secrets) = self.primary.call(Register { registration }, REGISTER_TIMEOUT).await?;
+        let (admission, secrets) = self.uplink.call(Register { registration }, REGISTER_TIMEOUT).await?;
         self.keys.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");
-            self.accumulators.discard(|other| other == round);
+            self.accumulators.discard_rounds(|other| other == round);
             self.events.discard_round(round);
         }
         Ok(())
@@ -79,7 +79,7 @@ impl Worker {
         loop {
             self.events.wait_until_due(self.view.get_pace()).await;
             let report = Report { session, load: self.measure_load(), events: self.events.take() };
-            self.primary.call_as_heartbeat(report, REPORT_TIMEOUT + 4 * self.view.get_pace()).await?;
+            self.uplink.call_as_heartbeat(report, REPORT_TIMEOUT + 4 * self.view.get_pace()).await?;
             *contact_time = Instant::now();
             self.update_readiness();
         }
@@ -88,16 +88,16 @@ impl Worker {
     async fn receive_orders(self: &Arc<Self>, session: Session) -> Result<Infallible, RpcError> {
         loop {
             let mut garbage = Vec::new();
-            for order in self.primary.call(PollOrders { session }, POLL_TIMEOUT).await? {
+            for order in self.uplink.call(PollOrders { session }, POLL_TIMEOUT).await? {
                 match order {
                     Order::SetStatus(status) => self.set_status(status),
                     Order::SetDirectory(directory) => {
-                        self.primary.set_directory(&directory);
+                        self.uplink.set_directory(&directory);
                         self.view.directory.send_replace(directory);
                     }
                     Order::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     Order::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
-                    Order::LoadModel(order) => self.models.announce(order),
+                    Order::LoadModel(order) => self.models.announce_version(order),
                     Order::Evaluate(assignment) => self.start_evaluation(assignment),
                     Order::VerifyAccumulator(round, tally) => {
                         if !self.accumulators.verify_or_discard(round, tally) {
@@ -119,8 +119,8 @@ impl Worker {
 
     fn set_status(&self, status: Arc<Status>) {
         let is_published = |round: duet_protocol::Round| round.get_output_version() < status.next_version;
-        self.accumulators.discard(is_published);
-        self.totals.discard(is_published);
+        self.accumulators.discard_rounds(is_published);
+        self.totals.discard_rounds(is_published);
         let previous = self.view.status.send_replace(Some(status.clone()));
         if previous.is_none_or(|previous| previous.open_round != status.open_round) {
             self.accumulators.wake_evaluator();

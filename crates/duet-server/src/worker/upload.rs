@@ -37,7 +37,7 @@ struct StoredSegment {
 
 impl Worker {
     /// Returns the encoded ack of `request`.
-    pub(super) async fn upload(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    pub(super) async fn handle_upload(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
         if let Some(refusal) = self.view.find_refusal().await {
             return Err(refusal);
         }
@@ -48,13 +48,13 @@ impl Worker {
             return Err(create_unknown_version_failure(base_version));
         }
         self.check_space()?;
-        self.upload_queue.process(request, token).await
+        self.upload_queue.process_request(request, token).await
     }
 
     pub(super) async fn run_uploads(self: Arc<Self>, mut batches: Batches) -> Result<()> {
         let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
         loop {
-            let (jobs, slot) = batches.gather(MAX_BATCH_UPLOADS, || self.view.get_pace(), &slots).await?;
+            let (jobs, slot) = batches.gather_batch(MAX_BATCH_UPLOADS, || self.view.get_pace(), &slots).await?;
             tokio::spawn(self.clone().process_uploads(jobs, slot));
         }
     }
@@ -72,7 +72,7 @@ impl Worker {
         };
         drop(slot);
         let (result, helper_failures) = match stored {
-            Ok(stored) => (self.submit(stored.submission).await, stored.helper_failures),
+            Ok(stored) => (self.submit_segment(stored.submission).await, stored.helper_failures),
             Err(failure) => (Err(failure), Vec::new()),
         };
         let result = match result {
@@ -125,7 +125,7 @@ impl Worker {
     }
 
     /// Returns the ledger's verdicts. A failure is a refusal only if no call can have reached the ledger.
-    async fn submit(&self, submission: Submission) -> Result<SubmissionResult, Failure> {
+    async fn submit_segment(&self, submission: Submission) -> Result<SubmissionResult, Failure> {
         let deadline = Instant::now() + SUBMIT_TIMEOUT;
         let mut is_ambiguous = false;
         let refusal = loop {
@@ -133,10 +133,10 @@ impl Worker {
             tokio::select! {
                 biased;
                 refusal = self.view.wait_for_outage() => break refusal,
-                () = self.primary.wait_for_route() => {}
+                () = self.uplink.wait_for_route() => {}
             }
             let result = tokio::select! {
-                result = self.primary.call(Submit { submission: submission.clone() }, deadline - Instant::now()) => result,
+                result = self.uplink.call(Submit { submission: submission.clone() }, deadline - Instant::now()) => result,
                 refusal = self.view.wait_for_outage() => Err(RpcError::NoAnswer(refusal.detail)),
             };
             let error = match result {
