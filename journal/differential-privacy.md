@@ -35,3 +35,12 @@ embedding bound of 20, a bias bound of 8, and decoded noise of 0.05 and 0.1.
 
 The bounds became 10 and 4, and the decoded noise 0.04 and 0.2. No setting made the small sets useful: most of their
 rows have fewer raters than the count noise. That is why the mode is off by default.
+
+## Through the cluster, and the sampler's cost
+
+At multiplier 2, 10 rounds of MovieLens 100K took 72 s through a local cluster, against 37 s without noise, and two
+rounds of Last.fm took 53 s. The 8 cores were shared, so these show only that the mode runs at 17,000 rows.
+
+No faster sampler was benchmarked. Any other one gives other noise for the same seed, so workers of two versions could
+release two draws for one round, and their mean has less noise. A change would need a sampler version in the signed
+parameters. An update of `prio` or `rand` could do the same unnoticed, so a test now pins the output.

@@ -6,7 +6,8 @@ An operator sees each round's devices and each row's change. The limits were: at
 same phone, and a device named at most twice as often as chance, with the sums exact and the RMSE limits of
 `training-rule.md` kept. Device tokens have stable subjects, so unlinkable tokens were not an option.
 
-Figures are one seed. "AM/5" is Amazon Digital Music with 5 rounds an epoch. Naming is the worst multiple of chance.
+The sections up to "Cost, and the minimum round size" led to version 0.1.0, which missed the limits on three sets. The
+later ones led to the present rule. Figures are one seed unless stated. "AM/5" is Amazon Digital Music with 5 rounds an epoch. Naming is the worst multiple of chance.
 
 ## What was tried
 
@@ -76,3 +77,89 @@ The masked signal share sets how fast a new model starts, and is all that quiet 
 setting for it.
 
 Linking passes 1% on ML at 472 phones a round and stays below it, within a round, at 943. The minimum is 1,000.
+
+## Second attempt: the starting point
+
+Worst of 5 seeds: ML linked 1.08% in a round and 1.21% across rounds, and FilmTrust (FT) 1.67% and 2.13%. The evaluation
+then gained churn, and tracks up to all rows instead of 2,000. Churn exposed a larger leak than any known one: 4.6%
+linking on 20,000 x 2,500 and 8.6% on 10,000 x 1,250. Phones that had been away long measured a high mean rate on many
+rows whose other raters had stopped, and sent nearly noiseless gradients to all of them.
+
+## Stopping together, and trusting a measurement
+
+Each line adds to the one before. Linking is in a round, under churn.
+
+| Change | 20,000 x 2,500 | 10,000 x 1,250 |
+|---|---|---|
+| Version 0.1.0 | 4.6% | 8.6% |
+| The lanes decide (`A / C` against `C / E`), and the measured rate is only a veto | 2.2% | |
+| Noise up to a rate of 200 instead of 20, and the first-session quota 12 | | 0.95% |
+| The rate discounted by `E / rounds since the last fetch` | | 0.14% |
+
+Two uses of the spare lane were designed and not built. A stop flag needs a new field in every row's history, and lets
+the most frequent uploader stop a row for everyone. A sum of contribution times confuses staleness with a falling rate,
+and phones of version 0.1.0 would not write it.
+
+With 16 added to the threshold for each repeat, list intersection on AM/5 named at 1.37 on average and 2.03 on one seed
+of five. With 32 it was 1.06 and 1.26 over eight. That cost 0.7249 to 0.7295 in RMSE on 10,000 x 10,000.
+
+## Linking by chance
+
+With no signal at all in quiet rows, FT still linked 1.12% across rounds, exactly the chance rate. So noise could not
+help, and the question was who makes the lone updates. Means of 4 to 6 seeds, one round an epoch:
+
+| Change | FT chance across rounds | FT worst seed | Latest Small RMSE |
+|---|---|---|---|
+| First-session quota 40 | 1.11% | 1.70% | 0.8759 |
+| Quota 20 | 0.67% | 0.83% | 0.8791 |
+| Quota 12 | 0.51% | 0.98% | 0.8830 |
+| Quota 12, then 3 a session (ML: 2.2% in a round) | 0.77% | 0.88% | 0.8763 |
+| Quota 12, and a row with two raters starts without a measured rate | 0.53% | 0.72% | 0.8768 |
+| The same, quota 10, later rows in half of the sessions | 0.39% | 0.77% | 0.8815 |
+| Quota 10, and cover | 0.09% | 0.39% | 0.8771 |
+| Quota 20, and cover also in the first session (kept; 20 seeds) | 0.11% | 0.25% | 0.8751 |
+
+No quota got below about 0.4%, which I put down to the few FT phones that have rare films at all. I resisted cover at
+first, for three reasons that shaped it:
+
+- **Cover that skips the count lane hides nothing,** and would only enlarge the denominator. So it counts as a rater, and
+  the evaluation also scores the guesses that start from real ratings.
+- **Cover in every session would bury the tail.** At full scale it would add 20 raters to every row in each epoch. Hence
+  16 rows for a phone, and acceptance in proportion to a row's raters.
+- **Cover that is sent once makes a real rater repeat alone,** since the row then seems to have two raters. So a phone
+  keeps its cover rows, and repeats them when they are busy.
+
+Fetching 4 or 16 candidates instead of 1 was worse: cover collided, fewer lone updates remained, and the worst seed in a
+round went from 0.34% to 0.75% and 0.58%. A first-session quota of 24 reached 1.02% on one ML seed of 16.
+
+## Naming on the dense set
+
+I had blamed the last contributors. Once they stopped together, lone updates were still named at 3.3 and 3.6, first by
+direction and then by residual, and I took that for luck with 2,000 guesses. It was not. The phones of the first rounds
+see no counts, so they keep many quiet rows and make most later lone updates, and those methods favor those phones.
+
+| Cover goes to | Lone updates | Naming of lone updates, mean | Worst seed |
+|---|---|---|---|
+| Rows with fewer than 2 raters | 2,630 | 3.59 | one seed |
+| Also rows whose lanes forbid repeats (5 seeds) | 24,000 | 1.98 | 2.37 |
+| Any row, if the devices vary (3 seeds, kept) | 97,000 | 1.08 | 1.16 |
+
+The second line seems to fail because cover itself raises `C` until the lanes allow repeats again, while the measured
+rate still forbids them. Cover does not remove what the lists say about who has ratings left; `docs/privacy.md` lists
+that as not defended.
+
+A first session that takes rows by their estimated chance of being alone gave RMSE 0.7327 on 10,000 x 10,000, against
+0.7404 for a fixed quota. The same budget in later sessions raised linking on AM/5 from 0.27% to 1.19%, and was dropped.
+
+## Cost of the second attempt
+
+| Test RMSE | Version 0.1.0 | Now |
+|---|---|---|
+| ML, AM and Last.fm, one round an epoch | 0.8970, 0.8907, 0.8092 | 0.8968, 0.8923, 0.8097 |
+| AM/5 | 0.9021 | 0.9095 |
+| 20,000 x 2,500, 20 rounds an epoch | 0.6587 | 0.6669 |
+| 10,000 x 10,000, 10 rounds an epoch | 0.7178 | 0.7293 |
+| 10,000 x 10,000, with churn | not run | 0.7683 |
+
+ML now holds both limits in rounds of 95, but FT links 1.14% in rounds of 200, and 1.18% from ratings in rounds of 500.
+The minimum stays at 1,000.

@@ -56,6 +56,23 @@ Two more sets were added as a check: FilmTrust passed at once, and MovieLens Lat
 limit of 0.8762). With every privacy limit off it reached 0.8693, so the loss is withheld contributions to its many rare
 tracks. Lowering the busy threshold from 5 to 2 for full rounds brought it to 0.875 to 0.878, which straddles the limit.
 
+## The weight of a noisy gradient
+
+A noisy gradient was weighted by 1.5 times its signal share, whatever the row. But the noise of `C` raters averages out,
+so the weight now grows with `C`. RMSE on 10,000 generated listeners in rounds of 1,000:
+
+| Weight / signal share | `1.5 + C / 50` | `1.5 + C / 20` | `1.5 + C / 8` |
+|---|---|---|---|
+| 10,000 tracks | 0.7337 | 0.7295 | 0.7258 |
+| 1,250 tracks, with churn | 0.6777 | 0.6736 | 0.6715 |
+
+With one round an epoch, a constant term of 3 instead of 1.5 took Latest Small from 0.8781 to 0.8777, and a noiseless
+rate of 8 instead of 20 took it to 0.8770 and LF from 0.8110 to 0.8092. Trusting the rater count in place of a measured
+rate gained nothing (0.8770 either way).
+
+Amazon Office and Amazon Toys were first run after every constant was fixed. Both were within 1% of centralized
+factorization (`docs/learning.md`).
+
 ## Stability and overflow
 
 The count is capped at 2^20 so that sums stop growing. By calculation, a row with 40 million raters then takes a third of

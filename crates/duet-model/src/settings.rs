@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::NoiseSettings;
 use crate::row::MAX_UPLOADS_IN_FLIGHT;
 
-/// The default minimum number of distinct devices in a round. In rounds of 500, an operator links
-/// more than 1% of the lone updates of MovieLens 100K to the same phone (`docs/privacy.md`).
+/// The default minimum number of distinct devices in a round. Linking on FilmTrust exceeds 1% in rounds of 200, and
+/// from rated rows alone in rounds of 500 (`docs/privacy.md`).
 pub const DEFAULT_MIN_ROUND_SIZE: u32 = 1_000;
 
 /// Public training parameters.

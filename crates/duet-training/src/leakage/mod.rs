@@ -27,7 +27,7 @@ pub struct LeakageReport {
     pub lone_update_count: usize,
     /// Guesses that two lone updates are from the same phone.
     pub linking: Vec<Outcome>,
-    /// The same guesses, without those that start from cover. An operator cannot select them, so no limit applies.
+    /// The same guesses, without those that start from cover. An operator cannot select exactly these, so no limit applies.
     /// They show how much of a low rate in `linking` is due to the number of cover updates.
     pub rated_linking: Vec<Outcome>,
     /// Guesses that a listed device contributed to a row.
