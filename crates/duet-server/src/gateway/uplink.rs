@@ -17,8 +17,11 @@ use crate::PrimaryClient;
 use crate::api::{Forward, Ping};
 use crate::primary::retry_call;
 
-/// The gateways that a worker tries before it calls the primary itself.
-const CANDIDATE_COUNT: usize = 3;
+/// The most gateways that a worker tries before it calls the primary itself.
+const MAX_CANDIDATE_COUNT: usize = 3;
+/// A primary can serve this many workers directly, and that route is the surest when bulk transfers congest the
+/// gateways. Each multiple of it adds one candidate.
+const DIRECT_WORKER_COUNT: usize = 128;
 /// A gateway that has answered nothing for this long is pinged, which tells its failure from a slow primary. Reports are
 /// normally answered more often.
 const PING_DELAY: Duration = Duration::from_millis(800);
@@ -144,8 +147,13 @@ impl Uplink {
             let forward = Forward { call: request.clone().into_call() };
             let mut routes = self.routes.subscribe();
             let result = tokio::select! {
-                result = self.client.call(Side::Own, &address, forward, deadline - Instant::now()) => result,
-                _ = routes.wait_for(|routes| routes.suspects.contains(&address)) => {
+                result = self.client.call(Side::Own, &address, forward, deadline - Instant::now()) => {
+                    if let Err(error @ RpcError::NoAnswer(_)) = &result {
+                        self.record_failure(address.clone(), error);
+                    }
+                    result
+                }
+                () = async { _ = routes.wait_for(|routes| routes.suspects.contains(&address)).await } => {
                     Err(RpcError::NoAnswer(format!("the gateway {address} has failed")))
                 }
             };
@@ -176,7 +184,8 @@ impl Uplink {
 fn rank_gateways(directory: &Directory, id: WorkerId) -> Vec<String> {
     let mut gateways = list_gateways(directory);
     gateways.sort_by_cached_key(|gateway| hash_bytes(&encode(&(id, gateway.id))));
-    gateways.iter().take(CANDIDATE_COUNT).map(|gateway| gateway.info.address.clone()).collect()
+    let candidate_count = directory.members.len().div_ceil(DIRECT_WORKER_COUNT).min(MAX_CANDIDATE_COUNT);
+    gateways.iter().take(candidate_count).map(|gateway| gateway.info.address.clone()).collect()
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use duet_protocol::{Payload, Round};
 use duet_transport::Side;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
 use super::Worker;
@@ -26,19 +26,30 @@ use crate::api::{GetTotal, PartialSum, SumAccumulators};
 const MAX_SINGLE_GROUP_SIZE: usize = 12;
 /// The partial sums that one summation has in transit.
 const FAN_IN: usize = 8;
+/// The accumulator bytes that a worker has requested and not yet received. More would only queue in the network, for
+/// seconds at 2,000,000 rows, ahead of the calls that keep sessions alive.
+const READ_BUDGET_BYTES: usize = 12 << 20;
 pub(super) const SUM_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request for a total waits for the plan.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The totals of the shards that this worker was asked for, which both operators need.
-#[derive(Default)]
-pub(super) struct Totals(Mutex<BTreeMap<(Round, u32), TotalCell>>);
+pub(super) struct Totals {
+    cells: Mutex<BTreeMap<(Round, u32), TotalCell>>,
+    read_budget: Semaphore,
+}
+
+impl Default for Totals {
+    fn default() -> Self {
+        Self { cells: Mutex::default(), read_budget: Semaphore::new(READ_BUDGET_BYTES) }
+    }
+}
 
 type TotalCell = Arc<OnceCell<Payload>>;
 
 impl Totals {
     pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
-        self.0.lock().retain(|(round, _), _| !predicate(*round));
+        self.cells.lock().retain(|(round, _), _| !predicate(*round));
     }
 }
 
@@ -76,7 +87,7 @@ impl Worker {
     pub(super) async fn get_total(self: &Arc<Self>, round: Round, shard_index: u32) -> Result<Option<Payload>> {
         let select = |plan: &Option<Arc<Plan>>| plan.clone().filter(|plan| plan.round == round);
         let Ok(plan) = timeout(PLAN_TIMEOUT, wait_for_value(&self.view.plan, select)).await else { return Ok(None) };
-        let cell = self.totals.0.lock().entry((round, shard_index)).or_default().clone();
+        let cell = self.totals.cells.lock().entry((round, shard_index)).or_default().clone();
         // The noise can take longer than a call's timeout, so the task outlives its caller and a retry finds the result.
         let worker = self.clone();
         let task = async move { cell.get_or_try_init(|| worker.compute_total(&plan, shard_index)).await.cloned() };
@@ -113,12 +124,13 @@ impl Worker {
     }
 
     async fn sum_group(&self, round: Round, shard_index: u32, members: &[WorkerId]) -> Result<PartialSum> {
+        let rows = self.deployment.get_parameters().get_shard_rows(shard_index);
         let read_member = async |member: WorkerId| {
             if member == self.id {
-                return self
-                    .accumulators
-                    .read_rows(round, self.deployment.get_parameters().get_shard_rows(shard_index));
+                return self.accumulators.read_rows(round, rows.clone());
             }
+            let byte_count = READ_BUDGET_BYTES.min(rows.len() * size_of::<Row>());
+            let _permit = self.totals.read_budget.acquire_many(byte_count as u32).await?;
             let request = SumAccumulators { round, shard_index, members: vec![member] };
             Ok(self.call_worker(Side::Own, member, request, SUM_TIMEOUT).await?)
         };

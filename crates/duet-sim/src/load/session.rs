@@ -143,10 +143,12 @@ impl Load {
 async fn prepare_upload(
     phone: &mut Phone,
     kind: UploadKind,
-    input: TrainingInput,
+    mut input: TrainingInput,
     mut rng: ChaCha12Rng,
 ) -> Result<(UploadId, Vec<(u32, Row)>)> {
     if kind != UploadKind::Malformed {
+        // A record holds only the rated rows of each fetch and update. Cover rows change no size and no server work.
+        input.cover_rows.clear();
         // The training rule withholds some rated rows, and the upload adds zero to those.
         let mut rows: BTreeMap<u32, Row> = input.ratings.iter().map(|rating| (rating.row, [0; LANE_COUNT])).collect();
         let upload = phone.prepare_upload(input, rng).await?;
