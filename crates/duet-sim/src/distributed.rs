@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use duet_client::Connection;
 use duet_config::files::check_format_version;
 use duet_protocol::{Digest, Party, Round, Version};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -165,14 +166,12 @@ fn read_record(path: &Path, scenario: &Scenario, operators: &Operators) -> Resul
 fn merge_records(mut records: Vec<LoadRecord>) -> Result<History> {
     records.sort_by_key(|record| record.shard);
     let count = records.len() as u32;
-    for (index, Shard { index: actual_index, count: actual_count }) in
-        (0..).zip(records.iter().map(|record| record.shard))
-    {
-        ensure!(
-            (actual_index, actual_count) == (index, count),
-            "expected one record for each shard, but found {actual_index}/{actual_count} in place of {index}/{count}"
-        );
-    }
+    let shards = || records.iter().map(|record| record.shard);
+    ensure!(
+        shards().eq((0..count).map(|index| Shard { index, count })),
+        "expected one record for each shard, but the records are those of the shards {}",
+        shards().map(|Shard { index, count }| format!("{index}/{count}")).join(", ")
+    );
     let origin_us = records.iter().map(|record| record.origin_us).min().unwrap_or_default();
     let mut history = History::default();
     records.into_iter().for_each(|record| history.merge(record.history, record.origin_us - origin_us));

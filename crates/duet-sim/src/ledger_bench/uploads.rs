@@ -123,6 +123,11 @@ impl Uploader {
                     self.audit.record_ack(*round, id)
                 }
                 (Some(Verdict::Declined(_)), None) => declined_ids.push(id),
+                (Some(Verdict::Expired), None) => bail!(
+                    "upload {id} waited for more than max_staleness rounds; raise round_size={} or lower the \
+                     workers or their submissions",
+                    self.benchmark.round_size
+                ),
                 (verdict, proof) => bail!("upload {id} has the verdict {verdict:?} and the proof {proof:?}"),
             }
         }
