@@ -2,6 +2,7 @@
 
 mod batches;
 mod cosigning;
+mod monitoring;
 mod peer;
 mod queries;
 mod scheduling;
@@ -20,13 +21,11 @@ use term::Term;
 use tokio::sync::watch;
 
 use crate::api::{GetReplicaStatus, PrimaryMethod, WaitForPrimacy};
-use crate::monitor::CoordinatorMetrics;
 use crate::{Monitor, NodeOptions, PrimaryClient};
 
 const PRIMACY_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a primary keeps its workers without a quorum. It commits nothing meanwhile.
 const QUORUM_GRACE_PACES: u32 = 8;
-const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Runs a coordinator until its disk or its listener fails.
 pub async fn run_coordinator(
@@ -157,36 +156,6 @@ impl Coordinator {
                 }
                 tokio::time::sleep(pace / 8).await;
             }
-        }
-    }
-
-    async fn update_monitor(&self, monitor: &Monitor) -> Result<()> {
-        let metrics = CoordinatorMetrics::new(monitor);
-        loop {
-            monitor.set_ready(self.replica.get_primary_address().is_some());
-            self.read_chain(|chain| {
-                metrics.ledger_height.set(chain.get_height() as i64);
-                metrics.published_version.set(chain.get_next_version().0 as i64 - 1);
-                metrics.open_round.set(chain.get_open_round().0 as i64);
-                metrics.open_round_uploads.set(chain.get_open_upload_count().into());
-            });
-            let term = self.term.borrow().clone();
-            if let Some(term) = &term {
-                let mut throughput = term.throughput.lock();
-                self.read_chain(|chain| throughput.record_sample(term.get_time(), chain));
-            }
-            let status = term.map(|term| term.get_ledger_status());
-            let status = status.as_ref();
-            metrics.is_primary.set(status.is_some().into());
-            metrics.live_workers.set(status.map_or(0, |status| status.workers.len() as i64));
-            metrics.backlog_uploads.set(status.map_or(0, |status| status.progress.backlog_upload_count as i64));
-            metrics
-                .underreplicated_blobs
-                .set(status.map_or(0, |status| status.progress.underreplicated_blob_count as i64));
-            metrics.is_peer_reachable.set(status.is_some_and(|status| status.peer.is_some()).into());
-            metrics.is_accepting_uploads.set(status.is_some_and(|status| status.refusal.is_none()).into());
-            metrics.is_paused.set(status.is_some_and(|status| status.is_paused).into());
-            tokio::time::sleep(MONITOR_INTERVAL).await;
         }
     }
 

@@ -123,15 +123,12 @@ impl Worker {
             }
             let version = model.get_signed_version().clone();
             let mut answers = self.scan_model(model, Arc::new(keys)).await.into_iter();
-            let mask = move |secret: MaskSecret| {
+            let mut mask = move |secret: MaskSecret| {
                 let mut answer = answers.next().expect("each opened key has an answer");
                 secret.apply_mask(&version.record, &mut answer);
                 MaskedAnswer { answer: answer.into(), tag: secret.compute_tag(&version.record) }
             };
-            let mask_all = move |_: &Self| {
-                let mut mask = mask;
-                secrets.into_iter().map(|secret| secret.map(&mut mask)).collect()
-            };
+            let mask_all = move |_: &Self| secrets.into_iter().map(|secret| secret.map(&mut mask)).collect();
             Ok(self.compute(Priority::Check, mask_all).await)
         };
         Ok(answer.await)
