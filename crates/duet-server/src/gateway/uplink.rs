@@ -180,10 +180,11 @@ impl Uplink {
 }
 
 /// Returns the gateways of the worker `id`, best first. With rendezvous hashing, the loss of one gateway moves only its
-/// own workers, and spreads them over the others.
+/// own workers, and spreads them over the others. A gateway uses itself, so it leaves the directory if it cannot reach
+/// the primary.
 fn rank_gateways(directory: &Directory, id: WorkerId) -> Vec<String> {
     let mut gateways = list_gateways(directory);
-    gateways.sort_by_cached_key(|gateway| hash_bytes(&encode(&(id, gateway.id))));
+    gateways.sort_by_cached_key(|gateway| (gateway.id != id, hash_bytes(&encode(&(id, gateway.id)))));
     let candidate_count = directory.members.len().div_ceil(DIRECT_WORKER_COUNT).min(MAX_CANDIDATE_COUNT);
     gateways.iter().take(candidate_count).map(|gateway| gateway.info.address.clone()).collect()
 }
@@ -201,6 +202,7 @@ mod tests {
         let routes: Vec<_> = directory.members.iter().map(|member| rank_gateways(&directory, member.id)).collect();
         for gateway in list_gateways(&directory) {
             let served: Vec<_> = routes.iter().filter(|route| route[0] == gateway.info.address).collect();
+            assert_eq!(rank_gateways(&directory, gateway.id)[0], gateway.info.address);
             let successors: BTreeSet<_> = served.iter().map(|route| &route[1]).collect();
             assert!((10..=50).contains(&served.len()), "a gateway serves {} of 400 workers", served.len());
             assert!(successors.len() >= 7, "the workers move to {} gateways", successors.len());

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
 use super::compute::Priority;
+use super::peers::UNREACHABLE_DELAY;
 use super::reduce::{SUM_TIMEOUT, combine_lanes};
 use crate::api::GetTotal;
 
@@ -99,11 +100,16 @@ impl Worker {
 
     async fn get_own_total(self: &Arc<Self>, round: Round, index: u32) -> Result<Payload> {
         let mut attempt_count = 0;
+        let start_time = Instant::now();
+        // If the member that cannot be reached is alive, another owner of the shard may be able to reach it.
+        let is_unreachable = |error: &anyhow::Error| {
+            matches!(error.downcast_ref(), Some(RpcError::NotSent(_))) && start_time.elapsed() >= UNREACHABLE_DELAY
+        };
         loop {
             let mut plan = self.view.plan.subscribe();
             attempt_count += 1;
             match self.get_total(round, index).await.and_then(|total| total.context("the primary has sent no plan")) {
-                Err(error) if attempt_count < MAX_SUM_ATTEMPTS => {
+                Err(error) if attempt_count < MAX_SUM_ATTEMPTS && !is_unreachable(&error) => {
                     tracing::info!(%round, index, error = format!("{error:#}"), "retrying a sum");
                     let _ = timeout(SUM_RETRY_DELAY, plan.changed()).await;
                 }

@@ -28,7 +28,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A worker that failed or was overtaken is chosen last for this long, by when the primary has timed it out.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// A worker that no call has reached for this long is reported. The primary times out a dead one sooner.
-const UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
+pub(super) const UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
 /// Connection failures that are further apart than this, which exceeds the timeout of one, are unrelated.
 const MAX_FAILURE_GAP: Duration = Duration::from_secs(9);
 
@@ -48,11 +48,11 @@ struct PeerState {
 }
 
 impl PeerState {
-    /// Records whether a call could connect, and returns whether the worker is to be reported as unreachable.
-    fn record_connection(&mut self, is_connected: bool) -> bool {
+    /// Records whether a call from `start_time` could connect, and returns whether the worker is to be reported as unreachable.
+    fn record_connection(&mut self, start_time: Instant, is_connected: bool) -> bool {
         let now = Instant::now();
-        let earlier = self.connection_failure_times.filter(|(_, last_time)| now - *last_time < MAX_FAILURE_GAP);
-        let first_time = earlier.map_or(now, |(first_time, _)| first_time);
+        let earlier = self.connection_failure_times.filter(|(_, last_time)| start_time - *last_time < MAX_FAILURE_GAP);
+        let first_time = earlier.map_or(start_time, |(first_time, _)| first_time);
         let is_due = !is_connected && now - first_time >= UNREACHABLE_DELAY;
         self.connection_failure_times = (!is_connected).then_some((if is_due { now } else { first_time }, now));
         is_due
@@ -121,6 +121,7 @@ impl Worker {
             directory.get_member(id).ok_or_else(|| RpcError::NotSent(format!("{id:?} is not in the directory")))?;
         let address = &member.info.address;
         let _guard = self.peers.start_call((side, id));
+        let start_time = Instant::now();
         let result = tokio::select! {
             result = self.client.call(side, address, request, timeout) => result,
             () = wait_for_value(self.view.select_directory(side), |directory| directory.get_member(id).is_none().then_some(())) => {
@@ -128,7 +129,9 @@ impl Worker {
             }
         };
         let is_connected = !matches!(result, Err(RpcError::NotSent(_)));
-        if side == Side::Own && self.peers.update_state((side, id), |state| state.record_connection(is_connected)) {
+        if side == Side::Own
+            && self.peers.update_state((side, id), |state| state.record_connection(start_time, is_connected))
+        {
             tracing::warn!(address, "reporting an unreachable worker");
             self.events.push(Event::Unreachable(id), true);
         }
@@ -195,7 +198,7 @@ mod tests {
         let series = [(6, false, false), (6, false, true), (6, false, false), (6, false, true)];
         for (index, (seconds, is_connected, expected)) in steps.into_iter().chain(series).enumerate() {
             sleep(Duration::from_secs(seconds)).await;
-            assert_eq!(state.record_connection(is_connected), expected, "step {index}");
+            assert_eq!(state.record_connection(Instant::now(), is_connected), expected, "step {index}");
         }
     }
 }
