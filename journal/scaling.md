@@ -40,7 +40,7 @@ send a whole accumulator. On the idle cluster, publication took 7 to 8 s with it
 the median, so nothing removes such a worker automatically. It should be given no batches at all.
 
 **The bottleneck is the machine of the leader's primary.** Under load it had 0 to 3% idle time, of which the coordinator
-process took only 17 to 18%. The tunnel and the machine's agent took 37 to 39%, and the hypervisor withheld 30 to 33%.
+process took only 17 to 18%. The network overlay and the machine's monitoring took 37 to 39%, and the hypervisor withheld 30 to 33%.
 Workers were about half idle. Submissions waited for a block until the 3 s queue timeout refused them: 186,000 to 319,000
 refusals in B, C and E. More sessions in flight only added refusals. The same coordinator orders 40,000 uploads a second on one
 hyperthread without that network ([coordinator-throughput.md](coordinator-throughput.md)), and B shows one round in 12.5 s.
@@ -54,11 +54,10 @@ directories change less often and are sent over a pace. These went in together, 
 had four elections from overload alone. One came just before the planned stop of the primary, which therefore never
 happened. E was no faster than A.
 
-Not tried: Raft heartbeats that do not queue behind workers' packets, one submission for a group of workers, followers
-serving polls and directories, and directories sent as differences. With two cores and 62 workers the problem does not
-appear.
+With two cores and 62 workers the problem did not appear. [gateways.md](gateways.md) describes what removed it, and the later
+runs follow at the end of this file.
 
-## What was checked
+## What was checked in runs A to F
 
 The runs shared two deployments, and `duet check` examines every round from the first fetched version to the head. It
 therefore failed on A, B, C and F, for exactly the rounds of the neighboring runs, whose records it was not given. On E it
@@ -81,3 +80,47 @@ Commit `6cff3fd`, first attempt: 56.5 s a round over three rounds, with every ch
 paper. Larger ones exceed these machines' network rate, and smaller ones repeat the 1.1 GB of reduce and spread more often.
 Thread priorities did not keep evaluation level with ingest here: a round was evaluated 17 to 30 s after its seal. Admission
 that follows the backlog was not tried.
+
+## With gateways
+
+The rehearsals had 102 to 106 machines and rounds of 20,000. "Evaluated" is the time from a seal to the reduce plan at the leader.
+
+| Run | Change | Seal to seal, s | Evaluated, s | Seal to publication, s | Upload p99, s |
+|---|---|---|---|---|---|
+| G | Gateways | 12.6, 12.8 | 1.4 to 2.5 | 4.6 to 5.4 | 2.2 |
+| H | G with 10% one-sided, 2 workers destroyed and the primary paused | 15.5 in that round | 2.4 | 6.5 | 2.0 |
+| I | Fewer blocks, a fan-in of 8 | 12.8 to 13.1 | 1.9 to 2.3 | 4.5 to 11.4, with one machine 3 to 7 times slower than the median | 1.7 |
+| J | Faster kernels, and fetches ahead of the open round's evaluation | 11.0 to 12.0 | 4.0 to 4.5 | 6.4 to 7.7 | 2.4 |
+| K | J with both at one priority | 11.7 to 12.3 | 2.3 to 4.9 | 5.2 to 7.7 | 2.3 |
+
+Neither change of run I showed a gain. Run J is the cost of an order that helps fetch latency at 2,000,000 rows: with I/O
+taking half the core, a deferred pass barely moves. So catalogs below 1,000,000 rows went back to evaluation first, and a slow
+worker's queue was shortened. Those two went to 1,000 machines together, as `e3c8816`, where a round was evaluated in 1.9 to 3.1 s.
+
+[docs/scaling.md](../docs/scaling.md) has those three runs. They shared one deployment, and each has a clean verdict, because
+`duet check` now examines only a run's own rounds. Loads also run until the last seal, so the last round is no longer long. In the
+open-loop run one of the 170 load machines did not finish within its 150 s, with waits of up to 142 s. The probable cause is that it
+was too slow for its fixed share of the arrivals.
+
+In the fault run the election took 1.3 s, and all 432 workers had registered within 2 s of it. The destroyed workers were timed out
+after about 5 s, one of them a gateway with 28 workers, none of which lost its accumulator. The round that had just been sealed was
+evaluated 10 s after its seal.
+
+**What is left of seal to publication.** On the idle cluster it takes 2.3 s. Under load the reduce alone takes 3 to 5 s, since 108 MB
+cross each worker's overlay at about 8 ms of CPU for each MB, beside the next round's uploads. Two designs would cut it, and
+neither was built. Both holders of a segment could each evaluate half the rows, which halves the accumulators and doubles the
+decoding. Or sessions could be held back during a reduce, which moves the delay to the phones.
+
+## 2,000,000 rows with gateways
+
+| Commit | Average round, s | Seal to publication, s | Upload p99, s | Workers timed out | Largest worker, MiB |
+|---|---|---|---|---|---|
+| `a7ef342` | 53.5 | 18 to 57 | 9.7 | 15 | 3,239 |
+| `220d5c4`, before its rebase | 52.4 | 28 to 41 | 1.5 | 0 | 2,223 |
+
+The first run showed what the small catalogs had not. Shards are 1 MB, and a relay had up to several hundred requested at once.
+Calls to gateways queued behind them, and healthy workers lost their sessions and their accumulators. A worker now has at most
+12 MiB requested, and a small operator falls back to calling its primary directly. No gateway failed in the second run, so the
+budget alone made the difference.
+
+The pause between scans, which should make admission follow evaluation, is too weak here: the backlog still reached 20 to 33 s.

@@ -1,0 +1,46 @@
+# Gateways, standby and exclusion
+
+## Problem
+
+With 415 workers, the one-core machine of the leader's primary had no idle time, while workers were half idle
+([scaling.md](scaling.md)). It received about 1,500 calls a second over 415 connections, and sent 25 MB for each change of a
+directory. The coordinator process took only 18% of that core. The cost was per packet and per peer.
+
+## Options
+
+| Option | Why not, or result |
+|---|---|
+| A longer pace | Already 800 ms, and it adds to every upload's latency. It does not reduce connections or broadcasts. |
+| Followers serve polls and submissions | Only a factor of 2, and it loads the machines that Raft's quorum needs. Not built. |
+| Orders in the reply to a report | A third fewer calls, with the same connections. Not built. |
+| A proxy that coalesces writes on one connection | Fewer packets, but the primary still decodes each call and sends each broadcast 415 times. Not built. |
+| **Workers as gateways, with explicit batches** | At most 250 calls a second from 14 peers, and each broadcast once for each. |
+
+Rounds on 1,000 machines went from 20 to 27 s to 12 to 13 s, with no election, and the primary's machine was 26% idle. The kernels
+became faster in between, but that was worth only about 1 s a round on 106 machines. With the primary relieved, the pace was
+capped at 400 ms, and the upload p50 fell from 3.4 s to 1.0 s.
+
+## What went wrong on the way
+
+- **Suspicion by timeout cannot tell a dead gateway from a slow primary,** and every worker would go direct just when the
+  primary is weakest. So a silent gateway is pinged.
+- **Returning to a gateway after 10 s** made a worker that was cut off from the others lose its session every few seconds. It now
+  returns only after a ping succeeds.
+- **A worker behind a gateway does not see elections.** On becoming a gateway it called the paused old primary, and 6 workers lost
+  their sessions.
+- **A gateway that cannot reach the primary** stayed in the directory, because it reported through another one. It now uses itself.
+- **Bulk transfers delay a gateway** more than they delay a primary, which has none. See the run at 2,000,000 rows.
+
+## Standby
+
+One machine at a tenth of the median speed had held up every reduce by 5 s. A lower weight does not help, since it sends a whole
+accumulator however little is in it. Under a third of the median it now gets nothing. On 1,000 machines that left out 0 to 5 of 432
+workers in a round. The first round always includes them, and it published 1 to 3 s slower than the next. Reduce groups follow
+the directory, so that a standby does not move every worker's connections.
+
+## Exclusion
+
+A worker that only its primary could reach stalled the reduce for good. One report of it proves nothing, since the isolated worker
+reports everyone else, so two are needed. The first version, on 102 machines, still stalled for 40 s: the other operator kept asking
+the isolated worker for a total, and moved on only after 8 slow failures. That is now a time limit. A single broken link is never
+excluded, and the shard moves to another owner instead.
