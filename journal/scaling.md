@@ -124,3 +124,8 @@ Calls to gateways queued behind them, and healthy workers lost their sessions an
 budget alone made the difference.
 
 The pause between scans, which should make admission follow evaluation, is too weak here: the backlog still reached 20 to 33 s.
+
+## Faults on 22 machines, with 0.2.0
+
+Commit `9904613`, with the load and the faults of the earlier run on 22 machines, and the coordinator destroyed and not replaced. All
+13 rounds were published in 175 s, and every check passed on 25,051 uploads.
