@@ -34,7 +34,7 @@ capped at 400 ms, and the upload p50 fell from 3.4 s to 1.0 s.
 ## Standby
 
 One machine at a tenth of the median speed had held up every reduce by 5 s. A lower weight does not help, since it sends a whole
-accumulator however little is in it. Under a third of the median it now gets nothing. On 1,000 machines that left out 0 to 5 of 432
+accumulator however little is in it. Under a third of the median it now gets nothing. On 1,000 machines that left out 0 to 3 of 432
 workers in a round. The first round always includes them, and it published 1 to 3 s slower than the next. Reduce groups follow
 the directory, so that a standby does not move every worker's connections.
 
