@@ -2,6 +2,8 @@
 
 Commit `def0491` is the first version that ran a whole private round. Later versions are measured against it.
 
+## Before 0.1.0
+
 The two versions ran alternately, three times each, with the machine and method of
 [docs/performance.md](../docs/performance.md#the-whole-cluster), and every check passed. The scenarios are
 `saturated-200k.toml` and `saturated-2m.toml` in `benchmarks/scenarios/`. Cells list the runs in order, or their range.
@@ -39,3 +41,68 @@ The third runs at 2,000,000 rows used `--record`.
 - Three figures got worse. Fetches wait longer under saturation, by design ([server-cpu.md](server-cpu.md)). A worker
   takes about 400 MiB more at 2,000,000 rows. The fetch kernel is 30% slower on this AVX2 processor. The causes of the
   last two were not isolated.
+
+## Before 0.2.0
+
+The method and the type of machine are the same, and every check passed. `def0491` has no `benchmarks/measure-scenario`, so
+both versions ran under the later scripts and scenarios. Cells list the runs in order.
+
+The host was not quiet during the cluster's runs: the virtual CPUs waited for it for 21, 13 and 7% of the baseline's runs and
+18, 4 and 3% of the others. That favors the later version in the rates, the latencies and perhaps the CPU time. The script
+measured block times from 0.77 to 1.07 ns, and with 1.00 ns it printed 3.4 times the floor for a run that cost as much as
+one with 4.4. So the multiples here are recomputed with 0.772 ns, which `duet bench` gave in most runs on one pinned thread.
+
+| 200,000 rows, 3 rounds of 5,000 | `def0491` | `64f50dd` |
+|---|---|---|
+| Updates/s/server core | 22.6, 25.1, 25.6 | 29.1, 32.7, 32.5 |
+| Server CPU over the AES floor | 7.5, 6.8, 6.6 | 5.9, 5.2, 5.2 |
+| Updates/s | 416, 508, 625 | 482, 769, 748 |
+| Upload p99, s | 3.7, 4.4, 3.7 | 1.09, 0.47, 0.50 |
+| Fetch p99, s | 3.5, 1.2, 1.1 | 3.4, 2.4, 2.7 |
+| Seal to publish, worst round, s | 13.8, 12.8, 10.5 | 4.2, 2.4, 2.4 |
+| Attempts refused as overloaded | 496, 1,010, 840 | 0, 0, 0 |
+| Largest worker, MiB | 839, 864, 829 | 794, 774, 773 |
+
+| 2,000,000 rows, 2 rounds of 2,000 | `def0491` | `64f50dd` |
+|---|---|---|
+| Updates/s/server core | 2.93, 3.01, 3.03 | 3.83, 3.85, 3.87 |
+| Server CPU over the AES floor | 5.8, 5.7, 5.6 | 4.5, 4.4, 4.4 |
+| Updates/s | 68, 77, 83 | 87, 111, 111 |
+| Upload p99, s | 3.1, 1.7, 2.0 | 2.4, 1.5, 1.6 |
+| Fetch p99, s | 9.0, 7.2, 7.6 | 15.0, 13.0, 7.0 |
+| Seal to publish, worst round, s | 26.9, 23.9, 22.2 | 20.0, 15.8, 16.8 |
+| Largest worker, MiB | 2,114, 2,143, 2,093 | 2,158, 2,170, 2,144 |
+
+| At 70% of each run's own saturated rate, 2,000,000 rows | `def0491` | `64f50dd` |
+|---|---|---|
+| Sessions/s | 48, 54, 58 | 61, 78, 78 |
+| Upload p99, ms | 566, 542, 531 | 404, 458, 350 |
+| Fetch p99, s | 2.29, 1.85, 2.13 | 2.18, 1.83, 1.53 |
+
+| One thread, ns per (phone, row) | `def0491` | `55d0df1` |
+|---|---|---|
+| `avx2-vaes`, 200,000 rows: update | 33.7, 36.9, 33.3 | 23.8, 24.1, 26.5 |
+| Sparsity check | 2.7, 2.7, 3.5 | 2.8, 2.7, 2.8 |
+| Fetch | 5.2, 5.2, 7.1 | 4.8, 4.6, 5.1 |
+| `avx2-vaes`, 2,000,000 rows: update | 31.0, 32.9, 37.9 | 24.4, 26.1, 29.6 |
+| Sparsity check | 2.7, 2.7, 2.7 | 2.6, 2.7, 2.9 |
+| Fetch | 4.6, 5.5, 6.2 | 4.4, 4.6, 4.5 |
+| `aes-ni`, 200,000 rows: update | 53.1, 55.7, 56.0 | 49.6, 48.2, 50.1 |
+| Sparsity check | 5.3, 5.1, 5.2 | 5.3, 5.2, 5.2 |
+| Fetch | 7.0, 7.2, 7.7 | 7.1, 7.1, 7.3 |
+
+| A phone's median CPU for a session at 2,000,000 rows, ms | `def0491` | `55d0df1` |
+|---|---|---|
+| 50 ratings | 10.7, 11.0, 11.8 | 7.1, 7.7, 8.2 |
+| 300 ratings | 11.1, 11.4, 12.4 | 7.7, 7.7, 8.5 |
+
+- Updates/s/core gained 30% at 200,000 rows and 28% at 2,000,000, and the ranges do not overlap. Against the baseline's
+  medians in the earlier comparison, the gains are 26% and 24%.
+- The fetch kernel is no longer slower than the baseline's, and a worker's memory is back within 3% of the baseline's.
+  The later `duet bench` puts its tables on huge pages, which may account for part of the kernels' gain.
+- Fetches still wait longer than the baseline's under saturation.
+- At 2,000,000 rows the worst round took 16 to 20 s from seal to publish, where `41115ed` took 9 to 11 s. The baseline
+  also slowed, from 16 to 20 s to 22 to 27 s, so the host explains only part of it. The two later versions did not run
+  alternately, and the cause was not isolated.
+- `memory-2m.toml`, with 2 workers per operator, gave 4.06 and 5.85 updates/s/core beside the first and third runs. The
+  second is 2.9 times the floor, so fewer and larger workers may cost much less CPU. Two runs do not establish it.
