@@ -44,3 +44,5 @@ A worker that only its primary could reach stalled the reduce for good. One repo
 reports everyone else, so two are needed. The first version, on 102 machines, still stalled for 40 s: the other operator kept asking
 the isolated worker for a total, and moved on only after 8 slow failures. That is now a time limit. A single broken link is never
 excluded, and the shard moves to another owner instead.
+
+Two workers that could not connect out then voted all four healthy ones out. A worker now reports only while another answers it.

@@ -1,6 +1,6 @@
 # From 20 machines to 1,000
 
-All runs used cloud virtual machines whose traffic passes through user-space tunnels on the same cores, and whose speeds
+All runs used cloud virtual machines whose network overlay runs on the same cores, and whose speeds
 differ by more than 4 times. Each figure is one run. Unless noted, machines have one core, the catalog has 200,000 rows,
 and a round has about 490 uploads for each of an operator's workers.
 

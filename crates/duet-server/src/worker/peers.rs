@@ -37,6 +37,8 @@ pub(super) struct Peers {
     states: Mutex<HashMap<(Side, WorkerId), PeerState>>,
     /// The moving average of each method's latency.
     latencies: Mutex<HashMap<&'static str, Duration>>,
+    /// When a worker of this operator last answered a call.
+    answer_time: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -71,6 +73,17 @@ impl Drop for CallGuard<'_> {
 impl Peers {
     fn update_state<T>(&self, key: (Side, WorkerId), update: impl FnOnce(&mut PeerState) -> T) -> T {
         update(self.states.lock().entry(key).or_default())
+    }
+
+    /// Records the end of a call to the worker `id` of this operator, and returns whether to report it as unreachable. A
+    /// worker that reaches nobody reports nobody, because the fault is then its own.
+    fn record_result(&self, id: WorkerId, start_time: Instant, error: Option<&RpcError>) -> bool {
+        if matches!(error, None | Some(RpcError::Failed(_))) {
+            *self.answer_time.lock() = Some(Instant::now());
+        }
+        let is_connected = !matches!(error, Some(RpcError::NotSent(_)));
+        self.update_state((Side::Own, id), |state| state.record_connection(start_time, is_connected))
+            && self.answer_time.lock().is_some_and(|time| time.elapsed() < UNREACHABLE_DELAY)
     }
 
     fn start_call(&self, key: (Side, WorkerId)) -> CallGuard<'_> {
@@ -128,10 +141,7 @@ impl Worker {
                 Err(RpcError::NoAnswer(format!("{address} has left the directory")))
             }
         };
-        let is_connected = !matches!(result, Err(RpcError::NotSent(_)));
-        if side == Side::Own
-            && self.peers.update_state((side, id), |state| state.record_connection(start_time, is_connected))
-        {
+        if side == Side::Own && self.peers.record_result(id, start_time, result.as_ref().err()) {
             tracing::warn!(address, "reporting an unreachable worker");
             self.events.push(Event::Unreachable(id), true);
         }
@@ -189,6 +199,19 @@ impl Worker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_worker_that_reaches_another_reports_a_third() {
+        let (peers, error) = (Peers::default(), RpcError::NotSent(String::new()));
+        for reaches_another in [false, true, false] {
+            let start_time = Instant::now();
+            sleep(UNREACHABLE_DELAY).await;
+            if reaches_another {
+                peers.record_result(WorkerId(1), start_time, None);
+            }
+            assert_eq!(peers.record_result(WorkerId(2), start_time, Some(&error)), reaches_another);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_an_unbroken_series_of_connection_failures_is_reported() {
