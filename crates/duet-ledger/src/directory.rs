@@ -79,7 +79,10 @@ impl Directory {
         let select_index = |count| (shard_index as usize + attempt as usize).checked_rem(count);
         // An inactive member's shards move, and the others keep their owners.
         let member = &self.members[select_index(self.members.len())?];
-        let active = if member.weight > 0 { vec![member] } else { self.list_active() };
+        if member.weight > 0 {
+            return Some(member);
+        }
+        let active = self.list_active();
         Some(active[select_index(active.len())?])
     }
 }

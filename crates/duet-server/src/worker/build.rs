@@ -22,8 +22,8 @@ const MAX_BUILDS: usize = 8;
 const MAX_RESTORES: usize = 4;
 /// A failed sum is usually a dead worker that the primary has yet to time out, so it is tried for longer than that.
 const MAX_SUM_ATTEMPTS: u32 = 8;
-/// Enough for two of the other operator's workers.
-const MAX_CONNECTION_FAILURES: u32 = 2 * MAX_SUM_ATTEMPTS;
+/// With [`PEER_RETRY_DELAY`] and [`OWNER_TIMEOUT`], enough for at least two of the other operator's workers.
+const MAX_CONNECTION_FAILURES: u32 = 16;
 /// How long one of the other operator's workers may fail to give a total before the next is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
