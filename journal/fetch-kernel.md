@@ -89,7 +89,7 @@ None of these gained:
 `baseline.md` has version 0.1.0's AVX2 fetch 30% slower than def0491 on the Zen 3. On the Zen 5 the same back end orders
 the other way: 8.0 ns at def0491, 7.0 at 0.1.0 and 5.8 now. Between the first two, a chunk grew from 9 to 18 MB and the
 sums moved from L1 to a buffer of 7 MB, so the likely cause is a working set that outgrew the Zen 3's share of L3. That
-was not confirmed, and the present kernel has not run on a Zen 3.
+was not confirmed. On the Zen 3 the present kernel is no slower than def0491 (`baseline.md`).
 
 ## What is left
 

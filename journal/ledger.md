@@ -50,3 +50,12 @@ could only cheat itself of an update.
 Acks use a Merkle tree with 16 uploads in a leaf, and published lists use the same tree. An upload that is retried after
 the ledger has forgotten it is acked with a path into its round's list, under the header that published the round, so
 there is one proof format and one kind of signature.
+
+## A round that fills the disks
+
+The full-disk scenario stalled now and then: 1 of 16 parallel runs on 4 cores with 0.1.0, and 4 of 16 later. 24 runs on all cores
+did not show it. The open round had 37 of its 40 uploads, and its 22 segments also held 18 that were declined or already published.
+A segment is deleted whole, so the disks stayed full and the round could not grow until its deadline.
+
+The leader now seals such a round after 40 s without a submission, which is longer than an unneeded segment lives. 16 of 16 runs
+then passed, and `round-exceeds-disk.toml` provokes the case every time. A round below `min_round_size` still waits for more disk space.
