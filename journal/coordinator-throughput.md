@@ -57,6 +57,18 @@ cluster of 4 workers the interval is 0.5 ms.
 **The index.** A fast worker runs out of local batches but keeps room in its queue, so every step looked up the holders
 of the whole backlog. The scheduler now starts from the workers that have room.
 
+## From 0.1.0 to 0.2.0
+
+Single runs on different days and hosts, which did not alternate, so they establish no trend.
+
+| | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Uploads a second, 400 workers | 112,900 | 93,700 |
+| Uploads a second, 16 workers | 72,000 | 79,800 |
+| Uploads a second from slow phones; from fast phones | 3,430; 3,490 | 2,810; 3,480 |
+
+With 400 workers 0.2.0 proposed 5.8 blocks a second, each of about 16,000 uploads.
+
 ## Tried and dropped
 
 **Routine orders in the answer to a report,** to save polls, with a sealed round's orders urgent only for a short queue:
