@@ -90,10 +90,7 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
 }
 
 /// Returns one sample of the time in nanoseconds that `backend` takes for an AES-128 block, from registers.
-///
-/// # Panics
-/// If this processor does not support `backend`.
-pub fn measure_block_time(backend: Backend) -> f64 {
+fn measure_block_time(backend: Backend) -> f64 {
     let start = Instant::now();
     let block_count = backend.run_kernel(EncryptBlocks { iteration_count: FLOOR_ITERATION_COUNT });
     start.elapsed().as_nanos() as f64 / block_count as f64

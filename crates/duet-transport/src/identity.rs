@@ -1,12 +1,5 @@
 //! What a certificate says about its holder.
 
-/// The DNS name in every worker's certificate. Phones verify this name instead of the host that they connect to.
-pub const WORKER_NAME: &str = "worker.duet.internal";
-/// The DNS name in every coordinator's certificate.
-pub const COORDINATOR_NAME: &str = "coordinator.duet.internal";
-/// The DNS name in every administrator's certificate.
-pub const ADMIN_NAME: &str = "admin.duet.internal";
-
 /// The function of a certificate's holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
@@ -21,12 +14,12 @@ pub enum Role {
 impl Role {
     pub(crate) const ALL: [Self; 3] = [Self::Worker, Self::Coordinator, Self::Admin];
 
-    /// Returns the subject alternative name that grants this role.
+    /// Returns the subject alternative name that grants this role. Clients verify it instead of the server's host.
     pub const fn get_dns_name(self) -> &'static str {
         match self {
-            Self::Worker => WORKER_NAME,
-            Self::Coordinator => COORDINATOR_NAME,
-            Self::Admin => ADMIN_NAME,
+            Self::Worker => "worker.duet.internal",
+            Self::Coordinator => "coordinator.duet.internal",
+            Self::Admin => "admin.duet.internal",
         }
     }
 }

@@ -19,7 +19,7 @@ mod tls;
 
 pub use client::{Client, RpcError};
 pub use https::serve_https;
-pub use identity::{ADMIN_NAME, COORDINATOR_NAME, Role, Side, WORKER_NAME};
+pub use identity::{Role, Side};
 pub use listener::bind_listener;
 pub use method::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, Method};
 pub use pki::{Authority, generate_authority, issue_credential};

@@ -51,7 +51,7 @@ impl WeightedWorker {
     }
 
     fn get_load(&self) -> f64 {
-        let penalty = self.worker.get_silence().div_duration_f64(SILENCE_DOUBLING_TIME).exp2();
+        let penalty = self.worker.get_silence_duration().div_duration_f64(SILENCE_DOUBLING_TIME).exp2();
         f64::from(self.worker.get_request_count()) * penalty / self.weight
     }
 }

@@ -200,8 +200,8 @@ impl Connection {
             .body(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync())
             .expect("the path and the headers are valid");
         let body = worker.send(message, max_body_bytes, traffic).await?;
-        let verdict = self.interceptor.check_response(request);
-        verdict.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
+        let check_result = self.interceptor.check_response(request);
+        check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
     }
 
     fn get_directory(&self, party: Party) -> &Directory {

@@ -93,7 +93,7 @@ impl Worker {
     }
 
     /// Returns how long requests have been in progress without any response.
-    pub(super) fn get_silence(&self) -> Duration {
+    pub(super) fn get_silence_duration(&self) -> Duration {
         let health = self.0.health.lock();
         let since = health.busy_since.max(health.responded_at).filter(|_| health.request_count > 0);
         since.map_or(Duration::ZERO, |since| since.elapsed())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use duet_protocol::{Request, Version};
 use tokio::time::Instant;
 
-use super::{Phone, create_secret_rng, wait_until};
+use super::{Phone, create_secret_rng, wait_for_deadline};
 use crate::{Error, Row};
 
 /// Key generation is faster for rows that are close together, and loading the state is slower with more ratings. A fetch
@@ -38,7 +38,7 @@ impl Phone {
             Ok((Request::seal_fetch(deployment, &sealing_keys, &device_key, state.min_version, shares, rng)?, decoder))
         });
         let ((request, mask_secret), decoder) = &sealing.await?;
-        wait_until(send_at).await;
+        wait_for_deadline(send_at).await;
         let connection = &self.connection;
         let send = |worker| async move { connection.send_fetch(&worker, token, request, mask_secret).await };
         let (version, answer) = self.retry_attempt(send).await?;

@@ -132,7 +132,7 @@ fn create_secret_rng() -> ChaCha12Rng {
 }
 
 /// Returns at once if `deadline` has passed, where [`sleep_until`] would wait for the timer's next millisecond.
-async fn wait_until(deadline: Instant) {
+async fn wait_for_deadline(deadline: Instant) {
     if deadline > Instant::now() {
         sleep_until(deadline).await;
     }

@@ -7,7 +7,7 @@ use duet_protocol::{Request, RequestKind, Round, UploadId, Version};
 use tokio::time::Instant;
 
 use super::state::Outbox;
-use super::{Phone, create_secret_rng, wait_until};
+use super::{Phone, create_secret_rng, wait_for_deadline};
 use crate::{Error, Row, VerifiedAck};
 
 /// An upload that is in the outbox. It names rated rows, so it has no `Debug` output.
@@ -73,7 +73,7 @@ impl Phone {
     pub async fn flush_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
         // The time to load the state grows with the number of ratings, so it must not follow the wait.
         let Some(request) = &self.get_outbox().await? else { return Ok(None) };
-        wait_until(self.upload_at).await;
+        wait_for_deadline(self.upload_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
         let send = |worker| async move { connection.send_upload(&worker, token, request).await };
         let error = match self.retry_attempt(send).await {

@@ -14,6 +14,9 @@ use crate::{Error, Rating, Row, VerifiedAck};
 /// The most candidates in one call of [`Phone::recommend`]: 100 fetches, or about 15 MB of traffic.
 pub const MAX_CANDIDATE_COUNT: usize = 100 * duet_dpf::MAX_ROWS;
 
+// The rows of one session fit in one key.
+const _: () = assert!(duet_model::MAX_RATING_COUNT <= duet_dpf::MAX_ROWS);
+
 /// The ratings of one session and their rows. It has no `Debug` output.
 #[derive(Clone)]
 pub struct TrainingInput {

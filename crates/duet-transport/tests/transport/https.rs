@@ -4,7 +4,7 @@ use std::{fs, sync::Arc, time::Duration};
 
 use axum::routing::post;
 use bytes::Bytes;
-use duet_transport::{Role, Side, WORKER_NAME, issue_credential, serve_https};
+use duet_transport::{Role, Side, issue_credential, serve_https};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::{
@@ -20,6 +20,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::fixture::{Operators, VALIDITY, bind_loopback};
 
+const WORKER_NAME: &str = Role::Worker.get_dns_name();
 /// Longer than the credential's reload interval.
 const RELOAD_DELAY: Duration = Duration::from_millis(1100);
 
