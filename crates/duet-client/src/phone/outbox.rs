@@ -82,8 +82,10 @@ impl Phone {
         };
         if error.ends_upload() {
             // If nobody can tell any more whether the upload was applied, assuming so never counts the phone twice.
-            let assumed_round =
-                (error.get_outcome() == Outcome::Unknown).then(|| Round(request.get_header().version.0));
+            // A rejection is not signed, so an operator could otherwise collect more than `max_session_count` updates.
+            let has_session_limit = connection.get_deployment().get_parameters().learning.noise.is_some();
+            let is_counted = has_session_limit || error.get_outcome() == Outcome::Unknown;
+            let assumed_round = is_counted.then(|| Round(request.get_header().version.0));
             self.clear_outbox(request.get_upload_id(), assumed_round).await?;
         }
         Err(error)

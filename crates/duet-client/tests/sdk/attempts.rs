@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use duet_client::*;
+use duet_model::{NoiseSettings, Settings};
 use duet_protocol::{Request, RequestKind};
 use futures::{FutureExt, StreamExt, stream};
 
@@ -70,6 +71,31 @@ async fn only_final_errors_empty_the_outbox() {
         assert_eq!(phone.flush_outbox().await.unwrap_err().get_code(), Some(code));
         assert_eq!(phone.get_outbox().await.unwrap().is_some(), is_kept, "{code:?}");
     }
+}
+
+#[tokio::test]
+async fn false_rejections_do_not_extend_max_session_count() {
+    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
+    assert_eq!(list_changes_after_false_rejections(noise).await, [true, true, false, false]);
+}
+
+#[tokio::test]
+async fn without_operator_noise_a_rejected_contribution_is_made_again() {
+    assert_eq!(list_changes_after_false_rejections(None).await, [true; 4]);
+}
+
+/// Runs 4 sessions whose uploads are applied but reported as rejected, and returns whether each changed the rated row.
+async fn list_changes_after_false_rejections(noise: Option<NoiseSettings>) -> Vec<bool> {
+    let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });
+    let (mut phone, ratings) = (cluster.create_phone().0, create_ratings(1));
+    for _ in 0..4 {
+        // The first fault goes to the fetch, on which it has no effect.
+        cluster.lock().faults.extend([Fault::FalseRejection; 2]);
+        assert_eq!(phone.run_session(&ratings).await.unwrap_err().get_outcome(), Outcome::Rejected);
+        cluster.lock().publish_version();
+    }
+    let rated_row = ratings[0].row as usize;
+    cluster.lock().versions.windows(2).map(|pair| pair[0].1[rated_row] != pair[1].1[rated_row]).collect()
 }
 
 #[tokio::test]

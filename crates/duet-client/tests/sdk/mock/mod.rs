@@ -10,6 +10,7 @@ use duet_client::{
     Attempt, Connection, ConnectionOptions, Deployment, Interceptor, MemoryStorage, Outcome, Phone, PhoneOptions,
     Rating, RetryPolicy, Round, Storage,
 };
+use duet_model::Settings;
 use duet_protocol::RequestKind;
 use duet_transport::{Role, Tls, bind_listener, generate_authority, issue_credential};
 use parking_lot::{Mutex, MutexGuard};
@@ -27,6 +28,10 @@ pub struct MockCluster {
 impl MockCluster {
     /// Starts `worker_count` workers. The profiles list the first, and service discovery lists all.
     pub fn start(worker_count: usize) -> Self {
+        Self::start_with_settings(worker_count, Settings::default())
+    }
+
+    pub fn start_with_settings(worker_count: usize, learning: Settings) -> Self {
         let authority = generate_authority("mock").unwrap();
         let credential = issue_credential(&authority, Role::Worker, &[], Duration::from_hours(1)).unwrap();
         let credential_file = tempfile::NamedTempFile::new().unwrap();
@@ -36,7 +41,7 @@ impl MockCluster {
         let bind = |_| bind_listener(([127, 0, 0, 1], 0).into()).unwrap().into_std().unwrap();
         let listeners: Vec<_> = (0..worker_count).map(bind).collect();
         let urls = listeners.iter().map(|listener| format!("https://{}", listener.local_addr().unwrap())).collect();
-        let operators = Operators::new(&authority.certificate_pem, urls);
+        let operators = Operators::new(&authority.certificate_pem, urls, learning);
         let deployment = operators.deployment.clone();
         let operators = Arc::new(Mutex::new(operators));
         let start_worker = |listener| MockWorker::start(listener, tls.clone(), operators.clone());

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use duet_dpf::{Backend, Evaluator, LANE_COUNT, Row};
+use duet_model::Settings;
 use duet_protocol::http::{Endpoint, ErrorCode, ServiceInfo};
 use duet_protocol::*;
 
@@ -19,6 +20,8 @@ pub enum Fault {
     Error(ErrorCode),
     /// Commits, then breaks the connection.
     LostResponse,
+    /// Commits, then answers that the upload has expired.
+    FalseRejection,
     /// Answers 502 without problem details, as a proxy would.
     BadGateway,
     /// Appends 1 MiB to the response.
@@ -52,13 +55,13 @@ pub struct Operators {
 }
 
 impl Operators {
-    pub fn new(authority_pem: &str, urls: Vec<String>) -> Self {
+    pub fn new(authority_pem: &str, urls: Vec<String>, learning: Settings) -> Self {
         let secrets = PARTIES.map(|_| OperatorSecret(Secret::generate(&mut rand::rng())));
-        let parameters = serde_json::json!({"catalog_rows": CATALOG_ROWS, "min_round_size": 1, "max_round_size": 100});
+        let parameters = Parameters { learning, ..Parameters::new(CATALOG_ROWS, 1, 100) };
         let [leader, helper] = secrets.each_ref().map(|secret| Profile {
             endpoints: urls[..1].to_vec(),
             authority_pem: authority_pem.into(),
-            ..Profile::new(secret.derive_public_keys(), serde_json::from_value(parameters.clone()).unwrap())
+            ..Profile::new(secret.derive_public_keys(), parameters.clone())
         });
         let deployment = Deployment::new(leader, helper).unwrap();
         let service = ServiceInfo {
@@ -115,6 +118,10 @@ impl Operators {
         self.requests.push(request.clone());
         match (fault, kind) {
             (Some(Fault::Error(code)), _) => Err(code),
+            (Some(Fault::FalseRejection), RequestKind::Upload) => {
+                self.commit_upload(&request);
+                Err(ErrorCode::Expired)
+            }
             (_, RequestKind::Upload) => Ok(self.answer_upload(&request, fault).encode()),
             _ if request.get_header().version.0 >= self.versions.len() as u64 => Err(ErrorCode::UnknownVersion),
             _ => Ok(encode(&self.answer_fetch(&request, fault))),
