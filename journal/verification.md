@@ -121,3 +121,20 @@ Both methods detected a deliberate leak. Neither sees a mask register, so masked
 | Reuse of the pooled buffers was tested only with equal batch sizes. | A test alternates sizes and kernels. It found nothing. |
 
 Not covered: the Arm back end was only read, and these checks are not in CI, so a new compiler needs them again.
+
+## Second review of the cryptographic code, 2027-01-08
+
+This read `duet-dpf`, `duet-protocol`, `duet-client` and `duet-transport` against their specifications, and the servers'
+handling of keys, masks, totals and noise. It found no error in the keys, the sparsity check, the domain separation or
+a `SAFETY` comment, and the fixes above hold. The findings concern an operator that deviates or is compromised.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| A rejection is not signed, and a phone did not count a rejected upload. An operator that applied uploads and reported them as expired escaped the differential-privacy bound. | With `max_session_count = 2`, 4 of 4 sessions changed the model. | In that mode the phone counts every upload that leaves its outbox. |
+| The threat model said that a false fetch answer only corrupts a phone's rows. It also reveals them. | Bit 24 of each embedding lane was flipped in one of 100 phones' answers. In the sum, its 20 contributed ratings and one cover row changed by 248 to 261 a lane, and no other row by more than 34. | Documented. Authenticated rows need a new wire format. |
+| A recovering helper accepts any checkpoint that it once signed, and a round's noise does not depend on its list. | Read | Documented. Binding the noise to the list would give a worker that is upgraded during a round a second draw. |
+| The threat model understated what a worker's credential obtains, and overstated what a rotation does. | Read | Corrected |
+
+Ten nodes logged 165 MB at the `trace` level, over two starts and two sessions. No root secret, derived seed, shared secret
+or token was in it. In the release build, the only masked instructions of the kernels are those that build the payload
+tables, whose masks are constants. The kernels had not changed, so Valgrind and the single-step comparison were not repeated.
