@@ -18,6 +18,7 @@ const PUBLICATION_INTERVAL: Duration = Duration::from_millis(10);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Uploads are refused after this long without an exchange or a signature. It outlasts most elections.
 const OUTAGE_DELAY: Duration = Duration::from_secs(3);
+/// A new primary tells its workers of no outage for this long, so that uploads in flight survive an election.
 const FIRST_CONTACT_DELAY: Duration = Duration::from_secs(1);
 
 /// What this primary last heard from the other.
@@ -85,23 +86,29 @@ impl Term {
         is_peer_paused || self.coordinator.read_ledger(|ledger| ledger.get_settings().is_paused)
     }
 
-    pub(super) fn get_conditions(&self) -> Conditions {
-        let own_key = self.get_sealing_key();
-        let is_paused = self.is_paused();
+    /// Returns why the other operator cannot take part in an upload now, if it cannot.
+    pub(super) fn find_peer_outage(&self) -> Option<&'static str> {
         let peer = self.peer.lock();
-        let last_status = peer.status.as_ref().map(|(_, status)| status);
         let is_ledger_stalled = self.cosign_start_time.lock().is_some_and(|time| time.elapsed() >= OUTAGE_DELAY);
-        let unavailability = match peer.get_status() {
-            _ if is_paused => Some("rounds are paused"),
-            // Uploads that survived the election wait in the queue while a new primary makes contact.
-            _ if self.get_time() < FIRST_CONTACT_DELAY => None,
+        match peer.get_status() {
             None => Some("the other operator is unreachable"),
             Some(status) if status.worker_count == 0 => Some("the other operator has no workers"),
             Some(status) if status.is_catching_up => Some("the other operator is restoring its lost files"),
             Some(_) if is_ledger_stalled => Some("the helper does not co-sign blocks"),
             Some(_) if !self.is_synchronized.load(Ordering::Relaxed) => Some("the ledgers are not yet synchronized"),
             Some(_) => None,
+        }
+    }
+
+    pub(super) fn get_conditions(&self) -> Conditions {
+        let own_key = self.get_sealing_key();
+        let unavailability = if self.is_paused() {
+            Some("rounds are paused")
+        } else {
+            self.find_peer_outage().filter(|_| self.get_time() >= FIRST_CONTACT_DELAY)
         };
+        let peer = self.peer.lock();
+        let last_status = peer.status.as_ref().map(|(_, status)| status);
         let get_keys = |status: &PeerStatus| match self.coordinator.party {
             Party::Leader => SealingKeys { leader: own_key, helper: status.sealing_key.clone() },
             Party::Helper => SealingKeys { leader: status.sealing_key.clone(), helper: own_key },

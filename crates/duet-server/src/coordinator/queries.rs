@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
-use duet_ledger::Command;
+use duet_ledger::{Command, Scheduler};
 use duet_protocol::{Digest, Payload, Secret, SignedVersion, encode_list};
 
 use super::term::Term;
@@ -55,6 +55,7 @@ impl Term {
 
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
         let scheduler = self.scheduler.lock();
+        let refusal = self.find_refusal(&scheduler);
         let peer = self.peer.lock().get_summary();
         let throughput = self.throughput.lock();
         self.coordinator.read_ledger(|ledger| {
@@ -70,7 +71,7 @@ impl Term {
                 round_size: self.coordinator.policy.round_size,
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: settings.is_paused,
-                refusal: scheduler.get_status().and_then(|status| status.refusal.clone()).map(|(_, reason)| reason),
+                refusal,
                 sealing_key_id: settings.sealing_key_id,
                 progress: scheduler.get_progress(chain),
                 workers: scheduler.list_workers(),
@@ -78,6 +79,17 @@ impl Term {
                 peer,
             }
         })
+    }
+
+    /// Returns why no upload can be acked now. The status that the workers have is not enough: it omits an outage at the
+    /// start of a term, and says nothing about whether there are workers.
+    fn find_refusal(&self, scheduler: &Scheduler) -> Option<String> {
+        let broadcast_refusal = scheduler.get_status().and_then(|status| status.refusal.as_ref());
+        let reason = broadcast_refusal
+            .map(|(_, reason)| reason.as_str())
+            .or_else(|| self.find_peer_outage())
+            .or_else(|| (scheduler.count_workers() == 0).then_some("this operator has no workers"));
+        reason.map(String::from)
     }
 
     /// After a recovery or a restore of every disk the ledger is behind, and must not claim that a version is absent.

@@ -6,5 +6,6 @@ mod maintenance;
 mod model;
 mod setup;
 mod standalone;
+mod status;
 mod support;
 mod train;
