@@ -5,6 +5,7 @@ mod cosigning;
 mod monitoring;
 mod peer;
 mod queries;
+mod quorum;
 mod scheduling;
 mod term;
 mod throughput;
@@ -17,6 +18,7 @@ use duet_consensus::{Replica, StateMachine};
 use duet_ledger::{Chain, Command, Ledger, LedgerError, LedgerSnapshot, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
+use quorum::wait_for_term_end;
 use term::Term;
 use tokio::sync::watch;
 
@@ -24,8 +26,6 @@ use crate::api::{GetReplicaStatus, PrimaryMethod, WaitForPrimacy};
 use crate::{Monitor, NodeOptions, PrimaryClient};
 
 const PRIMACY_POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a primary keeps its workers without a quorum. It commits nothing meanwhile.
-const QUORUM_GRACE_PACES: u32 = 8;
 
 /// Runs a coordinator until its disk or its listener fails.
 pub async fn run_coordinator(
@@ -131,31 +131,14 @@ impl Coordinator {
             tracing::info!(term = number, "became the primary");
             let term = Arc::new(Term::new(self.clone()));
             self.term.send_replace(Some(term.clone()));
+            let get_primary_address = || self.replica.get_primary_address();
+            let get_pace = || term.scheduler.lock().get_pace();
             tokio::select! {
-                result = self.wait_for_term_end(&mut raft_term, number) => result?,
+                result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_pace) => result?,
                 () = term.run() => {}
             }
             self.term.send_replace(None);
             tracing::info!(term = number, "is no longer the primary");
-        }
-    }
-
-    /// Resolves when this coordinator has stopped being the primary of `number`. A busy primary can miss its quorum for a
-    /// moment, and ending the term then would make every worker register again, which keeps it busy.
-    async fn wait_for_term_end(&self, raft_term: &mut watch::Receiver<Option<u64>>, number: Option<u64>) -> Result<()> {
-        let own_address = self.replica.get_primary_address();
-        loop {
-            raft_term.wait_for(|current| *current != number).await?;
-            let pace = self.term.borrow().clone().map_or(Duration::ZERO, |term| term.scheduler.lock().get_pace());
-            let deadline = tokio::time::Instant::now() + QUORUM_GRACE_PACES * pace;
-            while *raft_term.borrow() != number {
-                let has_successor =
-                    self.replica.get_primary_address().is_some_and(|address| Some(address) != own_address);
-                if has_successor || raft_term.borrow().is_some() || tokio::time::Instant::now() >= deadline {
-                    return Ok(());
-                }
-                tokio::time::sleep(pace / 8).await;
-            }
         }
     }
 
