@@ -1,14 +1,13 @@
-//! The tasks that the primary orders: building a shard of the next version, and restoring a copy.
+//! Builds one shard of the next version from the preceding version and both operators' totals.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use duet_dpf::Row;
-use duet_ledger::{BlobId, Event, Task};
+use duet_ledger::BlobId;
 use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
 use duet_transport::{RpcError, Side};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
@@ -17,9 +16,6 @@ use super::peers::UNREACHABLE_DELAY;
 use super::reduce::{SUM_TIMEOUT, combine_lanes};
 use crate::api::GetTotal;
 
-/// With the fan-in of a sum, this bounds the shards in memory during a reduce.
-const MAX_BUILDS: usize = 8;
-const MAX_RESTORES: usize = 4;
 /// A failed sum is usually a dead worker that the primary has yet to time out, so it is tried for longer than that.
 const MAX_SUM_ATTEMPTS: u32 = 8;
 /// With [`PEER_RETRY_DELAY`] and [`OWNER_TIMEOUT`], enough for at least two of the other operator's workers.
@@ -29,39 +25,14 @@ const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
-pub(super) struct TaskLimits {
-    builds: Semaphore,
-    restores: Semaphore,
-}
-
-impl Default for TaskLimits {
-    fn default() -> Self {
-        Self { builds: Semaphore::new(MAX_BUILDS), restores: Semaphore::new(MAX_RESTORES) }
-    }
-}
-
 impl Worker {
-    pub(super) async fn run_task(self: Arc<Self>, task: Task) {
-        let result = match task {
-            Task::Restore(id) => self.restore_blob(id).await,
-            Task::Build { version, index, base_hash } => tokio::select! {
-                result = self.build_shard(version, index, base_hash) => result,
-                _ = self.view.wait_for_status(|status| status.next_version > version) => Ok(()),
-            },
-        };
-        if let Err(error) = result {
-            tracing::warn!(?task, error = format!("{error:#}"), "a task failed");
-        }
-        self.events.push(Event::TaskEnded(task), true);
-    }
-
-    async fn restore_blob(&self, id: BlobId) -> Result<()> {
-        let _permit = self.task_limits.restores.acquire().await?;
-        Ok(self.store.write(id, self.load_blob(id, &[]).await?).await?)
-    }
-
-    async fn build_shard(self: &Arc<Self>, version: Version, index: u32, base_hash: Option<Digest>) -> Result<()> {
-        let _permit = self.task_limits.builds.acquire().await?;
+    /// Computes the shard `index` of `version`, and stores `copy_count` copies of it. Only version 0 has no `base_hash`.
+    pub(super) async fn build_shard(
+        self: &Arc<Self>,
+        version: Version,
+        index: u32,
+        base_hash: Option<Digest>,
+    ) -> Result<()> {
         let shard = match version.get_source_round().zip(base_hash) {
             Some((round, base_hash)) => self.add_round(round, index, base_hash).await?,
             None => self.compute(Priority::Evaluation, move |worker| worker.generate_shard(index)).await,

@@ -1,14 +1,14 @@
 //! Authenticates requests and opens their shares, with secrets that the primary supplies.
 
-use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use duet_dpf::{Challenge, CheckState, UpdateKey};
+use bytes::Bytes;
+use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::verify_token;
-use duet_protocol::{DeviceId, OpeningKey, Request, SealingKeyId, UploadId, Version, WorkerSecrets};
+use duet_protocol::{DeviceId, OpeningKey, Request, RequestKind, SealingKeyId, UploadId, Version, WorkerSecrets};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -23,22 +23,15 @@ use crate::api::GetOpeningSeed;
 const SEED_TIMEOUT: Duration = Duration::from_secs(3);
 /// Far more HPKE keys than are in use at once.
 const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(64).unwrap();
-/// The current verify key and the one before it. Each table has 8 bytes a row.
-const MAX_CHALLENGES: usize = 2;
 
 pub(super) struct KeyCache {
     secrets: OnceLock<WorkerSecrets>,
     opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
-    challenges: Mutex<BTreeMap<u64, Arc<OnceLock<Challenge>>>>,
 }
 
 impl Default for KeyCache {
     fn default() -> Self {
-        Self {
-            secrets: OnceLock::new(),
-            opening_keys: Mutex::new(LruCache::new(MAX_OPENING_KEYS)),
-            challenges: Mutex::default(),
-        }
+        Self { secrets: OnceLock::new(), opening_keys: Mutex::new(LruCache::new(MAX_OPENING_KEYS)) }
     }
 }
 
@@ -51,17 +44,6 @@ impl KeyCache {
     pub(super) fn get_secrets(&self) -> Result<&WorkerSecrets, Failure> {
         self.secrets.get().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))
     }
-
-    /// Returns the cell for the challenge of `base_version`. Only the newest are kept, so that uploads with old base
-    /// versions cannot evict the table that all others need.
-    fn get_challenge_cell(&self, base_version: Version) -> Arc<OnceLock<Challenge>> {
-        let mut challenges = self.challenges.lock();
-        let cell = challenges.entry(WorkerSecrets::get_verify_key_index(base_version)).or_default().clone();
-        if challenges.len() > MAX_CHALLENGES {
-            challenges.pop_first();
-        }
-        cell
-    }
 }
 
 /// An upload that has been authenticated and opened.
@@ -73,6 +55,21 @@ pub(super) struct OpenedUpload {
 }
 
 impl Worker {
+    /// Helper: decodes the requests that the leader has relayed, each with its token.
+    pub(super) async fn decode_requests(
+        self: &Arc<Self>,
+        kind: RequestKind,
+        requests: Vec<(Bytes, String)>,
+    ) -> Vec<Result<(Request, String), Failure>> {
+        self.compute(Priority::Check, move |worker| {
+            requests
+                .into_iter()
+                .map(|(bytes, token)| Ok((Request::decode(&worker.deployment, kind, bytes)?, token)))
+                .collect()
+        })
+        .await
+    }
+
     /// Checks each request's token and signature, and applies `open` to those that pass.
     pub(super) async fn open_requests<T: Send + 'static>(
         self: &Arc<Self>,
@@ -85,7 +82,7 @@ impl Worker {
                 .map(|request| request.and_then(|(request, token)| worker.authenticate_request(request, &token)))
                 .collect()
         };
-        // Keys are requested only now, so that strangers cannot make the worker call its primary.
+        // Keys are requested only now, so that unauthenticated requests cannot make the worker call its primary.
         let add_key = async |result: Result<(Request, DeviceId), Failure>| {
             let (request, device) = result?;
             self.get_opening_key(&request).await.map(|key| (request, device, key))
@@ -117,25 +114,6 @@ impl Worker {
         })
     }
 
-    /// Runs this operator's half of the sparsity check on each key, given with its base version.
-    pub(super) async fn start_checks(
-        self: &Arc<Self>,
-        keys: Vec<(Version, UpdateKey)>,
-    ) -> Result<Vec<CheckState>, Failure> {
-        let secrets = self.keys.get_secrets()?.clone();
-        let check = move |worker: &Self| {
-            let check_one = |(version, key): &(Version, UpdateKey)| {
-                let cell = worker.keys.get_challenge_cell(*version);
-                let challenge = cell.get_or_init(|| {
-                    worker.evaluator.prepare_challenge(&secrets.derive_verify_key(&worker.deployment, *version).0)
-                });
-                worker.evaluator.start_checks(challenge, std::slice::from_ref(key))
-            };
-            keys.par_iter().flat_map_iter(check_one).collect()
-        };
-        Ok(self.compute(Priority::Check, check).await)
-    }
-
     pub(super) async fn get_opening_key(&self, request: &Request) -> Result<Arc<OpeningKey>, Failure> {
         let id = request.get_key_id(self.party);
         // All requests share one call. When load first arrives at hundreds of workers, one call for each request is
@@ -154,19 +132,5 @@ impl Worker {
         let device = verify_token(issuers, token, &request.get_header().device_key)?;
         request.verify_signature()?;
         Ok((request, device))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn old_base_versions_do_not_evict_the_newest_challenge() {
-        let cache = KeyCache::default();
-        let newest = cache.get_challenge_cell(Version(10_000));
-        (0..10_000).for_each(|version| _ = cache.get_challenge_cell(Version(version)));
-        assert!(Arc::ptr_eq(&newest, &cache.get_challenge_cell(Version(10_001))));
-        assert_eq!(cache.challenges.lock().len(), MAX_CHALLENGES);
     }
 }

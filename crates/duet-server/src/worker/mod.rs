@@ -20,8 +20,10 @@ mod peers;
 mod reduce;
 mod relay;
 mod session;
+mod sparsity;
 mod store;
 mod table;
+mod tasks;
 mod throughput;
 mod upload;
 mod view;
@@ -83,13 +85,14 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         events,
         view: view::View::default(),
         keys: keys::KeyCache::default(),
+        challenges: sparsity::ChallengeCache::default(),
         peers: peers::Peers::default(),
         intake: intake::Intake::default(),
         tables: table::TablePool::default(),
         accumulators: accumulators::Accumulators::default(),
         totals: reduce::Totals::default(),
         models: model::Models::default(),
-        task_limits: build::TaskLimits::default(),
+        task_limits: tasks::TaskLimits::default(),
         upload_queue,
         fetch_queue,
         metrics,
@@ -122,13 +125,14 @@ struct Worker {
     events: Arc<EventQueue>,
     view: view::View,
     keys: keys::KeyCache,
+    challenges: sparsity::ChallengeCache,
     peers: peers::Peers,
     intake: intake::Intake,
     tables: table::TablePool,
     accumulators: accumulators::Accumulators,
     totals: reduce::Totals,
     models: model::Models,
-    task_limits: build::TaskLimits,
+    task_limits: tasks::TaskLimits,
     upload_queue: batching::Queue,
     fetch_queue: batching::Queue,
     metrics: WorkerMetrics,

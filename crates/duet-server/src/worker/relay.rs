@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use duet_ledger::{BlobId, CheckedUpload, Receipt};
 use duet_protocol::{Request, RequestKind, Signed};
 
@@ -44,21 +43,6 @@ impl Worker {
                 openings: checked.into_iter().map(|result| result.map(|(_, opening)| opening)).collect(),
             })
         }))
-    }
-
-    /// Decodes the requests that the leader has relayed, each with its token.
-    pub(super) async fn decode_requests(
-        self: &Arc<Self>,
-        kind: RequestKind,
-        requests: Vec<(Bytes, String)>,
-    ) -> Vec<Result<(Request, String), Failure>> {
-        self.compute(Priority::Check, move |worker| {
-            requests
-                .into_iter()
-                .map(|(bytes, token)| Ok((Request::decode(&worker.deployment, kind, bytes)?, token)))
-                .collect()
-        })
-        .await
     }
 
     /// Finishes the sparsity check of each upload that opens, and returns the helper's output and opening.
