@@ -11,7 +11,7 @@ use crate::prg::Block;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Returns at least `byte_count` zero bytes, on huge pages if the system has them and they would fill at least one.
-pub(crate) fn map_huge_pages(byte_count: usize) -> io::Result<MmapMut> {
+pub fn map_huge_pages(byte_count: usize) -> io::Result<MmapMut> {
     if byte_count < HUGE_PAGE_BYTES {
         return MmapMut::map_anon(byte_count);
     }

@@ -44,6 +44,7 @@ pub use check::{Challenge, CheckState};
 pub use error::Error;
 pub use evaluator::Evaluator;
 pub use fetch::{FetchDecoder, FetchKey, generate_fetch};
+pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use shares::{KeyShares, Party};
 pub use update::{UpdateKey, corrupt_update, generate_update};

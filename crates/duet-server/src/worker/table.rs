@@ -1,10 +1,10 @@
-//! The memory of accumulators and model versions, which take turns in the same few tables.
+//! The memory of accumulators and model versions, which reuse the same few tables.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use duet_dpf::{ROW_BYTES, Row};
+use duet_dpf::{ROW_BYTES, Row, map_huge_pages};
 use memmap2::MmapMut;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -23,13 +23,15 @@ pub(super) struct TablePool(Arc<Mutex<PoolState>>);
 #[derive(Default)]
 struct PoolState {
     spare_memory: Vec<MmapMut>,
-    lent_count: usize,
+    in_use_count: usize,
 }
 
 /// Rows on huge pages where the system has them, which makes evaluation about 10% faster.
 pub(super) struct Table {
     /// `None` only while the table is dropped.
     memory: Option<MmapMut>,
+    /// The size of the rows. `memory` may be longer, to fill its last huge page.
+    size_bytes: usize,
     pool: TablePool,
 }
 
@@ -48,15 +50,17 @@ impl Worker {
 impl TablePool {
     /// Returns `row_count` rows of zeros. `row_count` must be the same in every call.
     pub(super) fn take(&self, row_count: usize) -> Result<Table> {
+        let size_bytes = row_count * ROW_BYTES;
         let mut memory = {
             let mut state = self.0.lock();
-            let memory = state.spare_memory.pop().map_or_else(|| map_rows(row_count), Ok)?;
-            state.lent_count += 1;
+            let memory = state.spare_memory.pop().map_or_else(|| map_huge_pages(size_bytes), Ok);
+            let memory = memory.with_context(|| format!("cannot allocate a table of {row_count} rows"))?;
+            state.in_use_count += 1;
             memory
         };
         // For new memory, this spreads the page faults over the threads.
-        memory.par_chunks_mut(CLEAR_CHUNK_BYTES).for_each(|chunk| chunk.fill(0));
-        Ok(Table { memory: Some(memory), pool: self.clone() })
+        memory[..size_bytes].par_chunks_mut(CLEAR_CHUNK_BYTES).for_each(|chunk| chunk.fill(0));
+        Ok(Table { memory: Some(memory), size_bytes, pool: self.clone() })
     }
 
     fn has_spare(&self) -> bool {
@@ -75,32 +79,24 @@ impl Deref for Table {
     type Target = [Row];
 
     fn deref(&self) -> &[Row] {
-        bytemuck::cast_slice(self.memory.as_deref().unwrap_or_default())
+        bytemuck::cast_slice(&self.memory.as_deref().unwrap_or_default()[..self.size_bytes])
     }
 }
 
 impl DerefMut for Table {
     fn deref_mut(&mut self) -> &mut [Row] {
-        bytemuck::cast_slice_mut(self.memory.as_deref_mut().unwrap_or_default())
+        bytemuck::cast_slice_mut(&mut self.memory.as_deref_mut().unwrap_or_default()[..self.size_bytes])
     }
 }
 
 impl Drop for Table {
     fn drop(&mut self) {
         let mut state = self.pool.0.lock();
-        state.lent_count -= 1;
-        if state.lent_count + state.spare_memory.len() < MAX_RETAINED_TABLES {
+        state.in_use_count -= 1;
+        if state.in_use_count + state.spare_memory.len() < MAX_RETAINED_TABLES {
             state.spare_memory.extend(self.memory.take());
         }
     }
-}
-
-fn map_rows(row_count: usize) -> Result<MmapMut> {
-    let memory = MmapMut::map_anon(row_count * ROW_BYTES)
-        .with_context(|| format!("cannot allocate a table of {row_count} rows"))?;
-    #[cfg(target_os = "linux")]
-    let _ = memory.advise(memmap2::Advice::HugePage);
-    Ok(memory)
 }
 
 #[cfg(test)]
@@ -117,6 +113,12 @@ mod tests {
         let table = pool.take(3).unwrap();
         assert!(!pool.has_spare());
         assert_eq!(table.get_bytes(0..3), [0; 3 * ROW_BYTES]);
+    }
+
+    #[test]
+    fn a_table_that_ends_within_a_huge_page_has_only_its_rows() {
+        let mut table = TablePool::default().take(10_000).unwrap();
+        assert_eq!((table.len(), table.iter_mut().count()), (10_000, 10_000));
     }
 
     #[test]
