@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
     BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Round, Signable, Signed, UploadId,
-    UploadTree, Version, VersionRecord,
+    UploadTree, Version,
 };
 
 use crate::SegmentId;
@@ -175,11 +175,6 @@ pub struct Block {
 }
 
 impl Block {
-    /// Returns the record of the version that this block publishes.
-    pub fn get_published_record(&self) -> Option<&VersionRecord> {
-        self.delta.publication.as_ref().map(|(record, _)| record)
-    }
-
     /// Returns the result of each submission, given the block's co-signed `header`.
     pub fn list_results(&self, header: &CosignedHeader) -> Vec<SubmissionResult> {
         let proofs: Vec<InclusionProof> = self.ack_tree.list_proofs().collect();

@@ -22,7 +22,7 @@ const MIN_RECEIPTS_PER_THREAD: usize = 32;
 /// The changes that a block makes.
 #[derive(Clone, Debug)]
 pub(crate) struct Delta {
-    pub(crate) publication: Option<(VersionRecord, Arc<Vec<Digest>>)>,
+    pub(super) publication: Option<(VersionRecord, Arc<Vec<Digest>>)>,
     pub(super) summary: Summary,
     pub(super) segments: Vec<SegmentId>,
     pub(super) batches: Vec<(Round, Arc<Batch>)>,

@@ -29,8 +29,7 @@ impl Build {
         }
         let get_index = |blob| if let BlobId::Shard { index, .. } = blob { Some(index) } else { None };
         let stored: BTreeSet<u32> = storage.list_shards(version).filter_map(get_index).collect();
-        let in_progress: BTreeSet<Task> =
-            membership.workers.values().flat_map(|worker| &worker.tasks).copied().collect();
+        let in_progress = membership.list_tasks();
         let base_manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
         for index in 0..chain.get_deployment().get_parameters().get_shard_count() {
             let task =

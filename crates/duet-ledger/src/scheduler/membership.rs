@@ -95,6 +95,11 @@ impl Membership {
         self.workers.get(&id).is_some_and(|worker| !worker.is_draining)
     }
 
+    /// Returns the tasks that are in progress on any worker.
+    pub(super) fn list_tasks(&self) -> BTreeSet<Task> {
+        self.workers.values().flat_map(|worker| &worker.tasks).copied().collect()
+    }
+
     /// Two milliseconds for each worker limit each kind of routine call to 500 a second, which one core can serve. Beyond
     /// 200 workers the gateways' batches keep the primary's load down, and a longer pace would only add latency.
     pub(super) fn get_pace(&self) -> Duration {

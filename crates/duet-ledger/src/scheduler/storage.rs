@@ -1,6 +1,6 @@
 //! Where each blob is stored, the repair of missing copies, and garbage collection.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use duet_protocol::{Digest, Version};
@@ -115,8 +115,7 @@ impl Storage {
         copy_count: usize,
     ) {
         let delay = REPAIR_DELAY + 2 * membership.get_pace();
-        let in_progress: BTreeSet<Task> =
-            membership.workers.values().flat_map(|worker| &worker.tasks).copied().collect();
+        let in_progress = membership.list_tasks();
         let underreplicated: Vec<BlobId> = chain
             .list_required_blobs()
             .chain(self.list_shards(chain.get_next_version()))

@@ -193,8 +193,9 @@ fn a_publication_needs_the_helpers_attestation_of_a_sealed_round() {
         Publication { manifest: Vec::new(), ..valid.clone() },
     ];
     let mut try_publish = |publication| {
-        let block = pair.commit_block(BlockBody { publication: Some(publication), ..pair.create_body() });
-        block.get_published_record().map(|record| record.version)
+        let version = pair.get_chain().get_next_version();
+        pair.commit_block(BlockBody { publication: Some(publication), ..pair.create_body() });
+        pair.get_chain().get_version(version).map(|published| published.record.version)
     };
     invalid_publications.into_iter().for_each(|publication| assert_eq!(try_publish(publication), None));
     assert_eq!(try_publish(valid.clone()), Some(Version(1)));

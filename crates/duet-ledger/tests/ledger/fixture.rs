@@ -145,8 +145,9 @@ impl LedgerPair {
     }
 
     pub fn publish_version(&mut self) {
-        let block = self.commit_block(BlockBody { publication: self.create_publication(), ..self.create_body() });
-        assert!(block.get_published_record().is_some());
+        let version = self.get_chain().get_next_version();
+        self.commit_block(BlockBody { publication: self.create_publication(), ..self.create_body() });
+        assert!(self.get_chain().get_version(version).is_some());
     }
 
     /// Seals and publishes `round_count` rounds.
