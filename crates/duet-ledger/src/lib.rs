@@ -29,5 +29,5 @@ pub use orders::{
     WorkerLoad,
 };
 pub use policy::Policy;
-pub use proposer::{EPOCH_DURATION, Proposer, Step};
+pub use proposer::{EPOCH_DURATION, NextBlock, Proposer};
 pub use scheduler::{Conditions, Progress, Scheduler, UnknownSession, WorkerStatus};

@@ -183,6 +183,6 @@ pub enum Task {
         /// The hash of the same shard in the preceding version, or `None` for version 0.
         base_hash: Option<Digest>,
     },
-    /// Copies a blob from another worker of either operator.
+    /// Copies a blob from another worker of either operator, or a recent list from the primary.
     Restore(BlobId),
 }

@@ -18,12 +18,12 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// which only a publication can free.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(40);
 
-/// The next block, and the tickets of its submissions in order.
-pub struct Step<T> {
+/// The next block, and the responders of its submissions in order.
+pub struct NextBlock<T> {
     /// The block to propose.
     pub body: BlockBody,
-    /// One ticket for each element of `body.submissions`.
-    pub tickets: Vec<T>,
+    /// One responder for each element of `body.submissions`.
+    pub responders: Vec<T>,
 }
 
 /// The queue of submissions and the timers of the leader's primary. `T` is the caller's handle for a submission.
@@ -57,13 +57,13 @@ impl<T> Proposer<T> {
         }
     }
 
-    /// Queues `submission`, or returns `ticket` if the queue is full.
-    pub fn handle_submission(&mut self, now: Duration, submission: Submission, ticket: T) -> Result<(), T> {
+    /// Queues `submission`, or returns `responder` if the queue is full.
+    pub fn handle_submission(&mut self, now: Duration, submission: Submission, responder: T) -> Result<(), T> {
         if self.queued_upload_count >= MAX_QUEUED_UPLOADS {
-            return Err(ticket);
+            return Err(responder);
         }
         self.queued_upload_count += submission.leader_shares.len();
-        self.queue.push_back((now, submission, ticket));
+        self.queue.push_back((now, submission, responder));
         Ok(())
     }
 
@@ -82,10 +82,10 @@ impl<T> Proposer<T> {
         self.is_block_requested = true;
     }
 
-    /// Returns the ticket of a submission that has waited too long. It has not been proposed and never will be.
+    /// Returns the responder of a submission that has waited too long. It has not been proposed and never will be.
     pub fn poll_expired(&mut self, now: Duration) -> Option<T> {
         self.queue.front().filter(|(arrival_time, ..)| now >= *arrival_time + QUEUE_TIMEOUT)?;
-        self.pop_submission().map(|(_, ticket)| ticket)
+        self.pop_submission().map(|(_, responder)| responder)
     }
 
     /// Returns the block that is due. Call it only while no block is pending.
@@ -95,19 +95,19 @@ impl<T> Proposer<T> {
         chain: &Chain,
         publication: Option<Publication>,
         is_paused: bool,
-    ) -> Option<Step<T>> {
+    ) -> Option<NextBlock<T>> {
         let mut body = BlockBody { publication, round_size: self.policy.round_size, ..BlockBody::default() };
-        let mut tickets = Vec::new();
+        let mut responders = Vec::new();
         if !is_paused {
             // Submissions beyond the ledger's capacity wait for a publication, which is cheaper than a retry.
             let capacity = chain.get_remaining_capacity(body.round_size).min(MAX_BLOCK_UPLOADS as u64) as usize;
             let mut upload_count = 0;
             while upload_count < capacity
-                && let Some((submission, ticket)) = self.pop_submission()
+                && let Some((submission, responder)) = self.pop_submission()
             {
                 upload_count += submission.leader_shares.len();
                 body.submissions.push(submission);
-                tickets.push(ticket);
+                responders.push(responder);
                 self.submission_time = now;
             }
             body.seal = self.requested_seal.take().or_else(|| self.find_overdue_round(now, chain));
@@ -117,7 +117,7 @@ impl<T> Proposer<T> {
             self.next_epoch_time = now + EPOCH_DURATION;
         }
         let has_entries = body != BlockBody { round_size: body.round_size, ..BlockBody::default() };
-        (std::mem::take(&mut self.is_block_requested) || has_entries).then_some(Step { body, tickets })
+        (std::mem::take(&mut self.is_block_requested) || has_entries).then_some(NextBlock { body, responders })
     }
 
     fn find_overdue_round(&mut self, now: Duration, chain: &Chain) -> Option<Round> {
@@ -130,8 +130,8 @@ impl<T> Proposer<T> {
     }
 
     fn pop_submission(&mut self) -> Option<(Submission, T)> {
-        let (_, submission, ticket) = self.queue.pop_front()?;
+        let (_, submission, responder) = self.queue.pop_front()?;
         self.queued_upload_count -= submission.leader_shares.len();
-        Some((submission, ticket))
+        Some((submission, responder))
     }
 }

@@ -90,7 +90,7 @@ define_methods! {
 
     /// Helper: commits and signs the leader's next block.
     Primary Cosign { proposal: Proposal } -> CosignReply, callers: [PEER_COORDINATOR];
-    /// Helper: trades the two primaries' states.
+    /// Helper: exchanges the two primaries' states.
     Primary ExchangeStatus { status: PeerStatus } -> PeerStatus, callers: [PEER_COORDINATOR];
     /// Returns the number of co-signed blocks to an operator that is about to discard its own ledger.
     Primary GetHeight {} -> u64, callers: [PEER_COORDINATOR];

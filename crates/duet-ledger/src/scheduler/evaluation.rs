@@ -215,7 +215,7 @@ impl RoundWork {
         })
     }
 
-    /// The only place where a batch changes state, which keeps the counters and the workers' queue lengths exact.
+    /// The only function that changes a batch's state, which keeps the counters and the workers' queue lengths exact.
     fn set_state(&mut self, index: u32, state: BatchState, membership: &mut Membership) {
         self.members = None;
         let batch = &mut self.batches[index as usize];

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_ledger::{BlockBody, Policy, Proposer, Step};
+use duet_ledger::{BlockBody, NextBlock, Policy, Proposer};
 use duet_protocol::Round;
 
 use crate::fixture::{LedgerPair, create_upload};
@@ -16,13 +16,13 @@ fn create_idle_proposer(pair: &LedgerPair) -> Proposer<u64> {
     proposer
 }
 
-fn poll_block(proposer: &mut Proposer<u64>, pair: &LedgerPair, time_ms: u64) -> Option<Step<u64>> {
+fn poll_block(proposer: &mut Proposer<u64>, pair: &LedgerPair, time_ms: u64) -> Option<NextBlock<u64>> {
     proposer.poll_block(Duration::from_millis(time_ms), pair.get_chain(), None, false)
 }
 
 fn queue_uploads(proposer: &mut Proposer<u64>, pair: &mut LedgerPair, upload_count: u64) {
-    for ticket in 0..upload_count {
-        proposer.handle_submission(START, pair.create_submission(&[create_upload(ticket, 0)]), ticket).unwrap();
+    for responder in 0..upload_count {
+        proposer.handle_submission(START, pair.create_submission(&[create_upload(responder, 0)]), responder).unwrap();
     }
 }
 
@@ -44,12 +44,12 @@ fn submissions_beyond_the_capacity_wait_for_a_publication() {
     let mut pair = LedgerPair::with_initial_version(2);
     let mut proposer = create_idle_proposer(&pair);
     queue_uploads(&mut proposer, &mut pair, 7);
-    let step = poll_block(&mut proposer, &pair, 0).unwrap();
-    assert_eq!(step.tickets, [0, 1, 2, 3]);
-    pair.commit_block(step.body);
+    let next_block = poll_block(&mut proposer, &pair, 0).unwrap();
+    assert_eq!(next_block.responders, [0, 1, 2, 3]);
+    pair.commit_block(next_block.body);
     assert!(poll_block(&mut proposer, &pair, 0).is_none());
     pair.publish_version();
-    assert_eq!(poll_block(&mut proposer, &pair, 0).unwrap().tickets, [4, 5]);
+    assert_eq!(poll_block(&mut proposer, &pair, 0).unwrap().responders, [4, 5]);
 }
 
 #[test]
@@ -60,17 +60,18 @@ fn an_expired_submission_is_never_proposed() {
     proposer.handle_submission(Duration::from_secs(1), pair.create_submission(&[create_upload(1, 0)]), 1).unwrap();
     let expired = [2999, 3000, 3000].map(|time_ms| proposer.poll_expired(Duration::from_millis(time_ms)));
     assert_eq!(expired, [None, Some(0), None]);
-    assert_eq!(poll_block(&mut proposer, &pair, 3000).unwrap().tickets, [1]);
+    assert_eq!(poll_block(&mut proposer, &pair, 3000).unwrap().responders, [1]);
 }
 
 #[test]
-fn a_full_queue_returns_the_ticket() {
+fn a_full_queue_returns_the_responder() {
     let mut pair = LedgerPair::with_initial_version(2);
     let mut proposer = create_idle_proposer(&pair);
     let submission = pair.create_submission(&vec![create_upload(0, 0); 64]);
-    let refused = (0..10_000).find_map(|ticket| proposer.handle_submission(START, submission.clone(), ticket).err());
+    let refused =
+        (0..10_000).find_map(|responder| proposer.handle_submission(START, submission.clone(), responder).err());
     assert_eq!(refused, Some(8 * 16_384 / 64));
-    assert_eq!(poll_block(&mut proposer, &pair, 0).unwrap().tickets, [0]);
+    assert_eq!(poll_block(&mut proposer, &pair, 0).unwrap().responders, [0]);
     assert_eq!(proposer.handle_submission(START, submission, 0), Ok(()));
 }
 
@@ -99,6 +100,6 @@ fn a_paused_proposer_only_publishes_and_advances_the_epoch() {
     queue_uploads(&mut proposer, &mut pair, 1);
     proposer.request_seal(Round(1));
     let publication = pair.create_publication();
-    let step = proposer.poll_block(Duration::from_secs(60), pair.get_chain(), publication.clone(), true).unwrap();
-    assert_eq!(step.body, BlockBody { publication, advances_epoch: true, ..pair.create_body() });
+    let next_block = proposer.poll_block(Duration::from_secs(60), pair.get_chain(), publication.clone(), true).unwrap();
+    assert_eq!(next_block.body, BlockBody { publication, advances_epoch: true, ..pair.create_body() });
 }

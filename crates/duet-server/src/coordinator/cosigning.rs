@@ -5,21 +5,21 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_ledger::{Block, Checkpoint, Command, CosignReply, Proposal, Publication, Step, SubmissionResult};
+use duet_ledger::{Block, Checkpoint, Command, CosignReply, NextBlock, Proposal, Publication, SubmissionResult};
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::term::{Term, Ticket, wait_for_signal};
+use super::term::{Responder, Term, wait_for_signal};
 use crate::Failure;
 use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, SealRound, Submit};
 
 /// How often the proposer's timers are checked.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Each block costs two Raft commits however small it is. This bounds their share of a core in a large cluster, and adds
-/// little to the pace for which a worker gathers a segment.
+/// Each block costs the leader two Raft commits however small it is. This bounds their share of a core in a large
+/// cluster, and adds little to the pace for which a worker gathers a segment.
 const MAX_BLOCKS_PER_PACE: u32 = 4;
 /// 20 blocks a second take about 7% of a small coordinator's core.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,8 +29,8 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Term {
     pub(super) async fn handle_submit(self: Arc<Self>, request: Submit) -> Result<Result<SubmissionResult, Failure>> {
-        let (ticket, result) = oneshot::channel();
-        if self.proposer.lock().handle_submission(self.get_time(), request.submission, ticket).is_err() {
+        let (responder, result) = oneshot::channel();
+        if self.proposer.lock().handle_submission(self.get_time(), request.submission, responder).is_err() {
             return Ok(Err(Failure::new(ErrorCode::Overloaded, "the ledger's queue is full")));
         }
         self.proposer_signal.notify_one();
@@ -49,20 +49,20 @@ impl Term {
 
     /// Proposes blocks and has them co-signed, one at a time. A block that an earlier primary left pending goes first.
     pub(super) async fn run_cosigning(&self) {
-        let mut tickets = BlockTickets::default();
+        let mut responders = BlockResponders::default();
         let mut next_block_time = Instant::now();
         loop {
             let result = if let Some(pending) = self.coordinator.read_ledger(|ledger| ledger.get_pending().cloned()) {
                 self.cosign_start_time.lock().get_or_insert_with(Instant::now);
-                self.cosign_block(&pending.0, &pending.1, &mut tickets).await
+                self.cosign_block(&pending.0, &pending.1, &mut responders).await
             } else {
                 *self.cosign_start_time.lock() = None;
-                // Any tickets that remain belong to a block that was dropped for the helper's checkpoint.
-                tickets = BlockTickets::default();
+                // Any responders that remain belong to a block that was dropped for the helper's checkpoint.
+                responders = BlockResponders::default();
                 if Instant::now() < next_block_time {
                     sleep_until(next_block_time).await;
                 }
-                self.propose_block(&mut next_block_time).await.map(|proposed| tickets = proposed)
+                self.propose_block(&mut next_block_time).await.map(|proposed| responders = proposed)
             };
             if let Err(error) = result {
                 tracing::warn!(error = format!("{error:#}"), "cannot advance the ledger");
@@ -74,29 +74,29 @@ impl Term {
     /// Refuses the submissions that no block has taken in time.
     pub(super) fn expire_submissions(&self, code: ErrorCode) {
         let mut proposer = self.proposer.lock();
-        while let Some(ticket) = proposer.poll_expired(self.get_time()) {
-            let _ = ticket.send(Err(Failure::new(code, "the ledger did not take the upload in time")));
+        while let Some(responder) = proposer.poll_expired(self.get_time()) {
+            let _ = responder.send(Err(Failure::new(code, "the ledger did not take the upload in time")));
         }
     }
 
     /// Commits the block that is due, if any, and sets the earliest time of the next.
-    async fn propose_block(&self, next_block_time: &mut Instant) -> Result<BlockTickets> {
+    async fn propose_block(&self, next_block_time: &mut Instant) -> Result<BlockResponders> {
         let publication = self.find_publication();
         let is_paused = self.is_paused();
-        let (height, step) = {
+        let (height, next_block) = {
             let mut proposer = self.proposer.lock();
             self.coordinator.read_chain(|chain| {
                 (chain.get_height() + 1, proposer.poll_block(self.get_time(), chain, publication, is_paused))
             })
         };
-        let Some(Step { body, tickets }) = step else {
+        let Some(NextBlock { body, responders }) = next_block else {
             wait_for_signal(&self.proposer_signal, IDLE_INTERVAL).await;
-            return Ok(BlockTickets::default());
+            return Ok(BlockResponders::default());
         };
         *next_block_time =
             Instant::now() + MAX_BLOCK_INTERVAL.min(self.scheduler.lock().get_pace() / MAX_BLOCKS_PER_PACE);
         self.commit_command(Command::Propose(body)).await?;
-        Ok(BlockTickets { height, tickets })
+        Ok(BlockResponders { height, responders })
     }
 
     /// Returns the next version once both operators have stored the same one.
@@ -108,7 +108,7 @@ impl Term {
         (next_record.compute_hash() == attestation.value.0).then_some(Publication { attestation, ..stored })
     }
 
-    async fn cosign_block(&self, proposal: &Proposal, block: &Block, tickets: &mut BlockTickets) -> Result<()> {
+    async fn cosign_block(&self, proposal: &Proposal, block: &Block, responders: &mut BlockResponders) -> Result<()> {
         let coordinator = &self.coordinator;
         match coordinator.peer.call(Cosign { proposal: proposal.clone() }, COSIGN_TIMEOUT).await? {
             CosignReply::Signed(signature) => {
@@ -120,10 +120,10 @@ impl Term {
                 )?;
                 // Both ledgers hold the block now, so its acks need not wait for the third commit.
                 let results = block.list_results(&proposal.attach_signature(signature));
-                for (ticket, result) in
-                    std::mem::take(tickets).into_tickets(block.header.height).into_iter().zip(results)
+                for (responder, result) in
+                    std::mem::take(responders).into_responders(block.header.height).into_iter().zip(results)
                 {
-                    let _ = ticket.send(Ok(result));
+                    let _ = responder.send(Ok(result));
                 }
                 self.commit_command(Command::Commit(signature)).await?;
                 self.is_synchronized.store(true, Ordering::Relaxed);
@@ -171,18 +171,18 @@ impl Term {
     }
 }
 
-/// The tickets of the block that this primary proposed at `height`.
+/// The responders of the block that this primary proposed at `height`.
 #[derive(Default)]
-struct BlockTickets {
+struct BlockResponders {
     height: u64,
-    tickets: Vec<Ticket>,
+    responders: Vec<Responder>,
 }
 
-impl BlockTickets {
-    /// Returns the tickets if they belong to the block at `height`, and otherwise drops them. A term can outlast its Raft
-    /// term for a moment, so the pending block may be a successor's, whose verdicts are for other uploads.
-    fn into_tickets(self, height: u64) -> Vec<Ticket> {
-        if self.height == height { self.tickets } else { Vec::new() }
+impl BlockResponders {
+    /// Returns the responders if they belong to the block at `height`, and otherwise drops them. A term can outlast its
+    /// Raft term for a moment, so the pending block may be a successor's, whose verdicts are for other uploads.
+    fn into_responders(self, height: u64) -> Vec<Responder> {
+        if self.height == height { self.responders } else { Vec::new() }
     }
 }
 
@@ -193,11 +193,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tickets_are_returned_only_for_their_own_block() {
+    fn responders_are_returned_only_for_their_own_block() {
         for (height, expected_count, expected_error) in [(7, 1, TryRecvError::Empty), (8, 0, TryRecvError::Closed)] {
-            let (ticket, mut result) = oneshot::channel();
-            let tickets = BlockTickets { height: 7, tickets: vec![ticket] }.into_tickets(height);
-            assert_eq!((tickets.len(), result.try_recv().err()), (expected_count, Some(expected_error)));
+            let (responder, mut result) = oneshot::channel();
+            let responders = BlockResponders { height: 7, responders: vec![responder] }.into_responders(height);
+            assert_eq!((responders.len(), result.try_recv().err()), (expected_count, Some(expected_error)));
         }
     }
 }

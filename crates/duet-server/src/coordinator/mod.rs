@@ -1,7 +1,7 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
-mod batches;
 mod cosigning;
+mod gateways;
 mod monitoring;
 mod peer;
 mod queries;

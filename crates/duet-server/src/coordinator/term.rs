@@ -18,14 +18,14 @@ use super::throughput::Throughput;
 use crate::Failure;
 
 /// Receives the result of one submission. It is dropped if the result is unknown.
-pub(super) type Ticket = oneshot::Sender<Result<SubmissionResult, Failure>>;
+pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
 
 /// Locks are taken in the order of the fields, and the ledger is read last.
 pub(super) struct Term {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
     pub(super) scheduler: Mutex<Scheduler>,
-    pub(super) proposer: Mutex<Proposer<Ticket>>,
+    pub(super) proposer: Mutex<Proposer<Responder>>,
     pub(super) peer: Mutex<PeerState>,
     pub(super) throughput: Mutex<Throughput>,
     /// The next version once this operator has stored it, with this operator's own attestation.

@@ -4,7 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use duet_ledger::{Change, Command, Conditions, CosignReply, Ledger, Policy, Proposer, Scheduler, SegmentId, Step};
+use duet_ledger::{
+    Change, Command, Conditions, CosignReply, Ledger, NextBlock, Policy, Proposer, Scheduler, SegmentId,
+};
 use duet_protocol::{Party, Signature};
 use rand::RngExt;
 
@@ -18,7 +20,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The worker that awaits the result of a submission.
-type Ticket = (Node, SegmentId);
+type Responder = (Node, SegmentId);
 
 pub struct Primary {
     pub node: Node,
@@ -28,9 +30,9 @@ pub struct Primary {
     pub scheduler: Scheduler,
     party: Party,
     term: u32,
-    proposer: Proposer<Ticket>,
+    proposer: Proposer<Responder>,
     uncommitted: VecDeque<Command>,
-    tickets: Vec<Ticket>,
+    responders: Vec<Responder>,
     peer: Option<(Duration, PeerState)>,
     next_cosign_time: Duration,
     next_exchange_time: Duration,
@@ -97,7 +99,7 @@ impl World {
                 }
             }
             (Command::Adopt(_), Ok(())) => {
-                primary.tickets.clear();
+                primary.responders.clear();
                 self.record_occurrence(if party == Party::Leader { "leader adoption" } else { "helper adoption" });
             }
             _ => {}
@@ -126,7 +128,7 @@ impl Primary {
             term,
             proposer: Proposer::new(policy.clone(), start_time),
             uncommitted: VecDeque::new(),
-            tickets: Vec::new(),
+            responders: Vec::new(),
             peer: None,
             next_cosign_time: start_time,
             next_exchange_time: start_time,
@@ -151,8 +153,8 @@ impl Primary {
                 Message::Orders(session, result.and_then(|()| self.scheduler.poll_orders(now, session)).ok())
             }
             Message::Submit(submission) => {
-                let ticket = (source, submission.receipt.value.segment);
-                return self.proposer.handle_submission(now, submission, ticket).expect("the queue has room");
+                let responder = (source, submission.receipt.value.segment);
+                return self.proposer.handle_submission(now, submission, responder).expect("the queue has room");
             }
             Message::Cosign(proposal) => match self.ledger.get_cosign_reply(&proposal.header.value) {
                 Some(reply) => Message::Cosigned(reply),
@@ -177,8 +179,8 @@ impl Primary {
     fn send_results(&mut self, network: &mut Network, signature: Signature) {
         let Some((proposal, block)) = self.ledger.get_pending().map(|pending| &**pending) else { return };
         let (header, deployment) = (proposal.attach_signature(signature), self.ledger.get_chain().get_deployment());
-        if !self.tickets.is_empty() && header.verify(deployment).is_ok() {
-            for ((worker, segment), result) in self.tickets.drain(..).zip(block.list_results(&header)) {
+        if !self.responders.is_empty() && header.verify(deployment).is_ok() {
+            for ((worker, segment), result) in self.responders.drain(..).zip(block.list_results(&header)) {
                 network.send(self.node, worker, Message::Submitted(segment, Some(Box::new(result))));
             }
         }
@@ -223,8 +225,8 @@ impl Primary {
         let publication = self.peer.as_mut().and_then(|(_, state)| state.publication.take());
         let publication = publication.filter(|publication| Some(&publication.manifest) == manifest.as_ref());
         let is_paused = self.ledger.get_settings().is_paused;
-        if let Some(Step { body, tickets }) = self.proposer.poll_block(now, chain, publication, is_paused) {
-            (self.tickets, self.next_cosign_time) = (tickets, now);
+        if let Some(NextBlock { body, responders }) = self.proposer.poll_block(now, chain, publication, is_paused) {
+            (self.responders, self.next_cosign_time) = (responders, now);
             self.write_entry(network, Command::Propose(body));
         }
     }
