@@ -1,7 +1,8 @@
 //! A worker. All workers of an operator are interchangeable.
 //!
 //! An upload passes through `https`, `upload` and `ack` on the leader and `relay` on the helper, and later through
-//! `evaluation`, `reduce` and `build` on both. A fetch passes through `https` and `fetch`, and reads `model`.
+//! `evaluation`, `reduce` and `build` on both. A fetch passes through `https` and `fetch`, and reads `model`. Both
+//! operators authenticate every request in `keys`. The primary's orders arrive in `session`.
 
 mod accumulators;
 mod ack;
