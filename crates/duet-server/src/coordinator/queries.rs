@@ -81,8 +81,8 @@ impl Term {
         })
     }
 
-    /// Returns why no upload can be acked now. The status that the workers have is not enough: it omits an outage at the
-    /// start of a term, and says nothing about whether there are workers.
+    /// Returns why no upload can be acked now. The status that the workers have is not enough: it omits an outage at
+    /// the start of a term, and says nothing about whether there are workers.
     fn find_refusal(&self, scheduler: &Scheduler) -> Option<String> {
         let broadcast_refusal = scheduler.get_status().and_then(|status| status.refusal.as_ref());
         let reason = broadcast_refusal

@@ -52,8 +52,8 @@ mod tests {
     const PRIMARY: ReplicaState = (Some(7), Some("own"));
     const NO_QUORUM: ReplicaState = (None, None);
 
-    /// Applies each of `changes` at its virtual time in milliseconds. Returns the time at which the term ends, or `None`
-    /// if it outlasts the last change by an hour.
+    /// Applies each of `changes` at its virtual time in milliseconds. Returns the time at which the term ends, or
+    /// `None` if it outlasts the last change by an hour.
     async fn find_end_time_ms(changes: &[(u64, ReplicaState)]) -> Option<u64> {
         let (sender, mut raft_term) = watch::channel(PRIMARY.0);
         let (primary_address, start_time) = (Cell::new(PRIMARY.1), Instant::now());

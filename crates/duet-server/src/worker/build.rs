@@ -26,7 +26,7 @@ const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 impl Worker {
-    /// Computes the shard `index` of `version`, and stores `copy_count` copies of it. Only version 0 has no `base_hash`.
+    /// Computes the shard `index` of `version` and stores `copy_count` copies. Only version 0 has no `base_hash`.
     pub(super) async fn build_shard(
         self: &Arc<Self>,
         version: Version,
