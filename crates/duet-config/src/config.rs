@@ -9,7 +9,7 @@ use duet_model::DEFAULT_MIN_ROUND_SIZE;
 use duet_protocol::{Parameters, Party, PublicKey};
 use http::Uri;
 use http::uri::Authority;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::party::PartyName;
 use crate::{PolicySettings, files};
@@ -38,6 +38,7 @@ pub struct Config {
     /// The base URLs at which phones and auditors first reach the workers.
     pub endpoints: Vec<String>,
     /// The keys whose device tokens this operator accepts.
+    #[serde(deserialize_with = "deserialize_token_issuers")]
     pub token_issuers: Vec<PublicKey>,
     /// Accepts rounds below the safe minimum size, a single copy of each file and fewer than 3 coordinators.
     ///
@@ -154,6 +155,21 @@ pub fn parse_endpoint_host(url: &str) -> Result<String> {
     Ok(host.trim_matches(['[', ']']).to_owned())
 }
 
+/// Parses the hex form of an Ed25519 public key.
+pub fn parse_public_key(text: &str) -> Result<PublicKey> {
+    text.parse().ok().with_context(|| {
+        let (digit_count, length) = (text.chars().filter(char::is_ascii_hexdigit).count(), text.chars().count());
+        format!("expected an Ed25519 public key as 64 hex digits, but found {length} characters with {digit_count} hex digits")
+    })
+}
+
+fn deserialize_token_issuers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<PublicKey>, D::Error> {
+    let parse = |(index, text): (usize, &String)| {
+        parse_public_key(text).map_err(|error| de::Error::custom(format!("token_issuers[{index}]: {error}")))
+    };
+    Vec::deserialize(deserializer)?.iter().enumerate().map(parse).collect()
+}
+
 #[cfg(test)]
 pub(crate) mod tests {
     use proptest::prelude::*;
@@ -185,7 +201,9 @@ max_round_size = 30000
             ("\"a.example:7400\", \"b.example:7400\", ", "", "the number of coordinators is 1"),
             ("https://duet", "http://duet", "endpoints: \"http://duet.example\""),
             ("duet.example", "duet.example/v1", "endpoints: "),
-            ("d75a", "", "token_issuers"),
+            ("d75a", "", "token_issuers[0]: expected an Ed25519 public key as 64 hex digits, but found 60 characters"),
+            ("d75a", "0x5a", "found 64 characters with 63 hex digits"),
+            ("511a\"", "511a\",\n\"REPLACE_WITH_THE_KEY\"", "token_issuers[1]: expected an Ed25519 public key"),
             ("catalog_rows = 1000", "catalog_rows = 0", "catalog_rows=0"),
             ("catalog_rows = 1000", "catalog_rows = 1000\nrows = 1", "unknown field `rows`"),
             ("min_round_size = 20000", "min_round_size = 2", "parameters.min_round_size is 2"),

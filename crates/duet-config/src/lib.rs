@@ -12,7 +12,9 @@ mod party;
 mod policy;
 mod token_issuer;
 
-pub use config::{CONFIG_VERSION, COORDINATOR_COUNTS, Config, Paths, parse_endpoint_host, split_address};
+pub use config::{
+    CONFIG_VERSION, COORDINATOR_COUNTS, Config, Paths, parse_endpoint_host, parse_public_key, split_address,
+};
 pub use difference::find_difference;
 pub use operator::{DEFAULT_CREDENTIAL_DAYS, Operator};
 pub use party::{PARTIES, get_party_name};

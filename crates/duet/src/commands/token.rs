@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_config::TokenIssuer;
+use duet_config::{TokenIssuer, parse_public_key};
 use duet_protocol::{PublicKey, token};
 
 use crate::operator::ConfigArgument;
@@ -32,7 +32,7 @@ enum Action {
         #[arg(long)]
         subject: String,
         /// The device's Ed25519 public key
-        #[arg(long, value_name = "HEX")]
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
         device_key: PublicKey,
         /// The validity of the token
         #[arg(long, default_value_t = 30)]
@@ -43,7 +43,7 @@ enum Action {
         #[command(flatten)]
         config: ConfigArgument,
         /// The device's Ed25519 public key
-        #[arg(long, value_name = "HEX")]
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
         device_key: PublicKey,
     },
 }

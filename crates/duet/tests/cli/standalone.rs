@@ -33,7 +33,7 @@ async fn errors_name_the_bad_input() {
         ("init", "cannot read duet.toml"),
         ("init --config bad.toml", "unknown field `workers`"),
         ("audit bad.toml", "bad.toml is invalid"),
-        ("token issue --subject a --device-key 00", "--device-key"),
+        ("token issue --subject a --device-key 00", "'--device-key <HEX>': expected an Ed25519 public key as 64 hex"),
         ("worker --address host --data-dir data", "not an address of the form host:port"),
         ("worker --address host:1 --data-dir data --url http://host", "not a URL of the form https://host"),
         ("local --data-dir data --rows 0", "catalog_rows=0"),
