@@ -2,8 +2,9 @@
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 /// The logging options of a server.
 #[derive(clap::Args)]
@@ -13,6 +14,7 @@ pub struct LogArguments {
     log_format: LogFormat,
     /// The log level, or a list of MODULE=LEVEL
     #[arg(long, env = "DUET_LOG", value_name = "FILTER", default_value = "info,openraft=off")]
+    #[arg(value_parser = parse_filter)]
     log: String,
 }
 
@@ -39,4 +41,15 @@ impl LogArguments {
         }));
         Ok(())
     }
+}
+
+/// [`EnvFilter`] reads a misspelled level as the name of a module, and then logs nothing, not even errors.
+fn parse_filter(filter: &str) -> Result<String> {
+    for directive in filter.split(',').map(str::trim) {
+        ensure!(
+            directive.contains('=') || directive.parse::<LevelFilter>().is_ok(),
+            "{directive:?} is not off, error, warn, info, debug, trace or MODULE=LEVEL"
+        );
+    }
+    Ok(filter.to_owned())
 }

@@ -36,6 +36,7 @@ async fn errors_name_the_bad_input() {
         ("token issue --subject a --device-key 00", "'--device-key <HEX>': expected an Ed25519 public key as 64 hex"),
         ("worker --address host --data-dir data", "not an address of the form host:port"),
         ("worker --address host:1 --data-dir data --url http://host", "not a URL of the form https://host"),
+        ("worker --address host:1 --data-dir data --log warning,openraft=off", "\"warning\" is not off, error, warn"),
         ("local --data-dir data --rows 0", "catalog_rows=0"),
         ("local --data-dir data --workers 1001", "workers_per_operator=1001"),
         ("local --data-dir data --coordinators 0", "coordinators_per_operator=0"),
