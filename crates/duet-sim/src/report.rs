@@ -246,6 +246,7 @@ fn count_peak_overlap(intervals: impl Iterator<Item = Interval>) -> usize {
 
 /// Returns, for each round, the earliest time at which it was known to be sealed. The block that seals a full round
 /// also acks its last upload. A lost ack is bounded by the first ack of a later round, and by the publication.
+/// A load that timed out may have seen none of these. The round's last ack then counts, or else the preceding seal.
 fn estimate_seals_us(evidence: &Evidence, get_ack_us: impl Fn(&duet_protocol::UploadId) -> Option<u64>) -> Vec<u64> {
     let history = &evidence.history;
     let mut first_acks_us = HashMap::new();
@@ -253,14 +254,18 @@ fn estimate_seals_us(evidence: &Evidence, get_ack_us: impl Fn(&duet_protocol::Up
         let ack_us = first_acks_us.entry(round).or_insert(u64::MAX);
         *ack_us = attempt.interval.end_us.min(*ack_us);
     }
-    let estimate = |source: &crate::check::SourceRound| {
+    let estimate = |previous_us: &mut u64, source: &crate::check::SourceRound| {
         let seal_us =
             history.requested_seals_us.get(&source.round).copied().or_else(|| get_ack_us(source.list.last()?));
         let next_ack_us = first_acks_us.get(&Round(source.round.0 + 1)).copied();
         let publication_us = history.publications_us.get(&source.round.get_output_version()).copied();
-        [seal_us, next_ack_us, publication_us].into_iter().flatten().min().unwrap_or(0)
+        let observed_us = [seal_us, next_ack_us, publication_us].into_iter().flatten().min();
+        let estimate_us = observed_us.or_else(|| source.list.iter().filter_map(&get_ack_us).max());
+        // Rounds are sealed in order, whatever the clocks of the load machines say.
+        *previous_us = estimate_us.unwrap_or(0).max(*previous_us);
+        Some(*previous_us)
     };
-    evidence.list_rounds().map(estimate).collect()
+    evidence.list_rounds().scan(0, estimate).collect()
 }
 
 fn count_attempts(history: &History) -> BTreeMap<String, usize> {
@@ -275,6 +280,21 @@ fn count_attempts(history: &History) -> BTreeMap<String, usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::check::tests::build_evidence;
+    use crate::history::AttemptResult;
+    use crate::scenario::tests::parse_tables;
+
+    #[test]
+    fn a_seal_that_the_load_did_not_see_is_not_before_the_preceding_seal() {
+        let list_open_seconds = |lost_ack_count: usize| {
+            let mut evidence = build_evidence();
+            let attempts = evidence.history.attempts.iter_mut().rev();
+            attempts.take(lost_ack_count).for_each(|attempt| attempt.result = AttemptResult::Unknown);
+            let report = Report::new(&parse_tables("").unwrap(), &evidence, None);
+            report.rounds.iter().map(|round| round.open_seconds.round()).collect::<Vec<_>>()
+        };
+        assert_eq!([0, 1, 2].map(list_open_seconds), [[0.0, 10.0, 10.0], [0.0, 10.0, 10.0], [0.0, 10.0, 0.0]]);
+    }
 
     #[test]
     fn intervals_that_only_touch_do_not_overlap() {

@@ -3,7 +3,7 @@
 mod fetches;
 mod outages;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod uploads;
 mod versions;
 

@@ -14,7 +14,7 @@ const ROUND_COUNT: u64 = 3;
 const ROUND_US: u64 = 10_000_000;
 
 /// Returns 3 rounds, in each of which phones 0 and 1 fetch and upload.
-fn build_evidence() -> Evidence {
+pub(crate) fn build_evidence() -> Evidence {
     let mut history = History::default();
     let mut lists = Vec::new();
     for round in (0..ROUND_COUNT).map(Round) {
