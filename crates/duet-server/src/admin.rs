@@ -45,6 +45,17 @@ pub struct CoordinatorStatus {
     pub error: Option<String>,
 }
 
+/// The primary's answer that it does not have a version. For a published version, a retry gives the same answer.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum MissingVersionError {
+    /// It has no signed record of the version.
+    #[error("version {0} is not published, or is past retained_lists")]
+    Record(Version),
+    /// It has the record, but not the rows.
+    #[error("the model of version {0} is past retained_models")]
+    Model(Version),
+}
+
 /// A client of one operator's nodes.
 #[derive(Clone)]
 pub struct Admin {
@@ -94,8 +105,7 @@ impl Admin {
     /// Returns the verified record of a published version.
     pub async fn get_version(&self, version: Version) -> Result<SignedVersion> {
         let signed = self.primary.call_with_retry(GetVersion { version }, CALL_TIMEOUT).await?;
-        let signed =
-            signed.with_context(|| format!("version {version} is not published, or is past retained_lists"))?;
+        let signed = signed.ok_or(MissingVersionError::Record(version))?;
         signed.verify(&self.deployment)?;
         Ok(signed)
     }
@@ -110,7 +120,7 @@ impl Admin {
     pub async fn download_model(&self, version: Version) -> Result<Vec<Row>> {
         let model_hash = self.get_version(version).await?.record.model_hash;
         let manifest = self.primary.call_with_retry(GetManifest { version }, CALL_TIMEOUT).await?;
-        let manifest = manifest.with_context(|| format!("the model of version {version} is past retained_models"))?;
+        let manifest = manifest.ok_or(MissingVersionError::Model(version))?;
         ensure!(
             VersionRecord::compute_model_hash(&manifest) == model_hash,
             "the manifest does not match version {version}"

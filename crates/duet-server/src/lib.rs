@@ -19,7 +19,7 @@ mod primary;
 mod segment;
 mod worker;
 
-pub use admin::{Admin, ClusterStatus, CoordinatorStatus};
+pub use admin::{Admin, ClusterStatus, CoordinatorStatus, MissingVersionError};
 pub use coordinator::run_coordinator;
 pub use duet_ledger::{Change, Policy};
 pub use failure::Failure;

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use duet_client::Connection;
 use duet_config::files::check_format_version;
 use duet_protocol::{Digest, Party, Round, Version};
+use duet_server::MissingVersionError;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -28,6 +29,9 @@ const RECORD_FORMAT_VERSION: u32 = 1;
 /// All shards together ask the leader's workers for the latest version this often, on average. The earliest answer of
 /// all shards is the publication time.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Beyond the outputs of its full rounds, a run reads its first round's input, the version before that, which a phone
+/// may still fetch, and the output of the extra round.
+const EXTRA_VERSION_COUNT: u64 = 3;
 
 /// The settings of one load machine.
 #[derive(Clone, Debug)]
@@ -113,13 +117,27 @@ pub async fn check_records(
     let history = merge_records(record_paths.iter().map(read).collect::<Result<_>>()?)?;
     let last_round = history.list_acks().map(|(_, round)| round).max().context("the records hold no ack")?;
     publish_round(scenario, operators, last_round).await?;
-    let scope = Scope::find(operators, &history).await?;
-    let report = Report::new(scenario, &collect_evidence(operators, scenario, history, scope, None).await?, None);
+    let explain = |error| explain_retention(error, scenario);
+    let scope = Scope::find(operators, &history).await.map_err(explain)?;
+    let evidence = collect_evidence(operators, scenario, history, scope, None).await.map_err(explain)?;
+    let report = Report::new(scenario, &evidence, None);
     if let Some(directory) = output_directory {
         create_directory(directory)?;
         report.save(directory)?;
     }
     Ok(report)
+}
+
+/// Adds the remedy to an error that says that an operator has deleted a version of the run.
+fn explain_retention(error: anyhow::Error, scenario: &Scenario) -> anyhow::Error {
+    if !error.is::<MissingVersionError>() {
+        return error;
+    }
+    let version_count = u64::from(scenario.rounds) + EXTRA_VERSION_COUNT;
+    anyhow!(
+        "{error:#}; set policy.retained_models at both operators to at least {version_count}, plus the rounds of later \
+         runs, and repeat the load"
+    )
 }
 
 async fn publish_round(scenario: &Scenario, operators: &Operators, round: Round) -> Result<()> {
@@ -146,9 +164,10 @@ async fn poll_versions(connection: &Connection, shard: Shard, recorder: &Recorde
 
 fn read_record(path: &Path, scenario: &Scenario, operators: &Operators) -> Result<LoadRecord> {
     let bytes = fs::read(path)?;
+    ensure!(!bytes.is_empty(), "it is empty: its `duet load` is still running, was killed or failed to start");
     let (format_version, bytes) = postcard::take_from_bytes(&bytes)?;
     check_format_version(format_version, RECORD_FORMAT_VERSION)?;
-    let record: LoadRecord = postcard::from_bytes(bytes)?;
+    let record: LoadRecord = postcard::from_bytes(bytes).context("it is truncated or corrupt")?;
     ensure!(
         record.deployment_id == operators.deployment.get_id(),
         "it is from the deployment {}",

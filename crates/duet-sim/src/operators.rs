@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use duet_config::{Operator, PARTIES};
 use duet_protocol::{Deployment, Party, Round, Version};
-use duet_server::Admin;
+use duet_server::{Admin, MissingVersionError};
 use duet_transport::{Client, Role};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -114,13 +114,36 @@ impl Operators {
     }
 }
 
-/// Repeats `request` until it succeeds, and returns its last error after [`PROGRESS_TIMEOUT`].
+/// Repeats `request` until it succeeds, and returns its last error after [`PROGRESS_TIMEOUT`]. A
+/// [`MissingVersionError`] is returned at once, because only published versions are requested.
 pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> Result<T> {
     let started_at = Instant::now();
     loop {
         match request().await {
+            Err(error) if error.is::<MissingVersionError>() => return Err(error),
             Err(_) if started_at.elapsed() < PROGRESS_TIMEOUT => sleep(RETRY_INTERVAL).await,
             result => return result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use anyhow::anyhow;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_missing_version_is_not_retried() {
+        let count_attempts = async |create_error: fn() -> anyhow::Error| {
+            let count = Cell::new(0);
+            let request = async || if count.replace(count.get() + 1) == 0 { Err(create_error()) } else { Ok(()) };
+            (retry_request(request).await.is_ok(), count.get())
+        };
+        assert_eq!(count_attempts(|| anyhow!("no primary")).await, (true, 2));
+        assert_eq!(count_attempts(|| MissingVersionError::Model(Version(0)).into()).await, (false, 1));
+        assert_eq!(count_attempts(|| MissingVersionError::Record(Version(0)).into()).await, (false, 1));
     }
 }

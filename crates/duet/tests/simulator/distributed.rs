@@ -21,10 +21,14 @@ struct Fixture {
 
 impl Fixture {
     async fn start(tables: &str) -> Self {
+        Self::start_with_retention(tables, 10).await
+    }
+
+    async fn start_with_retention(tables: &str, retained_models: u64) -> Self {
         let directory = TempDir::new().unwrap();
         let parameters = Parameters::new(500, MIN_ROUND_SIZE, 20);
         let options = LocalOptions::new(PROGRAM, directory.path().join("cluster"), parameters);
-        let cluster = LocalCluster::create(LocalOptions { retained_models: 10, ..options }).unwrap();
+        let cluster = LocalCluster::create(LocalOptions { retained_models, ..options }).unwrap();
         cluster.start_all().unwrap();
         cluster.wait_until_ready().await.unwrap();
         write_scenario(directory.path(), tables);
@@ -88,6 +92,13 @@ async fn consecutive_sharded_runs_are_each_checked_on_their_own_rounds() {
     }
     let output = fixture.run_check(&first_records[..2]);
     assert!(describe_output(&output).contains("one record for each shard") && !output.status.success());
+    let path = fixture.directory.path().join(&first_records[0]);
+    let bytes = fs::read(&path).unwrap();
+    for (length, expected) in [(0, "its `duet load` is still running"), (bytes.len() / 2, "truncated")] {
+        fs::write(&path, &bytes[..length]).unwrap();
+        let text = describe_output(&fixture.run_check(&first_records));
+        assert!(text.contains(expected), "{text}");
+    }
 }
 
 #[tokio::test]
@@ -120,4 +131,13 @@ async fn an_ack_that_no_list_holds_fails_the_check() {
     assert!(!fixture.run_check(&records).status.success());
     let expected = ["p1_acked_uploads_are_listed", "p1_only_valid_uploads_are_listed", "p2_sums_are_exact"];
     assert_eq!(fixture.list_report_values("violations", "check"), expected);
+}
+
+#[tokio::test]
+async fn a_deleted_version_fails_the_check_with_the_required_retention() {
+    let fixture = Fixture::start_with_retention("", 2).await;
+    let output = fixture.run_check(&fixture.run_load(0, 1));
+    let text = describe_output(&output);
+    let expected = "version 0 is past retained_models; set policy.retained_models at both operators to at least 5";
+    assert!(!output.status.success() && text.contains(expected), "{text}");
 }
