@@ -46,3 +46,9 @@ the isolated worker for a total, and moved on only after 8 slow failures. That i
 excluded, and the shard moves to another owner instead.
 
 Two workers that could not connect out then voted all four healthy ones out. A worker now reports only while another answers it.
+
+That reopened the first stall for an operator without load: nothing called a third worker, so nobody reported, and a sealed round of
+one upload waited for the whole 150 s of a partition. Both versions had depended on the workload to make the calls. Each worker now
+probes the next three every 2 s. Asking a third worker only when a report is due would not do, because a reduce of one shard has a
+single caller. The probe is a read of an absent blob. A new method would look like a failed connection to the workers of older
+versions, and `Ping` has its own connection, which can outlive the ability to open the one that a reduce needs.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
 use super::compute::Priority;
-use super::peers::UNREACHABLE_DELAY;
+use super::reachability::UNREACHABLE_DELAY;
 use super::reduce::{SUM_TIMEOUT, combine_lanes};
 use crate::api::GetTotal;
 

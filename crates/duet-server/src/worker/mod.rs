@@ -18,6 +18,7 @@ mod intake;
 mod keys;
 mod model;
 mod peers;
+mod reachability;
 mod reduce;
 mod relay;
 mod session;
@@ -104,6 +105,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     loops.spawn(serve_https(https_listener, tls, worker.create_https_router(), MAX_PHONE_CONNECTIONS));
     loops.spawn(worker.clone().run_sessions());
     loops.spawn(worker.clone().run_gateway_loops());
+    loops.spawn(worker.clone().run_probes());
     loops.spawn(worker.clone().run_uploads(uploads));
     loops.spawn(worker.clone().run_fetches(fetches));
     loops.spawn(worker.clone().run_evaluation());

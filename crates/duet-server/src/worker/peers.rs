@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
+use super::reachability::Reachability;
 use super::view::wait_for_value;
 use crate::Failure;
 
@@ -27,38 +28,19 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A worker that failed or was overtaken is chosen last for this long, by when the primary has timed it out.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
-/// A worker that no call has reached for this long is reported. The primary times out a dead one sooner.
-pub(super) const UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
-/// Connection failures that are further apart than this, which exceeds the timeout of one, are unrelated.
-const MAX_FAILURE_GAP: Duration = Duration::from_secs(9);
 
 #[derive(Default)]
 pub(super) struct Peers {
     states: Mutex<HashMap<(Side, WorkerId), PeerState>>,
     /// The moving average of each method's latency.
     latencies: Mutex<HashMap<&'static str, Duration>>,
-    /// When a worker of this operator last answered a call.
-    answer_time: Mutex<Option<Instant>>,
+    reachability: Mutex<Reachability>,
 }
 
 #[derive(Default)]
 struct PeerState {
     call_count: u32,
     failure_time: Option<Instant>,
-    /// The first and the last of the consecutive failures to connect.
-    connection_failure_times: Option<(Instant, Instant)>,
-}
-
-impl PeerState {
-    /// Records whether a call from `start_time` could connect, and returns whether the worker is to be reported as unreachable.
-    fn record_connection(&mut self, start_time: Instant, is_connected: bool) -> bool {
-        let now = Instant::now();
-        let earlier = self.connection_failure_times.filter(|(_, last_time)| start_time - *last_time < MAX_FAILURE_GAP);
-        let first_time = earlier.map_or(start_time, |(first_time, _)| first_time);
-        let is_due = !is_connected && now - first_time >= UNREACHABLE_DELAY;
-        self.connection_failure_times = (!is_connected).then_some((if is_due { now } else { first_time }, now));
-        is_due
-    }
 }
 
 /// Counts a call as in progress until it is dropped.
@@ -73,17 +55,6 @@ impl Drop for CallGuard<'_> {
 impl Peers {
     fn update_state<T>(&self, key: (Side, WorkerId), update: impl FnOnce(&mut PeerState) -> T) -> T {
         update(self.states.lock().entry(key).or_default())
-    }
-
-    /// Records the end of a call to the worker `id` of this operator, and returns whether to report it as unreachable. A
-    /// worker that reaches nobody reports nobody, because the fault is then its own.
-    fn record_result(&self, id: WorkerId, start_time: Instant, error: Option<&RpcError>) -> bool {
-        if matches!(error, None | Some(RpcError::Failed(_))) {
-            *self.answer_time.lock() = Some(Instant::now());
-        }
-        let is_connected = !matches!(error, Some(RpcError::NotSent(_)));
-        self.update_state((Side::Own, id), |state| state.record_connection(start_time, is_connected))
-            && self.answer_time.lock().is_some_and(|time| time.elapsed() < UNREACHABLE_DELAY)
     }
 
     fn start_call(&self, key: (Side, WorkerId)) -> CallGuard<'_> {
@@ -141,7 +112,7 @@ impl Worker {
                 Err(RpcError::NoAnswer(format!("{address} has left the directory")))
             }
         };
-        if side == Side::Own && self.peers.record_result(id, start_time, result.as_ref().err()) {
+        if side == Side::Own && self.peers.reachability.lock().record_result(id, start_time, result.as_ref().err()) {
             tracing::warn!(address, "reporting an unreachable worker");
             self.events.push(Event::Unreachable(id), true);
         }
@@ -192,36 +163,6 @@ impl Worker {
                 },
                 () = sleep(hedge_delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)) => {}
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_worker_that_reaches_another_reports_a_third() {
-        let (peers, error) = (Peers::default(), RpcError::NotSent(String::new()));
-        for reaches_another in [false, true, false] {
-            let start_time = Instant::now();
-            sleep(UNREACHABLE_DELAY).await;
-            if reaches_another {
-                peers.record_result(WorkerId(1), start_time, None);
-            }
-            assert_eq!(peers.record_result(WorkerId(2), start_time, Some(&error)), reaches_another);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_an_unbroken_series_of_connection_failures_is_reported() {
-        let mut state = PeerState::default();
-        // Each step is the seconds since the last call, whether the call connects, and whether a report is expected.
-        let steps = [(0, false, false), (60, false, false), (6, false, false), (1, true, false), (6, false, false)];
-        let series = [(6, false, false), (6, false, true), (6, false, false), (6, false, true)];
-        for (index, (seconds, is_connected, expected)) in steps.into_iter().chain(series).enumerate() {
-            sleep(Duration::from_secs(seconds)).await;
-            assert_eq!(state.record_connection(Instant::now(), is_connected), expected, "step {index}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod deviating_leader;
+mod isolated_worker;
 mod late_retry;
 mod phone_restart;
 mod privacy;

@@ -42,6 +42,13 @@ pub struct Upload {
 impl TestCluster {
     /// Starts [`WORKER_COUNT`] workers and 1 coordinator for each operator. A round is sealed at exactly `round_size` uploads.
     pub async fn start(round_size: u32, configure: impl FnOnce(&mut LocalOptions)) -> Self {
+        let cluster = Self::create(round_size, configure);
+        cluster.start_nodes().await;
+        cluster
+    }
+
+    /// Does the same as [`Self::start`], but starts no node.
+    pub fn create(round_size: u32, configure: impl FnOnce(&mut LocalOptions)) -> Self {
         let directory = TempDir::new().unwrap();
         let parameters = Parameters::new(CATALOG_ROWS, round_size, round_size);
         let mut options = LocalOptions::new(env!("CARGO_BIN_EXE_duet"), directory.path(), parameters);
@@ -49,10 +56,13 @@ impl TestCluster {
             (WORKER_COUNT, 1, 1);
         configure(&mut options);
         let nodes = LocalCluster::create(options).unwrap();
-        nodes.start_all().unwrap();
-        nodes.wait_until_ready().await.unwrap();
         let connection = Connection::new(nodes.get_deployment().clone(), ConnectionOptions::default()).unwrap();
         Self { nodes, connection, _directory: directory }
+    }
+
+    pub async fn start_nodes(&self) {
+        self.nodes.start_all().unwrap();
+        self.nodes.wait_until_ready().await.unwrap();
     }
 
     pub fn create_device(&self) -> Device {

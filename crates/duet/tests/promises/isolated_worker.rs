@@ -1,0 +1,66 @@
+//! A worker that its primary reaches but the other workers do not must not stop publication.
+
+use std::net::{IpAddr, SocketAddr};
+
+use anyhow::{Context, ensure};
+use duet_local::{Node, NodeRole};
+use duet_protocol::{Party, Round};
+use duet_transport::bind_listener;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::support::{TestCluster, wait_until_ok};
+
+/// The callers whose connections to an address are closed.
+type BlockedLinks = Vec<(IpAddr, SocketAddr)>;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_isolated_worker_is_excluded_without_any_load() {
+    let cluster = TestCluster::create(2, |options| (options.workers_per_operator, options.is_proxied) = (3, true));
+    let nodes = cluster.nodes.list_nodes();
+    let blocked_links = watch::Sender::new(BlockedLinks::new());
+    for endpoint in nodes.iter().flat_map(|node| node.https.into_iter().chain([node.rpc])) {
+        tokio::spawn(run_proxy(
+            bind_listener(endpoint.advertised).unwrap(),
+            endpoint.listen,
+            blocked_links.subscribe(),
+        ));
+    }
+    cluster.start_nodes().await;
+    let upload = cluster.create_upload(&cluster.create_device(), 0).await;
+    assert_eq!(cluster.send_upload(&upload).await, Round(0));
+
+    let workers: Vec<&Node> = nodes.iter().filter(|node| node.id.role == NodeRole::Worker).collect();
+    let isolated = workers.iter().find(|node| node.id.party == Party::Helper).unwrap();
+    let get_link = |caller: &Node, callee: &Node| (caller.source_address.unwrap(), callee.rpc.listen);
+    blocked_links
+        .send_replace(workers.iter().flat_map(|node| [get_link(node, isolated), get_link(isolated, node)]).collect());
+
+    let admin = cluster.nodes.get_admin(Party::Helper).unwrap();
+    let isolated_address = isolated.rpc.advertised.to_string();
+    wait_until_ok(async || {
+        let members = admin.get_status().await?.ledger.context("there is no primary")?.workers;
+        let addresses: Vec<_> = members.iter().map(|member| &member.info.address).collect();
+        ensure!(addresses.len() == 2 && !addresses.contains(&&isolated_address), "the members are {addresses:?}");
+        Ok(())
+    })
+    .await;
+    cluster.complete_round(0, &[&upload]).await;
+}
+
+async fn run_proxy(listener: TcpListener, upstream: SocketAddr, blocked_links: watch::Receiver<BlockedLinks>) {
+    loop {
+        let (mut caller, source) = listener.accept().await.unwrap();
+        caller.set_nodelay(true).unwrap();
+        let mut blocked_links = blocked_links.clone();
+        let forward = async move { copy_bidirectional(&mut caller, &mut TcpStream::connect(upstream).await?).await };
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = blocked_links.wait_for(|links| links.contains(&(source.ip(), upstream))) => {}
+                _ = forward => {}
+            }
+        });
+    }
+}
