@@ -82,13 +82,17 @@ impl Term {
     }
 
     /// Returns why no upload can be acked now. The status that the workers have is not enough: it omits an outage at
-    /// the start of a term, and says nothing about whether there are workers.
+    /// the start of a term, and the causes that each worker finds for itself.
     fn find_refusal(&self, scheduler: &Scheduler) -> Option<String> {
         let broadcast_refusal = scheduler.get_status().and_then(|status| status.refusal.as_ref());
+        let has_model = self.coordinator.read_ledger(|ledger| ledger.get_chain().get_latest_version().is_some());
+        let has_too_few_workers = scheduler.count_workers() < self.coordinator.policy.copy_count;
         let reason = broadcast_refusal
             .map(|(_, reason)| reason.as_str())
             .or_else(|| self.find_peer_outage())
-            .or_else(|| (scheduler.count_workers() == 0).then_some("this operator has no workers"));
+            .or(has_too_few_workers.then_some("this operator has fewer workers than copy_count"))
+            .or((!has_model).then_some("version 0 is not yet published"))
+            .or_else(|| scheduler.are_disks_full().then_some("an operator's disks are full"));
         reason.map(String::from)
     }
 

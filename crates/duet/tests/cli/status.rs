@@ -1,7 +1,7 @@
-//! What `duet status` says about uploads while the nodes start.
+//! What `duet status` says about uploads.
 
 use duet_local::{LocalCluster, LocalOptions, NodeId, NodeRole};
-use duet_protocol::{Parameters, Party};
+use duet_protocol::{Digest, Parameters, Party};
 use tempfile::TempDir;
 
 use crate::support::{PROGRAM, collect_output, wait_until};
@@ -18,19 +18,43 @@ async fn wait_for_leader_state(directory: &TempDir, expected: &str) {
     .await;
 }
 
-#[tokio::test]
-async fn uploads_are_reported_as_refused_until_both_operators_have_workers() {
-    let directory = TempDir::new().unwrap();
+fn create_cluster(directory: &TempDir, configure: impl FnOnce(&mut LocalOptions)) -> LocalCluster {
     let mut options = LocalOptions::new(PROGRAM, directory.path(), Parameters::new(2000, 1, 16));
-    (options.coordinators_per_operator, options.workers_per_operator, options.worker_thread_count) = (1, 1, 1);
-    let cluster = LocalCluster::create(options).unwrap();
-    for (party, role, expected) in [
-        (Party::Leader, NodeRole::Coordinator, "Refusing uploads: the other operator is unreachable"),
-        (Party::Helper, NodeRole::Coordinator, "Refusing uploads: the other operator has no workers"),
-        (Party::Helper, NodeRole::Worker, "Refusing uploads: this operator has no workers"),
-        (Party::Leader, NodeRole::Worker, "Accepting uploads"),
+    (options.coordinators_per_operator, options.workers_per_operator, options.worker_thread_count) = (1, 2, 1);
+    configure(&mut options);
+    LocalCluster::create(options).unwrap()
+}
+
+#[tokio::test]
+async fn uploads_are_reported_as_refused_until_both_operators_have_enough_workers() {
+    let directory = TempDir::new().unwrap();
+    let cluster = create_cluster(&directory, |_| ());
+    let too_few_workers = "Refusing uploads: this operator has fewer workers than copy_count";
+    for (party, role, index, expected) in [
+        (Party::Leader, NodeRole::Coordinator, 0, "Refusing uploads: the other operator is unreachable"),
+        (Party::Helper, NodeRole::Coordinator, 0, "Refusing uploads: the other operator has no workers"),
+        (Party::Helper, NodeRole::Worker, 0, too_few_workers),
+        (Party::Helper, NodeRole::Worker, 1, too_few_workers),
+        (Party::Leader, NodeRole::Worker, 0, too_few_workers),
+        (Party::Leader, NodeRole::Worker, 1, "Accepting uploads"),
     ] {
-        cluster.start(NodeId { party, role, index: 0 }).unwrap();
+        cluster.start(NodeId { party, role, index }).unwrap();
         wait_for_leader_state(&directory, expected).await;
     }
+}
+
+#[tokio::test]
+async fn uploads_are_reported_as_refused_while_the_initial_model_is_not_imported() {
+    let directory = TempDir::new().unwrap();
+    let cluster = create_cluster(&directory, |options| options.parameters.initial_model_hash = Some(Digest([1; 32])));
+    cluster.start_all().unwrap();
+    wait_for_leader_state(&directory, "Refusing uploads: version 0 is not yet published").await;
+}
+
+#[tokio::test]
+async fn uploads_are_reported_as_refused_while_the_disks_are_full() {
+    let directory = TempDir::new().unwrap();
+    let cluster = create_cluster(&directory, |options| options.max_disk_bytes = Some(1));
+    cluster.start_all().unwrap();
+    wait_for_leader_state(&directory, "Refusing uploads: an operator's disks are full").await;
 }
