@@ -2,6 +2,7 @@
 
 mod cosigning;
 mod gateways;
+mod mismatch;
 mod monitoring;
 mod peer;
 mod queries;

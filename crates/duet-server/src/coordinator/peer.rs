@@ -9,6 +9,7 @@ use duet_ledger::{Conditions, Directory};
 use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use tokio::time::{Instant, timeout};
 
+use super::mismatch::MismatchDetector;
 use super::term::{Term, wait_for_signal};
 use crate::api::{ExchangeStatus, PeerStatus, PeerSummary};
 
@@ -45,27 +46,27 @@ impl PeerState {
 impl Term {
     /// Leader: calls the helper several times a second.
     pub(super) async fn run_status_exchange(&self) {
-        let mut reported_mismatch = None;
+        let mut mismatch_detector = MismatchDetector::default();
         loop {
             // A call that times out restarts the search, so a slow search must not use up the call's time.
             let _ = timeout(EXCHANGE_TIMEOUT, self.coordinator.peer.find_primary()).await;
             let status = self.create_peer_status();
             let own_attestation = status.attestation.clone().map(|attestation| attestation.value);
+            let is_synchronized = status.is_synchronized;
             let mut interval = EXCHANGE_INTERVAL;
             match self.coordinator.peer.call_as_heartbeat(ExchangeStatus { status }, EXCHANGE_TIMEOUT).await {
                 Ok(status) => {
                     if !status.is_synchronized {
                         self.proposer.lock().request_block();
                     }
-                    match (own_attestation, &status.attestation) {
-                        (Some(_), None) => interval = PUBLICATION_INTERVAL,
-                        // One mismatch can be a publication between the two readings.
-                        (Some(own), Some(peer))
-                            if own != peer.value && reported_mismatch.replace(own.clone()) == Some(own.clone()) =>
-                        {
-                            tracing::error!("the operators computed different versions; neither is published");
-                        }
-                        _ => {}
+                    if own_attestation.is_some() && status.attestation.is_none() {
+                        interval = PUBLICATION_INTERVAL;
+                    }
+                    let attestations = own_attestation
+                        .zip(status.attestation.clone())
+                        .filter(|_| is_synchronized && status.is_synchronized);
+                    if mismatch_detector.record_attestations(attestations.map(|(own, peer)| [own, peer.value])) {
+                        tracing::error!("the operators computed different versions; neither is published");
                     }
                     self.record_peer_status(status);
                 }
