@@ -52,3 +52,10 @@ one upload waited for the whole 150 s of a partition. Both versions had depended
 probes the next three every 2 s. Asking a third worker only when a report is due would not do, because a reduce of one shard has a
 single caller. The probe is a read of an absent blob. A new method would look like a failed connection to the workers of older
 versions, and `Ping` has its own connection, which can outlive the ability to open the one that a reduce needs.
+
+A worker that could not reach the other operator gave up its shard after 16 failures. That is 6 s if connections are refused, but
+100 s if packets are dropped, and two such workers of six stopped publication for a whole 100 s test. The limit is now 10 s.
+
+If every worker has one broken link, each to a different worker, nobody has two reporters and no owner reaches every accumulator.
+That stall remains. An owner could read such an accumulator through a third worker, which was not built: a relay that waits for the
+read budget of another relay can deadlock.

@@ -18,9 +18,8 @@ use crate::api::GetTotal;
 
 /// A failed sum is usually a dead worker that the primary has yet to time out, so it is tried for longer than that.
 const MAX_SUM_ATTEMPTS: u32 = 8;
-/// With [`PEER_RETRY_DELAY`] and [`OWNER_TIMEOUT`], enough for at least two of the other operator's workers.
-const MAX_CONNECTION_FAILURES: u32 = 16;
-/// How long one of the other operator's workers may fail to give a total before the next is asked.
+/// How long one of the other operator's workers may fail to give a total before the next is asked. At least two
+/// are asked within [`UNREACHABLE_DELAY`].
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
@@ -94,7 +93,7 @@ impl Worker {
     async fn request_peer_total(&self, round: Round, shard_index: u32) -> Result<Payload> {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
         let (mut attempt, mut attempt_time) = (0, Instant::now());
-        let mut connection_failure_count = 0;
+        let mut connection_time = Instant::now();
         loop {
             let directory = self.view.get_directory(Side::Peer);
             let result = match directory.get_shard_owner(shard_index, attempt) {
@@ -104,10 +103,12 @@ impl Worker {
                 None => Err(RpcError::NotSent("the other operator has no workers".into())),
             };
             let is_isolated = matches!(result, Err(RpcError::NotSent(_))) && !self.view.has_outage();
-            connection_failure_count = if is_isolated { connection_failure_count + 1 } else { 0 };
+            if !is_isolated {
+                connection_time = Instant::now();
+            }
             match result {
                 Ok(Some(total)) => return Ok(total),
-                Err(error) if connection_failure_count >= MAX_CONNECTION_FAILURES => return Err(error.into()),
+                Err(error) if connection_time.elapsed() >= UNREACHABLE_DELAY => return Err(error.into()),
                 Ok(None) => attempt_time = Instant::now(),
                 Err(error) => {
                     tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
