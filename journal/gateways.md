@@ -54,7 +54,9 @@ single caller. The probe is a read of an absent blob. A new method would look li
 versions, and `Ping` has its own connection, which can outlive the ability to open the one that a reduce needs.
 
 A worker that could not reach the other operator gave up its shard after 16 failures. That is 6 s if connections are refused, but
-100 s if packets are dropped, and two such workers of six stopped publication for a whole 100 s test. The limit is now 10 s.
+100 s if packets are dropped, and two such workers of six stopped publication for a whole 100 s test. A limit of 10 s left a gap of 65 s,
+because the other operator's healthy workers then also gave up, after asking those two in turn. A worker whose request fails now
+probes up to 8 further owners at once, and gives up only if none answers.
 
 If every worker has one broken link, each to a different worker, nobody has two reporters and no owner reaches every accumulator.
 That stall remains. An owner could read such an accumulator through a third worker, which was not built: a relay that waits for the

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use duet_dpf::Row;
-use duet_ledger::BlobId;
+use duet_ledger::{BlobId, Directory};
 use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
 use duet_transport::{RpcError, Side};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
@@ -18,9 +20,10 @@ use crate::api::GetTotal;
 
 /// A failed sum is usually a dead worker that the primary has yet to time out, so it is tried for longer than that.
 const MAX_SUM_ATTEMPTS: u32 = 8;
-/// How long one of the other operator's workers may fail to give a total before the next is asked. At least two
-/// are asked within [`UNREACHABLE_DELAY`].
+/// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A worker that reaches none of this many of the other operator's workers takes the fault to be its own.
+const MAX_PROBED_OWNERS: usize = 8;
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
@@ -93,7 +96,6 @@ impl Worker {
     async fn request_peer_total(&self, round: Round, shard_index: u32) -> Result<Payload> {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
         let (mut attempt, mut attempt_time) = (0, Instant::now());
-        let mut connection_time = Instant::now();
         loop {
             let directory = self.view.get_directory(Side::Peer);
             let result = match directory.get_shard_owner(shard_index, attempt) {
@@ -102,22 +104,34 @@ impl Worker {
                 }
                 None => Err(RpcError::NotSent("the other operator has no workers".into())),
             };
-            let is_isolated = matches!(result, Err(RpcError::NotSent(_))) && !self.view.has_outage();
-            if !is_isolated {
-                connection_time = Instant::now();
-            }
             match result {
                 Ok(Some(total)) => return Ok(total),
-                Err(error) if connection_time.elapsed() >= UNREACHABLE_DELAY => return Err(error.into()),
                 Ok(None) => attempt_time = Instant::now(),
                 Err(error) => {
                     tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
                     if attempt_time.elapsed() >= OWNER_TIMEOUT {
-                        (attempt, attempt_time) = (attempt + 1, Instant::now());
+                        attempt = match self.find_reachable_owner(&directory, shard_index, attempt).await {
+                            Some(next_attempt) => next_attempt,
+                            None if self.view.has_outage() || !matches!(error, RpcError::NotSent(_)) => attempt + 1,
+                            None => return Err(error.into()),
+                        };
+                        attempt_time = Instant::now();
                     }
                     sleep(PEER_RETRY_DELAY).await;
                 }
             }
         }
+    }
+
+    /// Probes the other operator's next owners of a shard at once, because each failure to connect can take seconds.
+    /// Returns the attempt, after `attempt`, of the first that answers.
+    async fn find_reachable_owner(&self, directory: &Directory, shard_index: u32, attempt: u32) -> Option<u32> {
+        let owner_count = directory.members.len().saturating_sub(1).clamp(1, MAX_PROBED_OWNERS);
+        let probe_owner = async |attempt: u32| {
+            let owner = directory.get_shard_owner(shard_index, attempt)?;
+            self.probe_worker(Side::Peer, owner.id).await.then_some(attempt)
+        };
+        let probes: FuturesUnordered<_> = (attempt + 1..).take(owner_count).map(probe_owner).collect();
+        probes.filter_map(std::future::ready).next().await
     }
 }

@@ -41,7 +41,7 @@ impl Reachability {
     /// A worker that reaches nobody reports nobody, because the fault is then its own.
     pub(super) fn record_result(&mut self, id: WorkerId, start_time: Instant, error: Option<&RpcError>) -> bool {
         let now = Instant::now();
-        if matches!(error, None | Some(RpcError::Failed(_))) {
+        if is_answered(error) {
             self.answer_time = Some(now);
         }
         let earlier = self.failure_times.remove(&id).filter(|(_, last_time)| start_time - *last_time < MAX_FAILURE_GAP);
@@ -65,9 +65,18 @@ impl Worker {
             let (head, tail) =
                 directory.members.split_at(directory.members.partition_point(|member| member.id < self.id));
             let targets = tail.iter().chain(head).filter(|member| member.id != self.id).take(PROBED_WORKER_COUNT);
-            join_all(targets.map(|member| self.call_worker(Side::Own, member.id, PROBE, PROBE_TIMEOUT))).await;
+            join_all(targets.map(|member| self.probe_worker(Side::Own, member.id))).await;
         }
     }
+
+    /// Returns whether the worker `id` answers a call.
+    pub(super) async fn probe_worker(&self, side: Side, id: WorkerId) -> bool {
+        is_answered(self.call_worker(side, id, PROBE, PROBE_TIMEOUT).await.as_ref().err())
+    }
+}
+
+fn is_answered(error: Option<&RpcError>) -> bool {
+    matches!(error, None | Some(RpcError::Failed(_)))
 }
 
 #[cfg(test)]
