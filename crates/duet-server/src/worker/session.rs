@@ -25,6 +25,7 @@ impl Worker {
     /// Registers, and registers again after any failed call.
     pub(super) async fn run_sessions(self: Arc<Self>) -> Result<()> {
         let mut contact_time = Instant::now();
+        let mut logged_error = String::new();
         loop {
             let session = Session { worker: self.id, nonce: rand::random() };
             let refuse_after_delay = async {
@@ -40,6 +41,7 @@ impl Worker {
             let error = match registration {
                 Ok(()) => {
                     contact_time = Instant::now();
+                    logged_error.clear();
                     let Err(error) = tokio::select! {
                         result = self.send_reports(session, &mut contact_time) => result,
                         result = self.receive_orders(session) => result,
@@ -48,7 +50,10 @@ impl Worker {
                 }
                 Err(error) => error,
             };
-            tracing::warn!(%error, "has no session with the primary");
+            if error.to_string() != logged_error {
+                tracing::warn!(%error, "has no session with the primary");
+                logged_error = error.to_string();
+            }
             self.uplink.handle_session_end();
             // Hundreds of workers lose their sessions at the same moment, so they spread their registrations.
             sleep(RETRY_DELAY + self.view.get_pace().mul_f64(rand::random())).await;
