@@ -73,18 +73,23 @@ impl Worker {
 
     async fn get_own_total(self: &Arc<Self>, round: Round, index: u32) -> Result<Payload> {
         let mut attempt_count = 0;
-        let start_time = Instant::now();
-        // If the member that cannot be reached is alive, another owner of the shard may be able to reach it.
-        let is_unreachable = |error: &anyhow::Error| {
-            matches!(error.downcast_ref(), Some(RpcError::NotSent(_))) && start_time.elapsed() >= UNREACHABLE_DELAY
-        };
+        let mut plan = self.view.plan.subscribe();
+        let mut plan_time = Instant::now();
         loop {
-            let mut plan = self.view.plan.subscribe();
             attempt_count += 1;
-            match self.get_total(round, index).await.and_then(|total| total.context("the primary has sent no plan")) {
-                Err(error) if attempt_count < MAX_SUM_ATTEMPTS && !is_unreachable(&error) => {
+            let result =
+                self.get_total(round, index).await.and_then(|total| total.context("the primary has sent no plan"));
+            if plan.has_changed()? {
+                plan_time = Instant::now();
+            }
+            match result {
+                // The loss of a member changes the plan. A longer failure under one plan is a broken link, from this
+                // worker or from one of its relays, which another owner of the shard may not need.
+                Err(error) if attempt_count < MAX_SUM_ATTEMPTS && plan_time.elapsed() < UNREACHABLE_DELAY => {
                     tracing::info!(%round, index, error = format!("{error:#}"), "retrying a sum");
-                    let _ = timeout(SUM_RETRY_DELAY, plan.changed()).await;
+                    if timeout(SUM_RETRY_DELAY, plan.changed()).await.is_ok() {
+                        plan_time = Instant::now();
+                    }
                 }
                 result => return result,
             }
