@@ -106,3 +106,28 @@ one with 4.4. So the multiples here are recomputed with 0.772 ns, which `duet be
   alternately, and the cause was not isolated.
 - `memory-2m.toml`, with 2 workers per operator, gave 4.06 and 5.85 updates/s/core beside the first and third runs. The
   second is 2.9 times the floor, so fewer and larger workers may cost much less CPU. Two runs do not establish it.
+
+## 0.2.1
+
+The same method on the Zen 3, whose host was quieter: the virtual CPUs waited for at most 1.2% of a run. The script now takes the
+fastest of 15 block times, and gave 0.771 or 0.772 ns every time. Every check passed. Cells list the runs in order.
+
+| | `def0491` | `a30e1c1` |
+|---|---|---|
+| 200,000 rows: updates/s/server core | 22.0, 25.9, 25.5 | 33.8, 31.3, 33.8 |
+| Server CPU over the AES floor | 7.8, 6.6, 6.7 | 5.1, 5.4, 5.0 |
+| 2,000,000 rows: updates/s/server core | 2.71, 3.04, 3.01 | 3.97, 4.00, 4.15 |
+| Server CPU over the AES floor | 6.3, 5.6, 5.7 | 4.3, 4.3, 4.1 |
+| Seal to publish, worst round, s | 23.2, 19.1, 19.5 | 15.0, 15.2, 14.8 |
+| At 70% of each run's own rate: sessions/s | 56, 64, 64 | 83, 85, 88 |
+| Upload p99, ms | 314, 372, 358 | 546, 370, 328 |
+| Fetch p99, s | 1.70, 2.13, 2.49 | 2.43, 2.19, 2.79 |
+| One thread at 2,000,000 rows, ns: update | 32.6, 31.0, 33.1 | 23.3, 23.0, 23.2 |
+| Sparsity check | 2.7, 2.7, 2.6 | 2.7, 2.7, 2.7 |
+| Fetch | 5.2, 4.5, 5.3 | 4.4, 4.3, 4.3 |
+
+Updates/s/core gained a third at both sizes. The latencies are no better than the baseline's, at a third more load.
+
+The suspected regression of seal to publish did not appear when three versions alternated on a Zen 5. The worst round at 2,000,000
+rows took 13.3 to 15.7 s for `def0491`, 8.9 to 10.2 s for 0.1.0 and 8.5 to 10.0 s for 0.2.0. Their updates/s/core were 3.9 to 4.5,
+5.2 to 5.3 and 6.8 to 7.3.

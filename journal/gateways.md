@@ -61,3 +61,7 @@ probes up to 8 further owners at once, and gives up only if none answers.
 If every worker has one broken link, each to a different worker, nobody has two reporters and no owner reaches every accumulator.
 That stall remains. An owner could read such an accumulator through a third worker, which was not built: a relay that waits for the
 read budget of another relay can deadlock.
+
+Above 12 workers a relay's failure to connect reaches the shard's owner as an ordinary error, so the owner made all 8 attempts, and
+one broken link allowed no version in 100 s. The owner now gives up after 10 s of any failure under one plan. Summing the failed
+relay's group directly would keep the shard in place, but after a worker's death every owner would call that whole group at once.
