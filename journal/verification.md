@@ -138,3 +138,20 @@ a `SAFETY` comment, and the fixes above hold. The findings concern an operator t
 Ten nodes logged 165 MB at the `trace` level, over two starts and two sessions. No root secret, derived seed, shared secret
 or token was in it. In the release build, the only masked instructions of the kernels are those that build the payload
 tables, whose masks are constants. The kernels had not changed, so Valgrind and the single-step comparison were not repeated.
+
+## Independent fault checks of 0.2.1
+
+Two checkers that share no code with the project, each written by a model that had not written Duet, examined records of what
+clients sent and received. Both detected every violation that was planted in a record.
+
+| Commit | Where | Uploads published | Result |
+|---|---|---|---|
+| `a30e1c1` | 115 tests on one machine, 829 faults | 357,942 | No violation. The stalls are in [gateways.md](gateways.md#exclusion). |
+| `a30e1c1` | 22 machines, with power loss, lost disks, partitions and clock skew | 175,436 | No violation |
+| `5f58d07` | 22 machines, with power loss, lost disks, partitions and clock skew | 45,183 | No violation |
+
+Every fault that they found cost time and not correctness, and most were partitions among workers that all still reach their
+primary. The simulator's partitions cut a node off from everything, so its scenarios cannot produce those.
+
+Left: phones keep choosing a leader worker that has no link to the helper. With 2 of 6 such workers, a client with a fixed number of
+sessions got 13 acks a second in place of 65.
