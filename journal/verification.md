@@ -147,6 +147,7 @@ clients sent and received. Both detected every violation that was planted in a r
 | Commit | Where | Uploads published | Result |
 |---|---|---|---|
 | `a30e1c1` | 115 tests on one machine, 829 faults | 357,942 | No violation. The stalls are in [gateways.md](gateways.md#exclusion). |
+| `5f58d07` | The same tests, 818 faults | 346,248 | No violation. One stall remains: a broken link at every worker. |
 | `a30e1c1` | 22 machines, with power loss, lost disks, partitions and clock skew | 175,436 | No violation |
 | `5f58d07` | 22 machines, with power loss, lost disks, partitions and clock skew | 45,183 | No violation |
 
