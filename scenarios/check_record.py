@@ -47,9 +47,25 @@ def check_attempts(events, rounds):
     committable = {attempt["upload_id"] for attempt in events["attempt"] if attempt["result"] in ("acked", "unknown")}
     assert rounds.keys() <= committable, "a listed upload was only ever refused or rejected"
     for fault in events["fault"]:
-        if fault["target"] in OPERATORS or fault["target"].endswith(".all"):
+        if is_outage(fault):
             end_us = float("inf") if fault["end_us"] is None else fault["end_us"]
             assert not any(fault["start_us"] <= ack["start_us"] and ack["end_us"] <= end_us for ack in acks), fault
+
+
+def is_outage(fault):
+    """Returns whether the fault hit all workers or all coordinators of an operator.
+
+    A partition with peers must have cut those nodes off from all nodes with the same role at the other operator.
+    """
+
+    def names_all(key, operator, role):
+        return not {operator, f"{operator}.{role}.all"}.isdisjoint(fault[key].split(","))
+
+    return any(
+        names_all("target", operator, role) and ("peers" not in fault or names_all("peers", other, role))
+        for operator, other in (OPERATORS, OPERATORS[::-1])
+        for role in ("worker", "coordinator")
+    )
 
 
 def check_order(observations, key):

@@ -101,11 +101,19 @@ pub(crate) struct FaultInterval {
     pub action: Action,
     pub target: String,
     pub nodes: Vec<NodeId>,
+    pub peers: Option<FaultPeers>,
     pub start_us: u64,
     pub end_us: Option<u64>,
     pub is_outage: bool,
     /// Whether phones could reach all the leader's workers.
     pub is_leader_reachable: bool,
+}
+
+/// The other ends of the links to which a partition was limited.
+#[derive(Clone)]
+pub(crate) struct FaultPeers {
+    pub target: String,
+    pub nodes: Vec<NodeId>,
 }
 
 /// One operator's answer to a linearizable query for its latest version.
@@ -195,8 +203,9 @@ impl fmt::Display for FaultInterval {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:8.2} s  {:?} {}", self.start_us as f64 / 1e6, self.action, self.target)?;
         match self.nodes[..] {
-            [node] if node.to_string() != self.target => write!(formatter, " ({node})"),
-            _ => Ok(()),
+            [node] if node.to_string() != self.target => write!(formatter, " ({node})")?,
+            _ => {}
         }
+        self.peers.as_ref().map_or(Ok(()), |peers| write!(formatter, " from {}", peers.target))
     }
 }

@@ -39,10 +39,11 @@ enum Peer {
     Administrator,
 }
 
-/// Separates `nodes` from all other nodes and phones.
+/// Separates `nodes` from `peers`, or from all other nodes and phones if that is `None`.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Partition {
     pub nodes: Vec<NodeId>,
+    pub peers: Option<Vec<NodeId>>,
     pub direction: Direction,
 }
 
@@ -166,10 +167,13 @@ impl Network {
 impl Partition {
     fn is_blocking(&self, from: Peer, to: Peer) -> bool {
         let contains = |peer| matches!(peer, Peer::Node(node) if self.nodes.contains(&node));
+        let is_separated = |peer| match &self.peers {
+            Some(peers) => matches!(peer, Peer::Node(node) if peers.contains(&node)),
+            None => peer != Peer::Administrator,
+        };
         match (contains(from), contains(to)) {
-            _ if from == Peer::Administrator || to == Peer::Administrator => false,
-            (true, false) => self.direction != Direction::Inbound,
-            (false, true) => self.direction != Direction::Outbound,
+            (true, false) => is_separated(to) && self.direction != Direction::Inbound,
+            (false, true) => is_separated(from) && self.direction != Direction::Outbound,
             _ => false,
         }
     }
@@ -224,10 +228,25 @@ mod tests {
         (network, client, server.accept().await.unwrap().0)
     }
 
+    #[test]
+    fn a_partition_with_peers_blocks_only_the_links_to_them() {
+        let (server, client) = (Peer::Node(SERVER), Peer::Node(CLIENT));
+        for (direction, expected) in
+            [(Direction::Both, [true, true]), (Direction::Inbound, [true, false]), (Direction::Outbound, [false, true])]
+        {
+            let partition = Partition { nodes: vec![SERVER], peers: Some(vec![CLIENT]), direction };
+            assert_eq!([partition.is_blocking(client, server), partition.is_blocking(server, client)], expected);
+            let others = [Peer::Node(NodeId { index: 1, ..CLIENT }), Peer::Phone, Peer::Administrator];
+            for (end, other) in itertools::iproduct!([server, client], others) {
+                assert!(!partition.is_blocking(end, other) && !partition.is_blocking(other, end));
+            }
+        }
+    }
+
     #[tokio::test]
     async fn a_one_way_partition_holds_data_and_the_close_until_it_heals() {
         let (network, mut client, mut server) = connect(Duration::ZERO).await;
-        let partition = Partition { nodes: vec![SERVER], direction: Direction::Inbound };
+        let partition = Partition { nodes: vec![SERVER], peers: None, direction: Direction::Inbound };
         network.add_partition(partition.clone());
         client.write_u8(1).await.unwrap();
         client.shutdown().await.unwrap();
@@ -243,7 +262,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_that_is_abandoned_in_a_partition_is_released() {
         let (network, client, _server) = connect(Duration::ZERO).await;
-        network.add_partition(Partition { nodes: vec![SERVER], direction: Direction::Both });
+        network.add_partition(Partition { nodes: vec![SERVER], peers: None, direction: Direction::Both });
         let mut abandoned = TcpStream::connect(client.peer_addr().unwrap()).await.unwrap();
         abandoned.write_u8(1).await.unwrap();
         abandoned.shutdown().await.unwrap();

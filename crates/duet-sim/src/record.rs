@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use duet_config::get_party_name;
+use duet_local::NodeId;
 use duet_model::{LANE_COUNT, Rating, Row};
 use duet_protocol::{Digest, Party, Round, UploadId, Version};
 use npyz::WriterBuilder;
@@ -59,6 +60,10 @@ enum Line<'a> {
         action: Action,
         target: &'a str,
         nodes: Vec<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        peers: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        peer_nodes: Option<Vec<String>>,
         start_us: u64,
         end_us: Option<u64>,
     },
@@ -104,9 +109,16 @@ impl HistoryWriter {
             })?;
         }
         for fault in &history.faults {
-            let nodes = fault.nodes.iter().map(ToString::to_string).collect();
-            let (start_us, end_us) = (fault.start_us, fault.end_us);
-            self.write_line(Line::Fault { action: fault.action, target: &fault.target, nodes, start_us, end_us })?;
+            let list_names = |nodes: &[NodeId]| nodes.iter().map(ToString::to_string).collect();
+            self.write_line(Line::Fault {
+                action: fault.action,
+                target: &fault.target,
+                nodes: list_names(&fault.nodes),
+                peers: fault.peers.as_ref().map(|peers| &*peers.target),
+                peer_nodes: fault.peers.as_ref().map(|peers| list_names(&peers.nodes)),
+                start_us: fault.start_us,
+                end_us: fault.end_us,
+            })?;
         }
         for head in &history.heads {
             let (operator, interval) = (get_party_name(head.party), head.interval);

@@ -86,6 +86,7 @@ fn add_outage(evidence: &mut Evidence, start_us: u64, end_us: u64) {
         action: Action::Kill,
         target: "helper".into(),
         nodes: Vec::new(),
+        peers: None,
         start_us,
         end_us: Some(end_us),
         is_outage: true,

@@ -3,28 +3,31 @@
 mod disk;
 mod nodes;
 mod random;
+mod selection;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use duet_consensus::Problem;
 use duet_local::{LocalCluster, NodeId, NodeRole};
 use duet_protocol::Party;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub(crate) use self::nodes::NodeController;
-use crate::history::FaultInterval;
+use self::selection::FaultNodes;
+use crate::history::{FaultInterval, FaultPeers};
 use crate::operators::{Operators, retry_request};
 use crate::random::{Stream, create_rng};
 use crate::recorder::{Recorder, wait_until};
-use crate::scenario::{Action, Fault, FaultSeries, Phase, Scenario, Selector};
+use crate::scenario::{Action, Fault, FaultSeries, Phase, Scenario, Selector, Target};
 
 /// The shortest phases last a few milliseconds.
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -94,7 +97,7 @@ impl<'a> Injector<'a> {
         let snapshot = self.save_disks(fault).await?;
         self.wait_for_progress(fault.at_progress).await;
         let nodes = match fault.at_phase {
-            None => self.resolve_targets(fault).await?,
+            None => self.resolve_nodes(fault).await?,
             Some(phase) => tokio::select! {
                 nodes = self.wait_for_phase(fault, phase) => nodes?,
                 () = wait_until(&self.is_run_finished, |is_finished| *is_finished) => bail!("it never fired"),
@@ -104,7 +107,7 @@ impl<'a> Injector<'a> {
         self.unfired_count.send_modify(|count| *count -= usize::from(fault.at_phase.is_none()));
         self.end_fault(fault, &nodes, index).await?;
         // Listed faults may overlap, so even the wipe of one coordinator can lose a quorum.
-        self.recover_lost_quorums(fault, &nodes).await
+        self.recover_lost_quorums(fault, &nodes.targets).await
     }
 
     /// Runs the series and then the random faults, one at a time.
@@ -122,8 +125,8 @@ impl<'a> Injector<'a> {
             let nodes = self.wait_for_phase(&fault, fault.at_phase.unwrap_or(Phase::Ingest)).await?;
             let index = self.start_fault(&fault, &nodes, snapshot).await?;
             self.end_fault(&fault, &nodes, index).await?;
-            if self.is_outage(&nodes) {
-                self.recover_lost_quorums(&fault, &nodes).await?;
+            if nodes.is_outage(&self.scenario.cluster) {
+                self.recover_lost_quorums(&fault, &nodes.targets).await?;
             }
             // Disks that are lost faster than they are refilled exceed what any cluster survives.
             self.cluster.wait_until_ready().await?;
@@ -138,8 +141,8 @@ impl<'a> Injector<'a> {
     }
 
     /// Returns the fault's nodes as soon as a round is in `phase` at the targeted operator.
-    async fn wait_for_phase(&self, fault: &Fault, phase: Phase) -> Result<Vec<NodeId>> {
-        let nodes = self.resolve_targets(fault).await?;
+    async fn wait_for_phase(&self, fault: &Fault, phase: Phase) -> Result<FaultNodes> {
+        let nodes = self.resolve_nodes(fault).await?;
         let recorder = self.recorder;
         match phase {
             Phase::Ingest => recorder.acked_count.subscribe().changed().await?,
@@ -179,10 +182,26 @@ impl<'a> Injector<'a> {
         spawn_blocking(save).await?.map(Some)
     }
 
-    async fn resolve_targets(&self, fault: &Fault) -> Result<Vec<NodeId>> {
+    async fn resolve_nodes(&self, fault: &Fault) -> Result<FaultNodes> {
+        let targets = self.resolve_targets(fault.list_targets(), &[]).await?;
+        if fault.peers.is_none() {
+            return Ok(FaultNodes { targets, peers: None });
+        }
+        let peers = self.resolve_targets(fault.list_peers(), &targets).await?;
+        ensure!(!peers.is_empty(), "every node in peers is also a target, so the partition would cut no link");
+        Ok(FaultNodes { targets, peers: Some(peers) })
+    }
+
+    /// Returns the nodes that `targets` name, each once and none of `excluded_nodes`.
+    async fn resolve_targets(
+        &self,
+        targets: impl Iterator<Item = Target>,
+        excluded_nodes: &[NodeId],
+    ) -> Result<Vec<NodeId>> {
         let mut nodes = Vec::new();
-        for target in fault.list_targets() {
+        for target in targets {
             let mut candidates = self.find_nodes(|node| target.may_include(node) && !nodes.contains(&node));
+            candidates.retain(|node| !excluded_nodes.contains(node));
             if matches!(target.selector, Selector::Primary | Selector::Follower) {
                 let primary = self.find_primary(target.party).await?;
                 candidates.retain(|node| (*node == primary) == (target.selector == Selector::Primary));
@@ -204,30 +223,22 @@ impl<'a> Injector<'a> {
         self.cluster.list_nodes().iter().map(|node| node.id).filter(|&node| is_match(node)).collect()
     }
 
-    /// Returns whether `nodes` include all workers or all coordinators of an operator.
-    fn is_outage(&self, nodes: &[NodeId]) -> bool {
-        let is_covered = |node: &NodeId| {
-            self.find_nodes(|other| (other.party, other.role) == (node.party, node.role) && !nodes.contains(&other))
-                .is_empty()
-        };
-        nodes.iter().any(is_covered)
-    }
-
     /// Applies the fault, and returns its index in the history.
-    async fn start_fault(&self, fault: &Fault, nodes: &[NodeId], snapshot: Option<TempDir>) -> Result<usize> {
-        let (controller, arguments) = (self.controller.clone(), (fault.clone(), nodes.to_vec()));
+    async fn start_fault(&self, fault: &Fault, nodes: &FaultNodes, snapshot: Option<TempDir>) -> Result<usize> {
+        let (controller, arguments) = (self.controller.clone(), (fault.clone(), nodes.clone()));
         spawn_blocking(move || {
             controller.start_fault(&arguments.0, &arguments.1, snapshot.as_ref().map(TempDir::path))
         })
         .await??;
         let interval = FaultInterval {
             action: fault.action,
-            target: fault.list_targets().map(|target| target.to_string()).collect::<Vec<_>>().join(","),
-            nodes: nodes.to_vec(),
+            target: fault.list_targets().join(","),
+            nodes: nodes.targets.clone(),
+            peers: nodes.peers.clone().map(|nodes| FaultPeers { target: fault.list_peers().join(","), nodes }),
             start_us: self.recorder.get_time_us(),
             end_us: None,
-            is_outage: self.is_outage(nodes),
-            is_leader_reachable: !nodes.iter().any(|node| (node.party, node.role) == (Party::Leader, NodeRole::Worker)),
+            is_outage: nodes.is_outage(&self.scenario.cluster),
+            is_leader_reachable: nodes.is_leader_reachable(),
         };
         eprintln!("{interval}");
         let faults = &mut self.recorder.lock_history().faults;
@@ -236,11 +247,11 @@ impl<'a> Injector<'a> {
     }
 
     /// Waits for the fault's duration and undoes it.
-    async fn end_fault(&self, fault: &Fault, nodes: &[NodeId], index: usize) -> Result<()> {
+    async fn end_fault(&self, fault: &Fault, nodes: &FaultNodes, index: usize) -> Result<()> {
         let Some(seconds) = fault.duration_seconds else { return Ok(()) };
         sleep(Duration::from_secs_f64(seconds)).await;
         self.recorder.lock_history().faults[index].end_us = Some(self.recorder.get_time_us());
-        let (controller, fault, nodes) = (self.controller.clone(), fault.clone(), nodes.to_vec());
+        let (controller, fault, nodes) = (self.controller.clone(), fault.clone(), nodes.clone());
         spawn_blocking(move || controller.end_fault(&fault, &nodes)).await?
     }
 

@@ -10,7 +10,8 @@ use duet_local::{LocalCluster, NodeId, NodeRole};
 use parking_lot::Mutex;
 
 use super::disk::{copy_directory, corrupt_files, erase_directory};
-use crate::network::{Network, Partition};
+use super::selection::FaultNodes;
+use crate::network::Network;
 use crate::scenario::{Action, Fault};
 
 /// All methods block.
@@ -44,15 +45,15 @@ impl NodeController {
     }
 
     /// Returns when `fault` is fully in force on `nodes`.
-    pub fn start_fault(&self, fault: &Fault, nodes: &[NodeId], snapshot_directory: Option<&Path>) -> Result<()> {
+    pub fn start_fault(&self, fault: &Fault, nodes: &FaultNodes, snapshot_directory: Option<&Path>) -> Result<()> {
         if fault.action == Action::Partition {
-            self.network.add_partition(Partition { nodes: nodes.to_vec(), direction: fault.direction });
+            self.network.add_partition(nodes.to_partition(fault.direction));
             return Ok(());
         }
         let counts = &mut *self.counts.lock();
         // Stopping is much faster than killing, so this makes several nodes fail at the same moment.
-        nodes.iter().try_for_each(|&node| self.change_counts(counts, node, 0, 1))?;
-        for &node in nodes.iter().filter(|_| fault.action != Action::Pause) {
+        nodes.targets.iter().try_for_each(|&node| self.change_counts(counts, node, 0, 1))?;
+        for &node in nodes.targets.iter().filter(|_| fault.action != Action::Pause) {
             self.change_counts(counts, node, 1, -1)?;
             let data_directory = &self.cluster.get_node(node)?.data_directory;
             match fault.action {
@@ -69,17 +70,17 @@ impl NodeController {
     }
 
     /// Restarts, resumes or reconnects `nodes`.
-    pub fn end_fault(&self, fault: &Fault, nodes: &[NodeId]) -> Result<()> {
+    pub fn end_fault(&self, fault: &Fault, nodes: &FaultNodes) -> Result<()> {
         let (kill_change, pause_change) = match fault.action {
             Action::Partition => {
-                self.network.remove_partition(&Partition { nodes: nodes.to_vec(), direction: fault.direction });
+                self.network.remove_partition(&nodes.to_partition(fault.direction));
                 return Ok(());
             }
             Action::Pause => (0, -1),
             Action::Kill | Action::Wipe | Action::Restore | Action::Corrupt => (-1, 0),
         };
         let counts = &mut *self.counts.lock();
-        nodes.iter().try_for_each(|&node| self.change_counts(counts, node, kill_change, pause_change))
+        nodes.targets.iter().try_for_each(|&node| self.change_counts(counts, node, kill_change, pause_change))
     }
 
     /// Stops a coordinator, runs `duet recover` on it, and starts it again.

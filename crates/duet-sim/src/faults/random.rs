@@ -28,6 +28,7 @@ pub(super) fn draw_fault(settings: &RandomFaults, cluster: &Cluster, rng: &mut i
         action,
         target,
         other_targets: has_second_target.then_some(second_target).into_iter().collect(),
+        peers: None,
         direction: if action == Partition { choose_value(&directions, rng) } else { Direction::Both },
         duration_seconds: Some(rng.random_range(0.0..=settings.max_duration_seconds)),
     }

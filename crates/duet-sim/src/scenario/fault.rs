@@ -26,6 +26,8 @@ pub struct Fault {
     /// More nodes, which are hit at the same time.
     #[serde(default)]
     pub other_targets: Vec<Target>,
+    /// Limits a partition to the links between the targets and these nodes. `None` is every other node and phone.
+    pub peers: Option<Vec<Target>>,
     /// The traffic that a partition blocks.
     #[serde(default)]
     pub direction: Direction,
@@ -75,7 +77,7 @@ pub enum Action {
     Restore,
     /// Kills a worker and flips one bit in each of its files.
     Corrupt,
-    /// Blocks the traffic between the targeted nodes and all other nodes and phones.
+    /// Blocks the traffic between the targeted nodes and all other nodes and phones, or only the fault's `peers`.
     Partition,
 }
 
@@ -139,6 +141,11 @@ impl Fault {
         std::iter::once(self.target).chain(self.other_targets.iter().copied())
     }
 
+    /// Returns the entries of `peers`.
+    pub(crate) fn list_peers(&self) -> impl Iterator<Item = Target> {
+        self.peers.iter().flatten().copied()
+    }
+
     pub(super) fn validate(&self, cluster: &Cluster) -> Result<()> {
         check_range("at_progress", self.at_progress, 0.0, 1.0)?;
         check_range("duration_seconds", self.duration_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
@@ -146,7 +153,11 @@ impl Fault {
             self.direction == Direction::Both || self.action == Action::Partition,
             "only a partition has a direction"
         );
-        for target in self.list_targets() {
+        if let Some(peers) = &self.peers {
+            ensure!(self.action == Action::Partition, "only a partition has peers");
+            ensure!(!peers.is_empty(), "peers is empty, expected at least 1 target");
+        }
+        for target in self.list_targets().chain(self.list_peers()) {
             let is_worker =
                 matches!(target.selector, Selector::All(NodeRole::Worker) | Selector::Index(NodeRole::Worker, _));
             ensure!(is_worker || self.action != Action::Corrupt, "action=\"corrupt\" requires workers, not {target}");
@@ -181,6 +192,7 @@ impl FaultSeries {
             action,
             target,
             other_targets: Vec::new(),
+            peers: None,
             direction: self.direction,
             duration_seconds: Some(self.duration_seconds),
         };

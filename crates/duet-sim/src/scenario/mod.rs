@@ -307,6 +307,7 @@ pub(crate) mod tests {
     #[test]
     fn errors_name_the_key_or_value() {
         let format_fault = |keys: &str| format!("[[faults]]\nat_progress = 0.5\naction = 'kill'\n{keys}");
+        let format_partition = |keys: &str| format_fault(keys).replace("kill", "partition");
         for (tables, expected) in [
             ("round_count = 1".into(), "round_count"),
             ("[phones]\nlost_ack = 0.1".into(), "lost_ack"),
@@ -321,6 +322,9 @@ pub(crate) mod tests {
             (format_fault("target = 'auditor'"), "auditor"),
             (format_fault("target = 'leader'\nduration_seconds = -1"), "duration_seconds=-1"),
             (format_fault("target = 'leader'\ndirection = 'inbound'"), "direction"),
+            (format_fault("target = 'leader'\npeers = ['helper']"), "only a partition has peers"),
+            (format_partition("target = 'leader'\npeers = []"), "peers is empty"),
+            (format_partition("target = 'leader'\npeers = ['helper.worker.4']"), "helper.worker.4"),
         ] {
             let message = format!("{:#}", parse_tables(&tables).unwrap_err());
             assert!(message.contains(expected), "{tables}: {message}");
