@@ -22,6 +22,7 @@ macro_rules! test_scenarios {
 test_scenarios! {
     both_operators_killed,
     corrupt_files,
+    cross_operator_links,
     every_phase,
     example,
     full_disk,
