@@ -63,6 +63,17 @@ impl Directory {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
     }
 
+    /// Returns the index of the member `id`, or the index that it would have.
+    pub fn locate_member(&self, id: WorkerId) -> usize {
+        self.members.partition_point(|member| member.id < id)
+    }
+
+    /// Returns the members from `first_index` on, followed by those before it.
+    pub fn rotate_members(&self, first_index: usize) -> impl Iterator<Item = &Member> {
+        let (head, tail) = self.members.split_at(first_index);
+        tail.iter().chain(head)
+    }
+
     /// Returns whether the member `id` has been told to take no new work.
     pub fn is_inactive(&self, id: WorkerId) -> bool {
         self.get_member(id).is_some_and(|member| member.weight == 0)

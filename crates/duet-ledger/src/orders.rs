@@ -81,6 +81,8 @@ pub enum Event {
     TaskEnded(Task),
     /// The worker has been unable to connect to this other worker of its operator for a long time.
     Unreachable(WorkerId),
+    /// The worker has been unable to connect to any of its neighbors in the other operator for a long time.
+    PeerUnreachable,
 }
 
 /// An instruction to a worker.

@@ -9,7 +9,7 @@ use crate::WorkerId;
 /// An isolated worker reports all the others, so one report proves nothing.
 const MIN_REPORTER_COUNT: usize = 2;
 /// A worker repeats its report more often than this while the failure lasts.
-const REPORT_LIFETIME: Duration = Duration::from_secs(20);
+pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(20);
 /// A worker that is still isolated after this long delays one more round, by about 20 s.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(120);
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use duet_protocol::Version;
 
+use super::isolation::REPORT_LIFETIME;
 use crate::{Directory, Member, Order, Session, Task, WorkerId, WorkerInfo, WorkerLoad};
 
 const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
@@ -27,6 +28,8 @@ pub(super) struct Worker {
     pub(super) report_time: Duration,
     /// When the worker's connection closed, unless it has reported since.
     pub(super) disconnect_time: Option<Duration>,
+    /// When the worker last reported that it cannot connect to the other operator.
+    pub(super) peer_failure_time: Option<Duration>,
     pub(super) queued_upload_count: u32,
     pub(super) tasks: BTreeSet<Task>,
     orders: Vec<Order>,
@@ -43,6 +46,7 @@ impl Worker {
             is_draining: false,
             report_time: now,
             disconnect_time: None,
+            peer_failure_time: None,
             queued_upload_count: 0,
             tasks: BTreeSet::new(),
             orders,
@@ -122,7 +126,7 @@ impl Membership {
     }
 
     /// Rebuilds the directory if that is due, and returns it if it changed.
-    pub(super) fn refresh_directory(&mut self, now: Duration) -> Option<Arc<Directory>> {
+    pub(super) fn refresh_directory(&mut self, now: Duration, copy_count: usize) -> Option<Arc<Directory>> {
         if now < self.directory_time + 4 * self.get_pace() {
             return None;
         }
@@ -132,7 +136,8 @@ impl Membership {
             self.weight_time = now;
         }
         let median_rate = self.get_median_rate();
-        let standby_ids = self.list_standby_workers(median_rate);
+        let standby_ids =
+            [self.list_slow_workers(median_rate), self.list_disconnected_workers(now, copy_count)].concat();
         let get_member = |(&id, worker): (&WorkerId, &Worker)| {
             let previous_weight =
                 self.directory.get_member(id).map(|member| member.weight).filter(|weight| *weight > 0);
@@ -152,8 +157,17 @@ impl Membership {
         })
     }
 
+    /// Returns the workers that cannot connect to the other operator, or none if the others are too few to do their work.
+    fn list_disconnected_workers(&self, now: Duration, copy_count: usize) -> Vec<WorkerId> {
+        let workers = self.workers.iter().filter(|(_, worker)| !worker.is_draining);
+        let is_disconnected =
+            |worker: &Worker| worker.peer_failure_time.is_some_and(|time| now < time + REPORT_LIFETIME);
+        let ids: Vec<_> = workers.clone().filter(|(_, worker)| is_disconnected(worker)).map(|(&id, _)| id).collect();
+        if workers.count() - ids.len() >= copy_count.max(ids.len()) { ids } else { Vec::new() }
+    }
+
     /// A worker forgets a rate that it has not measured for some minutes, which ends its standby.
-    fn list_standby_workers(&self, median_rate: u32) -> Vec<WorkerId> {
+    fn list_slow_workers(&self, median_rate: u32) -> Vec<WorkerId> {
         let workers = self.workers.iter().filter(|(_, worker)| !worker.is_draining);
         let mut rates: Vec<_> = workers.map(|(&id, worker)| (worker.load.uploads_per_second, id)).collect();
         let max_count = rates.len() / WORKERS_PER_STANDBY;

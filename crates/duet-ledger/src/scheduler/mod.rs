@@ -154,6 +154,9 @@ impl Scheduler {
                         self.remove_worker(now, target);
                     }
                 }
+                Event::PeerUnreachable => {
+                    _ = self.membership.workers.entry(id).and_modify(|worker| worker.peer_failure_time = Some(now))
+                }
             }
         }
         Ok(())
@@ -179,7 +182,7 @@ impl Scheduler {
         }
         let is_settled =
             chain.get_latest_version().is_none() || now >= self.start_time + REGISTRATION_PERIOD + 4 * self.get_pace();
-        if is_settled && let Some(directory) = self.membership.refresh_directory(now) {
+        if is_settled && let Some(directory) = self.membership.refresh_directory(now, self.policy.copy_count) {
             self.broadcast_order(Order::SetDirectory(directory));
         }
         if is_settled {

@@ -416,6 +416,24 @@ fn the_slowest_workers_are_on_standby_until_they_forget_their_rates() {
 }
 
 #[test]
+fn workers_that_cannot_reach_the_other_operator_are_on_standby_while_the_others_suffice() {
+    // Each case is the number of workers, the number that report, and the expected number of active workers.
+    for (worker_count, reporter_count, expected) in [(6, 3, 3), (6, 4, 6), (3, 1, 2), (2, 1, 2)] {
+        let mut harness = Harness::new(2);
+        (0..worker_count).for_each(|number| _ = harness.add_holder(number, &[]));
+        (0..reporter_count).for_each(|number| harness.report_events(number, vec![Event::PeerUnreachable]));
+        harness.run_for(SETTLING_MS);
+        assert_eq!(
+            harness.scheduler.get_directory().list_active().len(),
+            expected,
+            "{reporter_count} of {worker_count}"
+        );
+        harness.run_for(20_000);
+        assert_eq!(harness.scheduler.get_directory().list_active().len(), worker_count as usize);
+    }
+}
+
+#[test]
 fn a_worker_that_two_others_cannot_reach_is_excluded_while_they_suffice() {
     let mut harness = Harness::new(1);
     harness.add_holder(0, &[0]);

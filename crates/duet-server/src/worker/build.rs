@@ -3,13 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use duet_dpf::Row;
-use duet_ledger::{BlobId, Directory};
+use duet_ledger::{BlobId, WorkerId};
 use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
 use duet_transport::{RpcError, Side};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
@@ -18,12 +16,8 @@ use super::reachability::UNREACHABLE_DELAY;
 use super::reduce::{SUM_TIMEOUT, combine_lanes};
 use crate::api::GetTotal;
 
-/// A failed sum is usually a dead worker that the primary has yet to time out, so it is tried for longer than that.
-const MAX_SUM_ATTEMPTS: u32 = 8;
 /// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
-/// A worker that reaches none of this many of the other operator's workers takes the fault to be its own.
-const MAX_PROBED_OWNERS: usize = 8;
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
@@ -71,28 +65,23 @@ impl Worker {
         Ok(shard)
     }
 
+    /// Fails after [`UNREACHABLE_DELAY`] of failures under one plan. The loss of a member changes the plan sooner, so the
+    /// cause is then likely this worker or one of its relays, which another owner of the shard does not need.
     async fn get_own_total(self: &Arc<Self>, round: Round, index: u32) -> Result<Payload> {
-        let mut attempt_count = 0;
         let mut plan = self.view.plan.subscribe();
         let mut plan_time = Instant::now();
         loop {
-            attempt_count += 1;
-            let result =
-                self.get_total(round, index).await.and_then(|total| total.context("the primary has sent no plan"));
-            if plan.has_changed()? {
+            let error = match self.get_total(round, index).await {
+                Ok(Some(total)) => return Ok(total),
+                Ok(None) => anyhow!("the primary has sent no plan"),
+                Err(error) => error,
+            };
+            if timeout(SUM_RETRY_DELAY, plan.changed()).await.is_ok() {
                 plan_time = Instant::now();
+            } else if plan_time.elapsed() >= UNREACHABLE_DELAY {
+                return Err(error);
             }
-            match result {
-                // The loss of a member changes the plan. A longer failure under one plan is a broken link, from this
-                // worker or from one of its relays, which another owner of the shard may not need.
-                Err(error) if attempt_count < MAX_SUM_ATTEMPTS && plan_time.elapsed() < UNREACHABLE_DELAY => {
-                    tracing::info!(%round, index, error = format!("{error:#}"), "retrying a sum");
-                    if timeout(SUM_RETRY_DELAY, plan.changed()).await.is_ok() {
-                        plan_time = Instant::now();
-                    }
-                }
-                result => return result,
-            }
+            tracing::info!(%round, index, error = format!("{error:#}"), "retrying a sum");
         }
     }
 
@@ -102,12 +91,11 @@ impl Worker {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
         let (mut attempt, mut attempt_time) = (0, Instant::now());
         loop {
-            let directory = self.view.get_directory(Side::Peer);
-            let result = match directory.get_shard_owner(shard_index, attempt) {
+            let result = match self.find_peer_owner(shard_index, attempt) {
                 Some(owner) => {
-                    self.call_worker(Side::Peer, owner.id, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
+                    self.call_worker(Side::Peer, owner, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
                 }
-                None => Err(RpcError::NotSent("the other operator has no workers".into())),
+                None => Err(RpcError::NotSent("the other operator has no reachable workers".into())),
             };
             match result {
                 Ok(Some(total)) => return Ok(total),
@@ -115,12 +103,10 @@ impl Worker {
                 Err(error) => {
                     tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
                     if attempt_time.elapsed() >= OWNER_TIMEOUT {
-                        attempt = match self.find_reachable_owner(&directory, shard_index, attempt).await {
-                            Some(next_attempt) => next_attempt,
-                            None if self.view.has_outage() || !matches!(error, RpcError::NotSent(_)) => attempt + 1,
-                            None => return Err(error.into()),
-                        };
-                        attempt_time = Instant::now();
+                        if !self.view.has_outage() {
+                            self.check_peer_links()?;
+                        }
+                        (attempt, attempt_time) = (attempt + 1, Instant::now());
                     }
                     sleep(PEER_RETRY_DELAY).await;
                 }
@@ -128,15 +114,11 @@ impl Worker {
         }
     }
 
-    /// Probes the other operator's next owners of a shard at once, because each failure to connect can take seconds.
-    /// Returns the attempt, after `attempt`, of the first that answers.
-    async fn find_reachable_owner(&self, directory: &Directory, shard_index: u32, attempt: u32) -> Option<u32> {
-        let owner_count = directory.members.len().saturating_sub(1).clamp(1, MAX_PROBED_OWNERS);
-        let probe_owner = async |attempt: u32| {
-            let owner = directory.get_shard_owner(shard_index, attempt)?;
-            self.probe_worker(Side::Peer, owner.id).await.then_some(attempt)
-        };
-        let probes: FuturesUnordered<_> = (attempt + 1..).take(owner_count).map(probe_owner).collect();
-        probes.filter_map(std::future::ready).next().await
+    /// Returns the other operator's first owner of a shard, from `first_attempt` on, whose link is not broken.
+    fn find_peer_owner(&self, shard_index: u32, first_attempt: u32) -> Option<WorkerId> {
+        let directory = self.view.get_directory(Side::Peer);
+        let attempts = (first_attempt..).take(directory.members.len());
+        let mut owners = attempts.filter_map(|attempt| Some(directory.get_shard_owner(shard_index, attempt)?.id));
+        owners.find(|owner| !self.reachability.is_broken((Side::Peer, *owner)))
     }
 }

@@ -34,6 +34,7 @@ impl Worker {
         if let Some(refusal) = self.view.find_refusal().await.filter(|refusal| refusal.code == ErrorCode::Overloaded) {
             return Err(refusal);
         }
+        self.check_peer_links()?;
         self.models.wait_for_version(request.get_header().version).await?;
         self.fetch_queue.process_request(request, token).await
     }

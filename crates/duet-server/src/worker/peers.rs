@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use duet_ledger::{Event, Member, WorkerId, WorkerInfo};
+use duet_ledger::{Member, WorkerId, WorkerInfo};
 use duet_protocol::http::ErrorCode;
 use duet_transport::{Method, RpcError, Side};
 use futures::StreamExt;
@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
-use super::reachability::Reachability;
 use super::view::wait_for_value;
 use crate::Failure;
 
@@ -34,7 +33,6 @@ pub(super) struct Peers {
     states: Mutex<HashMap<(Side, WorkerId), PeerState>>,
     /// The moving average of each method's latency.
     latencies: Mutex<HashMap<&'static str, Duration>>,
-    reachability: Mutex<Reachability>,
 }
 
 #[derive(Default)]
@@ -76,18 +74,19 @@ impl Worker {
     /// operator these are other workers, in other zones where possible.
     pub(super) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
         let (own_directory, directory) = (self.view.get_directory(Side::Own), self.view.get_directory(side));
-        let own_index = own_directory.members.partition_point(|member| member.id < self.id);
-        let (head, tail) =
-            directory.members.split_at(own_index * directory.members.len() / own_directory.members.len().max(1));
+        let first_index =
+            own_directory.locate_member(self.id) * directory.members.len() / own_directory.members.len().max(1);
         let shares_zone = |member: &Member| side == Side::Own && member.info.shares_zone(&self.info);
         let is_self = |member: &Member| side == Side::Own && member.id == self.id;
-        let mut neighbors: Vec<&Member> =
-            tail.iter().chain(head).filter(|member| member.weight > 0 && !is_self(member) && filter(member)).collect();
+        let mut neighbors: Vec<&Member> = directory
+            .rotate_members(first_index)
+            .filter(|member| member.weight > 0 && !is_self(member) && filter(member))
+            .collect();
         neighbors.sort_by_key(|member| shares_zone(member));
         neighbors.truncate(NEIGHBOR_COUNT);
         neighbors.sort_by_cached_key(|member| {
             let (is_suspect, load) = self.peers.rank_member(side, member);
-            (is_suspect, shares_zone(member), load)
+            (self.reachability.is_broken((side, member.id)), is_suspect, shares_zone(member), load)
         });
         neighbors.into_iter().map(|member| member.info.clone()).collect()
     }
@@ -112,10 +111,7 @@ impl Worker {
                 Err(RpcError::NoAnswer(format!("{address} has left the directory")))
             }
         };
-        if side == Side::Own && self.peers.reachability.lock().record_result(id, start_time, result.as_ref().err()) {
-            tracing::warn!(address, "reporting an unreachable worker");
-            self.events.push(Event::Unreachable(id), true);
-        }
+        self.reachability.record_result((side, id), start_time, result.as_ref().err());
         result
     }
 

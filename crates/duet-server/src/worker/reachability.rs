@@ -1,23 +1,26 @@
-//! Finds the workers of this operator that this one cannot connect to. The primary excludes a worker that two report.
+//! Finds the workers that this one cannot connect to. It routes around them, and reports lasting failures to the primary.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_ledger::{BlobId, WorkerId};
+use duet_ledger::{BlobId, Event, WorkerId, WorkerInfo};
+use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round};
 use duet_transport::{RpcError, Side};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
+use crate::Failure;
 use crate::api::ReadBlob;
 
-/// A worker that no call has reached for this long is reported. The primary times out a dead one sooner.
+/// A link is broken once connections have failed for this long. By then the primary has timed out a dead worker.
+const BROKEN_DELAY: Duration = Duration::from_secs(5);
+/// A failure that has lasted this long is reported.
 pub(super) const UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
-/// Connection failures that are further apart than this, which exceeds the timeout of one, are unrelated.
-const MAX_FAILURE_GAP: Duration = Duration::from_secs(9);
 /// Each worker probes this many of those after it in the directory. Of two adjacent workers that are both isolated, the
 /// first then has three reporters and the second two.
 const PROBED_WORKER_COUNT: usize = 3;
@@ -28,86 +31,164 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 const PROBE: ReadBlob =
     ReadBlob { id: BlobId::List { round: Round(u64::MAX), hash: Digest([0; 32]) }, searches_operator: false };
 
+/// The way from this worker to another.
+type Link = (Side, WorkerId);
+
 #[derive(Default)]
 pub(super) struct Reachability {
-    /// The first and the last of the consecutive failures to connect to each worker.
-    failure_times: HashMap<WorkerId, (Instant, Instant)>,
-    /// When a worker last answered a call.
-    answer_time: Option<Instant>,
+    /// The start of the first and the end of the last of the consecutive failures to connect over each link.
+    failure_times: Mutex<HashMap<Link, (Instant, Instant)>>,
+    /// When a worker of this operator last answered a call.
+    answer_time: Mutex<Option<Instant>>,
 }
 
 impl Reachability {
-    /// Records the end of a call from `start_time` to the worker `id`, and returns whether to report it as unreachable.
-    /// A worker that reaches nobody reports nobody, because the fault is then its own.
-    pub(super) fn record_result(&mut self, id: WorkerId, start_time: Instant, error: Option<&RpcError>) -> bool {
+    /// Records the end of a call over `link` that began at `start_time`.
+    pub(super) fn record_result(&self, link: Link, start_time: Instant, error: Option<&RpcError>) {
         let now = Instant::now();
-        if is_answered(error) {
-            self.answer_time = Some(now);
+        if link.0 == Side::Own && matches!(error, None | Some(RpcError::Failed(_))) {
+            *self.answer_time.lock() = Some(now);
         }
-        let earlier = self.failure_times.remove(&id).filter(|(_, last_time)| start_time - *last_time < MAX_FAILURE_GAP);
-        if !matches!(error, Some(RpcError::NotSent(_))) {
-            return false;
+        let mut failure_times = self.failure_times.lock();
+        match error {
+            Some(RpcError::NotSent(_)) => failure_times.entry(link).or_insert((start_time, now)).1 = now,
+            _ => _ = failure_times.remove(&link),
         }
-        let first_time = earlier.map_or(start_time, |(first_time, _)| first_time);
-        let is_due = now - first_time >= UNREACHABLE_DELAY;
-        self.failure_times.insert(id, (if is_due { now } else { first_time }, now));
-        is_due && self.answer_time.is_some_and(|time| now - time < UNREACHABLE_DELAY)
+    }
+
+    pub(super) fn is_broken(&self, link: Link) -> bool {
+        self.has_failed_for(link, BROKEN_DELAY)
+    }
+
+    pub(super) fn clear_failures(&self) {
+        self.failure_times.lock().clear();
+    }
+
+    fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
+        self.failure_times.lock().get(&link).is_some_and(|&(first_time, last_time)| last_time - first_time >= duration)
+    }
+
+    /// Returns the links whose last call failed to connect, and forgets those that do not satisfy `is_current`.
+    fn retain_failures(&self, is_current: impl Fn(Link) -> bool) -> HashSet<Link> {
+        let mut failure_times = self.failure_times.lock();
+        failure_times.retain(|link, _| is_current(*link));
+        failure_times.keys().copied().collect()
+    }
+
+    /// A worker that reaches no other worker of its operator reports none, because the fault is then its own.
+    fn is_reportable(&self, id: WorkerId) -> bool {
+        self.has_failed_for((Side::Own, id), UNREACHABLE_DELAY)
+            && self.answer_time.lock().is_some_and(|time| time.elapsed() < UNREACHABLE_DELAY)
     }
 }
 
 impl Worker {
     /// Calls a few other workers for good. Without this, an operator that gets no uploads makes too few calls to find an
-    /// isolated worker, and a reduce that needs that worker never ends.
+    /// isolated worker, and no call would show that a broken link has been repaired.
     pub(super) async fn run_probes(self: Arc<Self>) -> Result<()> {
+        let mut logged_reports = Vec::new();
         loop {
             sleep(PROBE_INTERVAL).await;
-            let directory = self.view.get_directory(Side::Own);
-            let (head, tail) =
-                directory.members.split_at(directory.members.partition_point(|member| member.id < self.id));
-            let targets = tail.iter().chain(head).filter(|member| member.id != self.id).take(PROBED_WORKER_COUNT);
-            join_all(targets.map(|member| self.probe_worker(Side::Own, member.id))).await;
+            let probe = |(side, id)| self.call_worker(side, id, PROBE, PROBE_TIMEOUT);
+            join_all(self.list_probed_links().into_iter().map(probe)).await;
+            let reports = self.list_reports();
+            for (event, subject) in &reports {
+                if !logged_reports.iter().any(|(logged, _)| logged == event) {
+                    tracing::warn!("reporting that {subject} is unreachable");
+                }
+                self.events.push(event.clone(), true);
+            }
+            logged_reports = reports;
         }
     }
 
-    /// Returns whether the worker `id` answers a call.
-    pub(super) async fn probe_worker(&self, side: Side, id: WorkerId) -> bool {
-        is_answered(self.call_worker(side, id, PROBE, PROBE_TIMEOUT).await.as_ref().err())
+    /// Refuses a request at once if it could only wait for a connection to the other operator.
+    pub(super) fn check_peer_links(&self) -> Result<(), Failure> {
+        if self.have_peer_links_failed_for(BROKEN_DELAY) {
+            return Err(Failure::new(ErrorCode::Unavailable, "this worker cannot connect to the other operator"));
+        }
+        Ok(())
     }
-}
 
-fn is_answered(error: Option<&RpcError>) -> bool {
-    matches!(error, None | Some(RpcError::Failed(_)))
+    fn have_peer_links_failed_for(&self, duration: Duration) -> bool {
+        let neighbors = self.list_neighbors(Side::Peer, |_| true);
+        let has_failed = |info: &WorkerInfo| self.reachability.has_failed_for((Side::Peer, info.get_id()), duration);
+        !neighbors.is_empty() && neighbors.iter().all(has_failed)
+    }
+
+    /// Returns the links that have failed, those to the next few workers, and one to the other operator. After a failure
+    /// to connect to the other operator, it returns the links to all neighbors there.
+    fn list_probed_links(&self) -> HashSet<Link> {
+        let mut links =
+            self.reachability.retain_failures(|(side, id)| self.view.get_directory(side).get_member(id).is_some());
+        let directory = self.view.get_directory(Side::Own);
+        let successors =
+            directory.rotate_members(directory.locate_member(self.id)).filter(|member| member.id != self.id);
+        links.extend(successors.take(PROBED_WORKER_COUNT).map(|member| (Side::Own, member.id)));
+        let peer_count = if links.iter().any(|(side, _)| *side == Side::Peer) { usize::MAX } else { 1 };
+        let peers = self.list_neighbors(Side::Peer, |_| true);
+        links.extend(peers.iter().take(peer_count).map(|info| (Side::Peer, info.get_id())));
+        links
+    }
+
+    /// Returns the event of each lasting failure, with a description of what is unreachable.
+    fn list_reports(&self) -> Vec<(Event, String)> {
+        let directory = self.view.get_directory(Side::Own);
+        let unreachable = directory.members.iter().filter(|member| self.reachability.is_reportable(member.id));
+        let mut reports: Vec<_> = unreachable
+            .map(|member| (Event::Unreachable(member.id), format!("the worker {}", member.info.address)))
+            .collect();
+        if !self.view.has_outage() && self.have_peer_links_failed_for(UNREACHABLE_DELAY) {
+            reports.push((Event::PeerUnreachable, "the other operator".into()));
+        }
+        reports
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const TARGET: Link = (Side::Own, WorkerId(2));
+    const NOT_SENT: RpcError = RpcError::NotSent(String::new());
+
     #[tokio::test(start_paused = true)]
-    async fn only_a_worker_that_reaches_another_reports_a_third() {
-        let (mut reachability, error) = (Reachability::default(), RpcError::NotSent(String::new()));
-        for reaches_another in [false, true, false] {
+    async fn only_a_worker_that_reaches_another_of_its_operator_reports_a_third() {
+        let reachability = Reachability::default();
+        for (answering_side, expected) in [(Side::Peer, false), (Side::Own, true), (Side::Peer, false)] {
             let start_time = Instant::now();
             sleep(UNREACHABLE_DELAY).await;
-            if reaches_another {
-                reachability.record_result(WorkerId(1), start_time, None);
-            }
-            assert_eq!(reachability.record_result(WorkerId(2), start_time, Some(&error)), reaches_another);
+            reachability.record_result((answering_side, WorkerId(1)), start_time, None);
+            reachability.record_result(TARGET, start_time, Some(&NOT_SENT));
+            assert_eq!(reachability.is_reportable(TARGET.1), expected);
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_an_unbroken_series_of_connection_failures_is_reported() {
-        let (mut reachability, error) = (Reachability::default(), RpcError::NotSent(String::new()));
-        // Each step is the seconds since the last call, whether the call connects, and whether a report is expected.
-        let steps = [(0, false, false), (60, false, false), (6, false, false), (1, true, false), (6, false, false)];
-        let series = [(6, false, false), (6, false, true), (6, false, false), (6, false, true)];
-        for (index, (seconds, is_connected, expected)) in steps.into_iter().chain(series).enumerate() {
+    async fn consecutive_connection_failures_break_a_link_and_are_then_reported() {
+        let reachability = Reachability::default();
+        // Each step is the seconds since the last call, whether the call connects, and the expected two verdicts.
+        let interrupted = [(0, false, [false, false]), (6, false, [true, false]), (1, true, [false, false])];
+        let lasting = [(6, false, [false, false]), (4, false, [false, false]), (6, false, [true, true])];
+        for (index, (seconds, is_connected, expected)) in interrupted.into_iter().chain(lasting).enumerate() {
             sleep(Duration::from_secs(seconds)).await;
-            reachability.record_result(WorkerId(1), Instant::now(), None);
-            let is_reported =
-                reachability.record_result(WorkerId(2), Instant::now(), (!is_connected).then_some(&error));
-            assert_eq!(is_reported, expected, "step {index}");
+            reachability.record_result((Side::Own, WorkerId(1)), Instant::now(), None);
+            reachability.record_result(TARGET, Instant::now(), (!is_connected).then_some(&NOT_SENT));
+            assert_eq!(
+                [reachability.is_broken(TARGET), reachability.is_reportable(TARGET.1)],
+                expected,
+                "step {index}"
+            );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_refused_connection_does_not_break_a_link_later() {
+        let reachability = Reachability::default();
+        reachability.record_result(TARGET, Instant::now(), Some(&NOT_SENT));
+        sleep(UNREACHABLE_DELAY).await;
+        assert!(!reachability.is_broken(TARGET));
+        assert_eq!(reachability.retain_failures(|_| true), HashSet::from([TARGET]));
+        assert!(reachability.retain_failures(|_| false).is_empty());
     }
 }

@@ -1,7 +1,8 @@
 //! Sums the accumulators of a sealed round, one shard at a time.
 //!
 //! Workers form groups of about the square root of their number. A shard's owner asks one member of each
-//! group for the group's sum. Whatever the plan, a total is used only if its tally matches the co-signed list.
+//! group for the group's sum. Any worker can sum any accumulators, so a broken link is bypassed through a third.
+//! Whatever the plan, a total is used only if its tally matches the co-signed list.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::Row;
-use duet_ledger::{Directory, Plan, WorkerId};
+use duet_ledger::{Directory, Plan, WorkerId, WorkerInfo};
 use duet_protocol::{Payload, Round};
 use duet_transport::Side;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -79,7 +80,11 @@ impl Worker {
 
     pub(super) async fn handle_sum_accumulators(self: Arc<Self>, request: SumAccumulators) -> Result<PartialSum> {
         let SumAccumulators { round, shard_index, members } = request;
-        self.sum_group(round, shard_index, &members).await
+        match members[..] {
+            // The request may itself be a detour, and a second one could lead in a circle.
+            [member] => self.read_accumulator(round, shard_index, member).await,
+            _ => self.sum_group(round, shard_index, &members).await,
+        }
     }
 
     /// Returns this operator's total for one shard, or `None` while the primary has sent no plan for `round`. It sends
@@ -111,7 +116,7 @@ impl Worker {
             if relay == self.id {
                 return self.sum_group(round, shard_index, &members).await;
             }
-            Ok(self.call_worker(Side::Own, relay, SumAccumulators { round, shard_index, members }, SUM_TIMEOUT).await?)
+            self.request_sum(self.find_detour(relay).unwrap_or(relay), round, shard_index, members).await
         };
         let total = add_sums(groups.into_iter().map(sum_group).collect()).await?;
         ensure!(
@@ -124,17 +129,40 @@ impl Worker {
     }
 
     async fn sum_group(&self, round: Round, shard_index: u32, members: &[WorkerId]) -> Result<PartialSum> {
-        let rows = self.deployment.get_parameters().get_shard_rows(shard_index);
-        let read_member = async |member: WorkerId| {
-            if member == self.id {
-                return self.accumulators.read_rows(round, rows.clone());
-            }
-            let byte_count = READ_BUDGET_BYTES.min(rows.len() * size_of::<Row>());
-            let _permit = self.totals.read_budget.acquire_many(byte_count as u32).await?;
-            let request = SumAccumulators { round, shard_index, members: vec![member] };
-            Ok(self.call_worker(Side::Own, member, request, SUM_TIMEOUT).await?)
+        let read_member = async |member: WorkerId| match self.find_detour(member) {
+            // Only the last hop takes from a read budget, so two workers never wait for each other's.
+            Some(detour) => self.request_sum(detour, round, shard_index, vec![member]).await,
+            None => self.read_accumulator(round, shard_index, member).await,
         };
         add_sums(members.iter().copied().map(read_member).collect()).await
+    }
+
+    async fn read_accumulator(&self, round: Round, shard_index: u32, member: WorkerId) -> Result<PartialSum> {
+        let rows = self.deployment.get_parameters().get_shard_rows(shard_index);
+        if member == self.id {
+            return self.accumulators.read_rows(round, rows);
+        }
+        let byte_count = READ_BUDGET_BYTES.min(rows.len() * size_of::<Row>());
+        let _permit = self.totals.read_budget.acquire_many(byte_count as u32).await?;
+        self.request_sum(member, round, shard_index, vec![member]).await
+    }
+
+    async fn request_sum(
+        &self,
+        callee: WorkerId,
+        round: Round,
+        shard_index: u32,
+        members: Vec<WorkerId>,
+    ) -> Result<PartialSum> {
+        Ok(self.call_worker(Side::Own, callee, SumAccumulators { round, shard_index, members }, SUM_TIMEOUT).await?)
+    }
+
+    /// Returns the worker to ask instead of `target`, if the link to `target` is broken.
+    fn find_detour(&self, target: WorkerId) -> Option<WorkerId> {
+        if !self.reachability.is_broken((Side::Own, target)) {
+            return None;
+        }
+        self.list_neighbors(Side::Own, |member| member.id != target).first().map(WorkerInfo::get_id)
     }
 
     /// In the differential-privacy mode, adds noise that depends only on the operator's secret, the round and the shard.
@@ -160,7 +188,7 @@ fn list_groups(
 ) -> Vec<(WorkerId, Vec<WorkerId>)> {
     let group_size = get_group_size(directory.members.len());
     let locate = |id: WorkerId| {
-        let index = directory.members.partition_point(|member| member.id < id);
+        let index = directory.locate_member(id);
         (index / group_size, index % group_size)
     };
     let (own_group, own_position) = locate(owner);

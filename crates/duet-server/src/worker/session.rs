@@ -48,7 +48,11 @@ impl Worker {
                     };
                     error
                 }
-                Err(error) => error,
+                Err(error) => {
+                    // An excluded worker must not return with reports that are due before the others' reports of it.
+                    self.reachability.clear_failures();
+                    error
+                }
             };
             if error.to_string() != logged_error {
                 tracing::warn!(%error, "has no session with the primary");

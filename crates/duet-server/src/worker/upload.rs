@@ -48,6 +48,7 @@ impl Worker {
             return Err(create_unknown_version_failure(base_version));
         }
         self.check_space()?;
+        self.check_peer_links()?;
         self.upload_queue.process_request(request, token).await
     }
 
