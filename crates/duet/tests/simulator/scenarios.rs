@@ -21,6 +21,7 @@ macro_rules! test_scenarios {
 
 test_scenarios! {
     both_operators_killed,
+    broken_links,
     corrupt_files,
     cross_operator_links,
     every_phase,
