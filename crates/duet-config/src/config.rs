@@ -206,6 +206,7 @@ max_round_size = 30000
             ("511a\"", "511a\",\n\"REPLACE_WITH_THE_KEY\"", "token_issuers[1]: expected an Ed25519 public key"),
             ("catalog_rows = 1000", "catalog_rows = 0", "catalog_rows=0"),
             ("catalog_rows = 1000", "catalog_rows = 1000\nrows = 1", "unknown field `rows`"),
+            ("[policy]", "initial_model_hash = \"12ab\"\n[policy]", "expected 64 hex digits"),
             ("min_round_size = 20000", "min_round_size = 2", "parameters.min_round_size is 2"),
             ("[policy]", "[policy]\ncopy_count = 1", "policy.copy_count is 1"),
             ("[policy]", "[policy]\ncopies = 2", "unknown field `copies`"),

@@ -6,13 +6,27 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+/// Like [`hex::deserialize`], with an error that names the expected form.
+pub(crate) fn deserialize_hex<'de, D: serde::Deserializer<'de>, const LENGTH: usize>(
+    deserializer: D,
+) -> Result<[u8; LENGTH], D::Error>
+where
+    [u8; LENGTH]: hex::FromHex<Error = hex::FromHexError>,
+{
+    hex::deserialize(deserializer)
+        .map_err(|error| serde::de::Error::custom(format!("expected {} hex digits: {error}", 2 * LENGTH)))
+}
+
 /// Defines a public byte string of fixed length.
 macro_rules! define_bytes {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(
+            #[serde(serialize_with = "hex::serialize", deserialize_with = "crate::ids::deserialize_hex")]
+            pub [u8; $length],
+        );
 
         impl Default for $name {
             fn default() -> Self {
