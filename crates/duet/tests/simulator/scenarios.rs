@@ -39,6 +39,7 @@ test_scenarios! {
     round_exceeds_disk,
     smallest,
     three_disks_lost,
+    two_stage_links,
     unreliable_phones,
 }
 
