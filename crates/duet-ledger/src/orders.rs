@@ -79,10 +79,9 @@ pub enum Event {
     EvaluationFailed(Round, u32),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
-    /// The worker has been unable to connect to this other worker of its operator for a long time.
+    /// The worker has long been unable to connect to this worker of its operator. If it names itself, it has been unable
+    /// to connect to all of its neighbors in the other operator.
     Unreachable(WorkerId),
-    /// The worker has been unable to connect to any of its neighbors in the other operator for a long time.
-    PeerUnreachable,
 }
 
 /// An instruction to a worker.

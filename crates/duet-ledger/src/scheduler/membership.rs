@@ -13,7 +13,7 @@ const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
 /// A reduce waits for its slowest member, which must send a whole accumulator however little it has evaluated. So a
 /// worker that is this many times slower than the median is put on standby, where it gets no work.
 const STANDBY_SLOWDOWN: u32 = 3;
-/// At most one worker in this many is on standby, which costs at most 2% of the operator's speed.
+/// At most one worker in this many is on standby for its speed, which costs at most 2% of the operator's speed.
 const WORKERS_PER_STANDBY: usize = 16;
 /// Every worker of both operators downloads a changed directory, so weights alone change it this rarely.
 const WEIGHT_INTERVAL: Duration = Duration::from_secs(5);
@@ -137,7 +137,7 @@ impl Membership {
         }
         let median_rate = self.get_median_rate();
         let standby_ids =
-            [self.list_slow_workers(median_rate), self.list_disconnected_workers(now, copy_count)].concat();
+            [self.list_slow_workers(median_rate), self.list_workers_without_peer(now, copy_count)].concat();
         let get_member = |(&id, worker): (&WorkerId, &Worker)| {
             let previous_weight =
                 self.directory.get_member(id).map(|member| member.weight).filter(|weight| *weight > 0);
@@ -158,11 +158,11 @@ impl Membership {
     }
 
     /// Returns the workers that cannot connect to the other operator, or none if the others are too few to do their work.
-    fn list_disconnected_workers(&self, now: Duration, copy_count: usize) -> Vec<WorkerId> {
+    fn list_workers_without_peer(&self, now: Duration, copy_count: usize) -> Vec<WorkerId> {
         let workers = self.workers.iter().filter(|(_, worker)| !worker.is_draining);
-        let is_disconnected =
+        let has_peer_failure =
             |worker: &Worker| worker.peer_failure_time.is_some_and(|time| now < time + REPORT_LIFETIME);
-        let ids: Vec<_> = workers.clone().filter(|(_, worker)| is_disconnected(worker)).map(|(&id, _)| id).collect();
+        let ids: Vec<_> = workers.clone().filter(|(_, worker)| has_peer_failure(worker)).map(|(&id, _)| id).collect();
         if workers.count() - ids.len() >= copy_count.max(ids.len()) { ids } else { Vec::new() }
     }
 

@@ -109,12 +109,13 @@ impl Scheduler {
     pub fn handle_registration(&mut self, now: Duration, chain: &Chain, registration: Registration) -> Admission {
         let Registration { session: Session { worker: id, nonce }, info, load, blobs, accumulators } = registration;
         self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
-        let is_draining = self.membership.workers.get(&id).is_some_and(|worker| worker.is_draining);
+        let mut worker = Worker::new(now, nonce, info, load, self.broadcasts.clone());
+        if let Some(earlier) = self.membership.workers.get(&id) {
+            (worker.is_draining, worker.peer_failure_time) = (earlier.is_draining, earlier.peer_failure_time);
+        }
         if self.remove_worker(now, id).is_none() {
             self.join_time = now;
         }
-        let mut worker = Worker::new(now, nonce, info, load, self.broadcasts.clone());
-        worker.is_draining = is_draining;
         self.membership.workers.insert(id, worker);
         blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
         let discarded =
@@ -146,16 +147,13 @@ impl Scheduler {
                 Event::TaskEnded(task) => {
                     _ = self.membership.workers.entry(id).and_modify(|worker| _ = worker.tasks.remove(&task))
                 }
+                Event::Unreachable(target) if target == id => {
+                    _ = self.membership.workers.entry(id).and_modify(|worker| worker.peer_failure_time = Some(now))
+                }
                 Event::Unreachable(target) => {
-                    if target != id
-                        && self.membership.workers.contains_key(&target)
-                        && self.isolation.handle_report(now, id, target)
-                    {
+                    if self.membership.workers.contains_key(&target) && self.isolation.handle_report(now, id, target) {
                         self.remove_worker(now, target);
                     }
-                }
-                Event::PeerUnreachable => {
-                    _ = self.membership.workers.entry(id).and_modify(|worker| worker.peer_failure_time = Some(now))
                 }
             }
         }

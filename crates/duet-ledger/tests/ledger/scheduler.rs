@@ -421,7 +421,9 @@ fn workers_that_cannot_reach_the_other_operator_are_on_standby_while_the_others_
     for (worker_count, reporter_count, expected) in [(6, 3, 3), (6, 4, 6), (3, 1, 2), (2, 1, 2)] {
         let mut harness = Harness::new(2);
         (0..worker_count).for_each(|number| _ = harness.add_holder(number, &[]));
-        (0..reporter_count).for_each(|number| harness.report_events(number, vec![Event::PeerUnreachable]));
+        for number in 0..reporter_count {
+            harness.report_events(number, vec![Event::Unreachable(create_registration(number).session.worker)]);
+        }
         harness.run_for(SETTLING_MS);
         assert_eq!(
             harness.scheduler.get_directory().list_active().len(),

@@ -12,12 +12,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Worker;
 use super::compute::Priority;
-use super::reachability::UNREACHABLE_DELAY;
 use super::reduce::{SUM_TIMEOUT, combine_lanes};
+use crate::Failure;
 use crate::api::GetTotal;
 
 /// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds the time in which the primary times out a dead worker, and that in which a link is found to be broken.
+const SUM_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
@@ -46,6 +48,11 @@ impl Worker {
 
     /// Returns the preceding version's shard plus the leader's total minus the helper's.
     async fn add_round(self: &Arc<Self>, round: Round, index: u32, base_hash: Digest) -> Result<Vec<u8>> {
+        // Without the other operator's total this one's would be computed in vain. The delay paces the reassignments.
+        if self.check_peer_access().is_err() {
+            sleep(OWNER_TIMEOUT).await;
+            self.check_peer_access()?;
+        }
         let version = round.get_input_version();
         let load_base = async {
             match self.models.get_exact(version) {
@@ -65,7 +72,7 @@ impl Worker {
         Ok(shard)
     }
 
-    /// Fails after [`UNREACHABLE_DELAY`] of failures under one plan. The loss of a member changes the plan sooner, so the
+    /// Fails after [`SUM_RETRY_TIMEOUT`] of failures under one plan. The loss of a member changes the plan sooner, so the
     /// cause is then likely this worker or one of its relays, which another owner of the shard does not need.
     async fn get_own_total(self: &Arc<Self>, round: Round, index: u32) -> Result<Payload> {
         let mut plan = self.view.plan.subscribe();
@@ -78,21 +85,21 @@ impl Worker {
             };
             if timeout(SUM_RETRY_DELAY, plan.changed()).await.is_ok() {
                 plan_time = Instant::now();
-            } else if plan_time.elapsed() >= UNREACHABLE_DELAY {
+            } else if plan_time.elapsed() >= SUM_RETRY_TIMEOUT {
                 return Err(error);
             }
             tracing::info!(%round, index, error = format!("{error:#}"), "retrying a sum");
         }
     }
 
-    /// Waits for the other operator for as long as it takes: nothing is published from one side alone. It fails
-    /// only if this worker cannot reach that operator while its primary can, so that another worker gets the shard.
+    /// Waits for the other operator for as long as it takes: nothing is published from one side alone.
     async fn request_peer_total(&self, round: Round, shard_index: u32) -> Result<Payload> {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
         let (mut attempt, mut attempt_time) = (0, Instant::now());
         loop {
             let result = match self.find_peer_owner(shard_index, attempt) {
-                Some(owner) => {
+                Some((owner_attempt, owner)) => {
+                    attempt = owner_attempt;
                     self.call_worker(Side::Peer, owner, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
                 }
                 None => Err(RpcError::NotSent("the other operator has no reachable workers".into())),
@@ -101,11 +108,9 @@ impl Worker {
                 Ok(Some(total)) => return Ok(total),
                 Ok(None) => attempt_time = Instant::now(),
                 Err(error) => {
-                    tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
                     if attempt_time.elapsed() >= OWNER_TIMEOUT {
-                        if !self.view.has_outage() {
-                            self.check_peer_links()?;
-                        }
+                        tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
+                        self.check_peer_access()?;
                         (attempt, attempt_time) = (attempt + 1, Instant::now());
                     }
                     sleep(PEER_RETRY_DELAY).await;
@@ -114,11 +119,16 @@ impl Worker {
         }
     }
 
-    /// Returns the other operator's first owner of a shard, from `first_attempt` on, whose link is not broken.
-    fn find_peer_owner(&self, shard_index: u32, first_attempt: u32) -> Option<WorkerId> {
+    /// Fails if this worker cannot reach the other operator while its primary can, so that another gets the shard.
+    fn check_peer_access(&self) -> Result<(), Failure> {
+        if self.view.has_outage() { Ok(()) } else { self.check_peer_links() }
+    }
+
+    /// Returns the first attempt, from `first_attempt` on, whose owner in the other operator has no broken link.
+    fn find_peer_owner(&self, shard_index: u32, first_attempt: u32) -> Option<(u32, WorkerId)> {
         let directory = self.view.get_directory(Side::Peer);
-        let attempts = (first_attempt..).take(directory.members.len());
-        let mut owners = attempts.filter_map(|attempt| Some(directory.get_shard_owner(shard_index, attempt)?.id));
-        owners.find(|owner| !self.reachability.is_broken((Side::Peer, *owner)))
+        let get_owner = |attempt| Some((attempt, directory.get_shard_owner(shard_index, attempt)?.id));
+        let mut owners = (first_attempt..).take(directory.members.len()).filter_map(get_owner);
+        owners.find(|(_, owner)| !self.reachability.is_broken((Side::Peer, *owner)))
     }
 }

@@ -11,6 +11,7 @@ use duet_protocol::{Digest, Round};
 use duet_transport::{RpcError, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
@@ -20,18 +21,20 @@ use crate::api::ReadBlob;
 /// A link is broken once connections have failed for this long. By then the primary has timed out a dead worker.
 const BROKEN_DELAY: Duration = Duration::from_secs(5);
 /// A failure that has lasted this long is reported.
-pub(super) const UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
+const REPORT_DELAY: Duration = Duration::from_secs(10);
 /// Each worker probes this many of those after it in the directory. Of two adjacent workers that are both isolated, the
 /// first then has three reporters and the second two.
 const PROBED_WORKER_COUNT: usize = 3;
+/// In a long outage the links to all of the other operator's workers fail, so only this many of those are probed at once.
+const MAX_PROBED_PEER_FAILURES: usize = 16;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Exceeds the timeout of a connection attempt, and bounds the age of the other probes' answers below [`UNREACHABLE_DELAY`].
+/// Exceeds the timeout of a connection attempt, and bounds the age of the other probes' answers below [`REPORT_DELAY`].
 const PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A read of a blob that cannot exist. It costs one lookup, and unlike a ping it uses the connection that a reduce needs.
 const PROBE: ReadBlob =
     ReadBlob { id: BlobId::List { round: Round(u64::MAX), hash: Digest([0; 32]) }, searches_operator: false };
 
-/// The way from this worker to another.
+/// Names the connection from this worker to another.
 type Link = (Side, WorkerId);
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub(super) struct Reachability {
     failure_times: Mutex<HashMap<Link, (Instant, Instant)>>,
     /// When a worker of this operator last answered a call.
     answer_time: Mutex<Option<Instant>>,
+    /// When [`Self::postpone_reports`] was last called.
+    postponement_time: Mutex<Option<Instant>>,
 }
 
 impl Reachability {
@@ -60,8 +65,9 @@ impl Reachability {
         self.has_failed_for(link, BROKEN_DELAY)
     }
 
-    pub(super) fn clear_failures(&self) {
-        self.failure_times.lock().clear();
+    /// Reports no worker of this operator for twice [`REPORT_DELAY`], in which the others can report this one.
+    pub(super) fn postpone_reports(&self) {
+        *self.postponement_time.lock() = Some(Instant::now());
     }
 
     fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
@@ -77,13 +83,14 @@ impl Reachability {
 
     /// A worker that reaches no other worker of its operator reports none, because the fault is then its own.
     fn is_reportable(&self, id: WorkerId) -> bool {
-        self.has_failed_for((Side::Own, id), UNREACHABLE_DELAY)
-            && self.answer_time.lock().is_some_and(|time| time.elapsed() < UNREACHABLE_DELAY)
+        self.has_failed_for((Side::Own, id), REPORT_DELAY)
+            && self.answer_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
+            && self.postponement_time.lock().is_none_or(|time| time.elapsed() >= 2 * REPORT_DELAY)
     }
 }
 
 impl Worker {
-    /// Calls a few other workers for good. Without this, an operator that gets no uploads makes too few calls to find an
+    /// Calls a few other workers periodically. Without this, an operator that gets no uploads makes too few calls to find an
     /// isolated worker, and no call would show that a broken link has been repaired.
     pub(super) async fn run_probes(self: Arc<Self>) -> Result<()> {
         let mut logged_reports = Vec::new();
@@ -119,13 +126,16 @@ impl Worker {
     /// Returns the links that have failed, those to the next few workers, and one to the other operator. After a failure
     /// to connect to the other operator, it returns the links to all neighbors there.
     fn list_probed_links(&self) -> HashSet<Link> {
-        let mut links =
+        let failures =
             self.reachability.retain_failures(|(side, id)| self.view.get_directory(side).get_member(id).is_some());
+        let (mut links, peer_failures): (HashSet<Link>, HashSet<Link>) =
+            failures.into_iter().partition(|(side, _)| *side == Side::Own);
         let directory = self.view.get_directory(Side::Own);
         let successors =
             directory.rotate_members(directory.locate_member(self.id)).filter(|member| member.id != self.id);
         links.extend(successors.take(PROBED_WORKER_COUNT).map(|member| (Side::Own, member.id)));
-        let peer_count = if links.iter().any(|(side, _)| *side == Side::Peer) { usize::MAX } else { 1 };
+        let peer_count = if peer_failures.is_empty() { 1 } else { usize::MAX };
+        links.extend(peer_failures.into_iter().sample(&mut rand::rng(), MAX_PROBED_PEER_FAILURES));
         let peers = self.list_neighbors(Side::Peer, |_| true);
         links.extend(peers.iter().take(peer_count).map(|info| (Side::Peer, info.get_id())));
         links
@@ -138,8 +148,8 @@ impl Worker {
         let mut reports: Vec<_> = unreachable
             .map(|member| (Event::Unreachable(member.id), format!("the worker {}", member.info.address)))
             .collect();
-        if !self.view.has_outage() && self.have_peer_links_failed_for(UNREACHABLE_DELAY) {
-            reports.push((Event::PeerUnreachable, "the other operator".into()));
+        if !self.view.has_outage() && self.have_peer_links_failed_for(REPORT_DELAY) {
+            reports.push((Event::Unreachable(self.id), "the other operator".into()));
         }
         reports
     }
@@ -157,7 +167,7 @@ mod tests {
         let reachability = Reachability::default();
         for (answering_side, expected) in [(Side::Peer, false), (Side::Own, true), (Side::Peer, false)] {
             let start_time = Instant::now();
-            sleep(UNREACHABLE_DELAY).await;
+            sleep(REPORT_DELAY).await;
             reachability.record_result((answering_side, WorkerId(1)), start_time, None);
             reachability.record_result(TARGET, start_time, Some(&NOT_SENT));
             assert_eq!(reachability.is_reportable(TARGET.1), expected);
@@ -183,10 +193,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_postponement_delays_reports_and_keeps_links_broken() {
+        let reachability = Reachability::default();
+        reachability.postpone_reports();
+        for expected in [false, true] {
+            let start_time = Instant::now();
+            sleep(REPORT_DELAY).await;
+            reachability.record_result((Side::Own, WorkerId(1)), start_time, None);
+            reachability.record_result(TARGET, start_time, Some(&NOT_SENT));
+            assert_eq!([reachability.is_broken(TARGET), reachability.is_reportable(TARGET.1)], [true, expected]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn one_refused_connection_does_not_break_a_link_later() {
         let reachability = Reachability::default();
         reachability.record_result(TARGET, Instant::now(), Some(&NOT_SENT));
-        sleep(UNREACHABLE_DELAY).await;
+        sleep(REPORT_DELAY).await;
         assert!(!reachability.is_broken(TARGET));
         assert_eq!(reachability.retain_failures(|_| true), HashSet::from([TARGET]));
         assert!(reachability.retain_failures(|_| false).is_empty());

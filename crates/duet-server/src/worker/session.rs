@@ -49,8 +49,10 @@ impl Worker {
                     error
                 }
                 Err(error) => {
-                    // An excluded worker must not return with reports that are due before the others' reports of it.
-                    self.reachability.clear_failures();
+                    // An excluded worker would otherwise return with reports of the healthy ones already due.
+                    if matches!(error, RpcError::Failed(_)) {
+                        self.reachability.postpone_reports();
+                    }
                     error
                 }
             };
