@@ -114,6 +114,8 @@ define_methods! {
     Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
     /// Shows that this worker is alive.
     Worker Ping {} -> (), callers: [WORKER];
+    /// Returns whether `target` answers this worker. It is bulk so that it uses the connection that a detour needs.
+    Worker CheckLink { target: WorkerId } -> bool, callers: [WORKER], bulk: true;
     /// Helper: checks and durably stores a segment. `tokens` and `openings` have one element for each upload.
     Worker RelaySegment { segment: Payload, tokens: Vec<String>, openings: Vec<CheckOpening> }
         -> Result<RelayReply, Failure>, callers: [PEER_WORKER], bulk: true;

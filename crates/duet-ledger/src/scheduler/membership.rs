@@ -15,6 +15,9 @@ const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
 const STANDBY_SLOWDOWN: u32 = 3;
 /// At most one worker in this many is on standby for its speed, which costs at most 2% of the operator's speed.
 const WORKERS_PER_STANDBY: usize = 16;
+/// At most this many workers without a link to the other operator are on standby for each active one. Otherwise the first
+/// few workers to recover from a general partition would get all the work.
+const MAX_STANDBY_RATIO: usize = 3;
 /// Every worker of both operators downloads a changed directory, so weights alone change it this rarely.
 const WEIGHT_INTERVAL: Duration = Duration::from_secs(5);
 /// The bytes of one change grow with the square of the number of workers: 25 MB for 400, which the gateways send.
@@ -163,7 +166,7 @@ impl Membership {
         let has_peer_failure =
             |worker: &Worker| worker.peer_failure_time.is_some_and(|time| now < time + REPORT_LIFETIME);
         let ids: Vec<_> = workers.clone().filter(|(_, worker)| has_peer_failure(worker)).map(|(&id, _)| id).collect();
-        if workers.count() - ids.len() >= copy_count.max(ids.len()) { ids } else { Vec::new() }
+        if workers.count() - ids.len() >= copy_count.max(ids.len() / MAX_STANDBY_RATIO) { ids } else { Vec::new() }
     }
 
     /// A worker forgets a rate that it has not measured for some minutes, which ends its standby.

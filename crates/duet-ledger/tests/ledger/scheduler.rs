@@ -418,7 +418,7 @@ fn the_slowest_workers_are_on_standby_until_they_forget_their_rates() {
 #[test]
 fn workers_that_cannot_reach_the_other_operator_are_on_standby_while_the_others_suffice() {
     // Each case is the number of workers, the number that report, and the expected number of active workers.
-    for (worker_count, reporter_count, expected) in [(6, 3, 3), (6, 4, 6), (3, 1, 2), (2, 1, 2)] {
+    for (worker_count, reporter_count, expected) in [(6, 4, 2), (6, 5, 6), (12, 9, 3), (12, 10, 12), (2, 1, 2)] {
         let mut harness = Harness::new(2);
         (0..worker_count).for_each(|number| _ = harness.add_holder(number, &[]));
         for number in 0..reporter_count {

@@ -82,10 +82,8 @@ impl Worker {
             let search = async {
                 let holders = self.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
                 let request = SearchList { round, list_hash: record.list.hash, upload_id };
-                anyhow::Ok(
-                    self.call_worker(Side::Own, holders.first().copied().unwrap_or(self.id), request, QUERY_TIMEOUT)
-                        .await?,
-                )
+                let holder = holders.into_iter().find(|holder| !self.reachability.is_broken((Side::Own, *holder)));
+                anyhow::Ok(self.call_worker(Side::Own, holder.unwrap_or(self.id), request, QUERY_TIMEOUT).await?)
             };
             if let Some(proof) =
                 search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?

@@ -107,6 +107,7 @@ impl Worker {
     }
 
     async fn read_from_any(&self, id: BlobId, mut holders: Vec<WorkerId>) -> Option<Payload> {
+        holders.retain(|holder| !self.reachability.is_broken((Side::Own, *holder)));
         holders.shuffle(&mut rand::rng());
         for holder in holders {
             let result =

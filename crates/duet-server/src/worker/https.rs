@@ -79,7 +79,11 @@ async fn get_service(State(worker): WorkerState) -> Result<Json<ServiceInfo>, Fa
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;
     let directory = worker.view.get_directory(Side::Own);
-    let members = directory.list_active();
+    let mut members = directory.list_active();
+    // A worker with a full disk refuses uploads, but is better than none for fetches.
+    if members.iter().any(|member| member.has_space) {
+        members.retain(|member| member.has_space);
+    }
     let sample = members.sample(&mut rand::rng(), ENDPOINT_SAMPLE_SIZE);
     let endpoints = sample.map(|member| Endpoint { url: member.info.url.clone(), weight: member.weight }).collect();
     Ok(Json(ServiceInfo {

@@ -18,6 +18,7 @@ mod intake;
 mod keys;
 mod model;
 mod peers;
+mod probes;
 mod reachability;
 mod reduce;
 mod relay;
@@ -157,6 +158,7 @@ impl Worker {
             .route(Self::handle_get_total)
             .merge(self.route(|worker, Forward { call }| async move { Ok(worker.forwarder.forward(call).await) }))
             .merge(self.route(|_, Ping {}| std::future::ready(Ok(()))))
+            .merge(self.route(Self::handle_check_link))
             .merge(self.route(Self::handle_sum_accumulators))
             .merge(self.route(Self::handle_store_blob))
             .merge(self.route(Self::handle_read_blob))

@@ -179,7 +179,8 @@ impl Worker {
         let group = groups.find(|group| group.iter().any(|member| member.id == self.id)).unwrap_or_default();
         let relays: Vec<WorkerId> = group.iter().filter(|member| member.weight > 0).map(|member| member.id).collect();
         let load_with_retry = async |index: u32| {
-            let mut relay = relays.get(index as usize % relays.len().max(1)).copied().filter(|relay| *relay != self.id);
+            let is_usable = |relay: &WorkerId| *relay != self.id && !self.reachability.is_broken((Side::Own, *relay));
+            let mut relay = relays.get(index as usize % relays.len().max(1)).copied().filter(is_usable);
             while let Err(error) = self.load_shard(model, index, relay).await {
                 tracing::warn!(index, error = format!("{error:#}"), "cannot load a shard");
                 if relay.take().is_none() {

@@ -91,8 +91,22 @@ impl Worker {
         neighbors.into_iter().map(|member| member.info.clone()).collect()
     }
 
-    /// Calls the worker `id`, and gives up as soon as its primary has timed it out.
+    /// Calls the worker `id`. It fails at once if the link is broken, and as soon as its primary has timed it out.
     pub(super) async fn call_worker<M: Method>(
+        &self,
+        side: Side,
+        id: WorkerId,
+        request: M,
+        timeout: Duration,
+    ) -> Result<M::Response, RpcError> {
+        if self.reachability.is_broken((side, id)) {
+            return Err(RpcError::NotSent(format!("the link to {id:?} is broken")));
+        }
+        self.attempt_call(side, id, request, timeout).await
+    }
+
+    /// Like [`Self::call_worker`], but also over a broken link.
+    pub(super) async fn attempt_call<M: Method>(
         &self,
         side: Side,
         id: WorkerId,

@@ -1,63 +1,58 @@
-//! Finds the workers that this one cannot connect to. It routes around them, and reports lasting failures to the primary.
+//! What this worker's calls have shown about its links to other workers.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use duet_ledger::{BlobId, Event, WorkerId, WorkerInfo};
-use duet_protocol::http::ErrorCode;
-use duet_protocol::{Digest, Round};
+use duet_ledger::WorkerId;
 use duet_transport::{RpcError, Side};
-use futures::future::join_all;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
-
-use super::Worker;
-use crate::Failure;
-use crate::api::ReadBlob;
+use tokio::time::Instant;
 
 /// A link is broken once connections have failed for this long. By then the primary has timed out a dead worker.
-const BROKEN_DELAY: Duration = Duration::from_secs(5);
+pub(super) const BROKEN_DELAY: Duration = Duration::from_secs(5);
 /// A failure that has lasted this long is reported.
-const REPORT_DELAY: Duration = Duration::from_secs(10);
-/// Each worker probes this many of those after it in the directory. Of two adjacent workers that are both isolated, the
-/// first then has three reporters and the second two.
-const PROBED_WORKER_COUNT: usize = 3;
-/// In a long outage the links to all of the other operator's workers fail, so only this many of those are probed at once.
-const MAX_PROBED_PEER_FAILURES: usize = 16;
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Exceeds the timeout of a connection attempt, and bounds the age of the other probes' answers below [`REPORT_DELAY`].
-const PROBE_TIMEOUT: Duration = Duration::from_secs(7);
-/// A read of a blob that cannot exist. It costs one lookup, and unlike a ping it uses the connection that a reduce needs.
-const PROBE: ReadBlob =
-    ReadBlob { id: BlobId::List { round: Round(u64::MAX), hash: Digest([0; 32]) }, searches_operator: false };
+pub(super) const REPORT_DELAY: Duration = Duration::from_secs(10);
 
 /// Names the connection from this worker to another.
-type Link = (Side, WorkerId);
+pub(super) type Link = (Side, WorkerId);
 
 #[derive(Default)]
 pub(super) struct Reachability {
-    /// The start of the first and the end of the last of the consecutive failures to connect over each link.
-    failure_times: Mutex<HashMap<Link, (Instant, Instant)>>,
+    /// The links whose last call was not answered.
+    failures: Mutex<HashMap<Link, LinkFailure>>,
     /// When a worker of this operator last answered a call.
     answer_time: Mutex<Option<Instant>>,
     /// When [`Self::postpone_reports`] was last called.
     postponement_time: Mutex<Option<Instant>>,
 }
 
+struct LinkFailure {
+    start_time: Instant,
+    /// The time from `start_time` to the last failure to connect.
+    duration: Duration,
+    /// A worker that can connect to the link's target.
+    detour: Option<WorkerId>,
+}
+
 impl Reachability {
     /// Records the end of a call over `link` that began at `start_time`.
     pub(super) fn record_result(&self, link: Link, start_time: Instant, error: Option<&RpcError>) {
         let now = Instant::now();
-        if link.0 == Side::Own && matches!(error, None | Some(RpcError::Failed(_))) {
-            *self.answer_time.lock() = Some(now);
-        }
-        let mut failure_times = self.failure_times.lock();
+        let create_failure = |start_time| LinkFailure { start_time, duration: Duration::ZERO, detour: None };
+        let mut failures = self.failures.lock();
         match error {
-            Some(RpcError::NotSent(_)) => failure_times.entry(link).or_insert((start_time, now)).1 = now,
-            _ => _ = failure_times.remove(&link),
+            Some(RpcError::NotSent(_)) => {
+                let failure = failures.entry(link).or_insert(create_failure(start_time));
+                failure.duration = now - failure.start_time;
+            }
+            // The callee may only be slow, so this breaks no link. It has the link probed.
+            Some(RpcError::NoAnswer(_)) => _ = failures.entry(link).or_insert(create_failure(now)),
+            None | Some(RpcError::Failed(_)) => {
+                failures.remove(&link);
+                if link.0 == Side::Own {
+                    *self.answer_time.lock() = Some(now);
+                }
+            }
         }
     }
 
@@ -65,98 +60,43 @@ impl Reachability {
         self.has_failed_for(link, BROKEN_DELAY)
     }
 
+    pub(super) fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
+        self.failures.lock().get(&link).is_some_and(|failure| failure.duration >= duration)
+    }
+
+    pub(super) fn get_detour(&self, target: WorkerId) -> Option<WorkerId> {
+        self.failures.lock().get(&(Side::Own, target))?.detour
+    }
+
+    pub(super) fn set_detour(&self, target: WorkerId, detour: Option<WorkerId>) {
+        self.failures.lock().entry((Side::Own, target)).and_modify(|failure| failure.detour = detour);
+    }
+
+    /// Returns the links whose last call was not answered, and forgets those that do not satisfy `is_current`.
+    pub(super) fn retain_failures(&self, is_current: impl Fn(Link) -> bool) -> HashSet<Link> {
+        let mut failures = self.failures.lock();
+        failures.retain(|link, _| is_current(*link));
+        failures.keys().copied().collect()
+    }
+
     /// Reports no worker of this operator for twice [`REPORT_DELAY`], in which the others can report this one.
     pub(super) fn postpone_reports(&self) {
         *self.postponement_time.lock() = Some(Instant::now());
     }
 
-    fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
-        self.failure_times.lock().get(&link).is_some_and(|&(first_time, last_time)| last_time - first_time >= duration)
-    }
-
-    /// Returns the links whose last call failed to connect, and forgets those that do not satisfy `is_current`.
-    fn retain_failures(&self, is_current: impl Fn(Link) -> bool) -> HashSet<Link> {
-        let mut failure_times = self.failure_times.lock();
-        failure_times.retain(|link, _| is_current(*link));
-        failure_times.keys().copied().collect()
-    }
-
     /// A worker that reaches no other worker of its operator reports none, because the fault is then its own.
-    fn is_reportable(&self, id: WorkerId) -> bool {
+    pub(super) fn is_reportable(&self, id: WorkerId) -> bool {
         self.has_failed_for((Side::Own, id), REPORT_DELAY)
+            && self.get_detour(id).is_none()
             && self.answer_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
             && self.postponement_time.lock().is_none_or(|time| time.elapsed() >= 2 * REPORT_DELAY)
     }
 }
 
-impl Worker {
-    /// Calls a few other workers periodically. Without this, an operator that gets no uploads makes too few calls to find an
-    /// isolated worker, and no call would show that a broken link has been repaired.
-    pub(super) async fn run_probes(self: Arc<Self>) -> Result<()> {
-        let mut logged_reports = Vec::new();
-        loop {
-            sleep(PROBE_INTERVAL).await;
-            let probe = |(side, id)| self.call_worker(side, id, PROBE, PROBE_TIMEOUT);
-            join_all(self.list_probed_links().into_iter().map(probe)).await;
-            let reports = self.list_reports();
-            for (event, subject) in &reports {
-                if !logged_reports.iter().any(|(logged, _)| logged == event) {
-                    tracing::warn!("reporting that {subject} is unreachable");
-                }
-                self.events.push(event.clone(), true);
-            }
-            logged_reports = reports;
-        }
-    }
-
-    /// Refuses a request at once if it could only wait for a connection to the other operator.
-    pub(super) fn check_peer_links(&self) -> Result<(), Failure> {
-        if self.have_peer_links_failed_for(BROKEN_DELAY) {
-            return Err(Failure::new(ErrorCode::Unavailable, "this worker cannot connect to the other operator"));
-        }
-        Ok(())
-    }
-
-    fn have_peer_links_failed_for(&self, duration: Duration) -> bool {
-        let neighbors = self.list_neighbors(Side::Peer, |_| true);
-        let has_failed = |info: &WorkerInfo| self.reachability.has_failed_for((Side::Peer, info.get_id()), duration);
-        !neighbors.is_empty() && neighbors.iter().all(has_failed)
-    }
-
-    /// Returns the links that have failed, those to the next few workers, and one to the other operator. After a failure
-    /// to connect to the other operator, it returns the links to all neighbors there.
-    fn list_probed_links(&self) -> HashSet<Link> {
-        let failures =
-            self.reachability.retain_failures(|(side, id)| self.view.get_directory(side).get_member(id).is_some());
-        let (mut links, peer_failures): (HashSet<Link>, HashSet<Link>) =
-            failures.into_iter().partition(|(side, _)| *side == Side::Own);
-        let directory = self.view.get_directory(Side::Own);
-        let successors =
-            directory.rotate_members(directory.locate_member(self.id)).filter(|member| member.id != self.id);
-        links.extend(successors.take(PROBED_WORKER_COUNT).map(|member| (Side::Own, member.id)));
-        let peer_count = if peer_failures.is_empty() { 1 } else { usize::MAX };
-        links.extend(peer_failures.into_iter().sample(&mut rand::rng(), MAX_PROBED_PEER_FAILURES));
-        let peers = self.list_neighbors(Side::Peer, |_| true);
-        links.extend(peers.iter().take(peer_count).map(|info| (Side::Peer, info.get_id())));
-        links
-    }
-
-    /// Returns the event of each lasting failure, with a description of what is unreachable.
-    fn list_reports(&self) -> Vec<(Event, String)> {
-        let directory = self.view.get_directory(Side::Own);
-        let unreachable = directory.members.iter().filter(|member| self.reachability.is_reportable(member.id));
-        let mut reports: Vec<_> = unreachable
-            .map(|member| (Event::Unreachable(member.id), format!("the worker {}", member.info.address)))
-            .collect();
-        if !self.view.has_outage() && self.have_peer_links_failed_for(REPORT_DELAY) {
-            reports.push((Event::Unreachable(self.id), "the other operator".into()));
-        }
-        reports
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     const TARGET: Link = (Side::Own, WorkerId(2));
@@ -202,6 +142,29 @@ mod tests {
             reachability.record_result((Side::Own, WorkerId(1)), start_time, None);
             reachability.record_result(TARGET, start_time, Some(&NOT_SENT));
             assert_eq!([reachability.is_broken(TARGET), reachability.is_reportable(TARGET.1)], [true, expected]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_is_not_reported_while_it_has_a_detour() {
+        let (reachability, start_time) = (Reachability::default(), Instant::now());
+        sleep(REPORT_DELAY).await;
+        reachability.record_result((Side::Own, WorkerId(1)), start_time, None);
+        reachability.record_result(TARGET, start_time, Some(&NOT_SENT));
+        for detour in [Some(WorkerId(1)), None] {
+            reachability.set_detour(TARGET.1, detour);
+            assert_eq!(reachability.is_reportable(TARGET.1), detour.is_none());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unanswered_call_neither_breaks_a_link_nor_repairs_it() {
+        let (reachability, no_answer) = (Reachability::default(), RpcError::NoAnswer(String::new()));
+        for (error, expected) in [(&no_answer, false), (&no_answer, false), (&NOT_SENT, true), (&no_answer, true)] {
+            let start_time = Instant::now();
+            sleep(REPORT_DELAY).await;
+            reachability.record_result(TARGET, start_time, Some(error));
+            assert_eq!(reachability.is_broken(TARGET), expected);
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::Row;
-use duet_ledger::{Directory, Plan, WorkerId, WorkerInfo};
+use duet_ledger::{Directory, Plan, WorkerId};
 use duet_protocol::{Payload, Round};
 use duet_transport::Side;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -155,14 +155,6 @@ impl Worker {
         members: Vec<WorkerId>,
     ) -> Result<PartialSum> {
         Ok(self.call_worker(Side::Own, callee, SumAccumulators { round, shard_index, members }, SUM_TIMEOUT).await?)
-    }
-
-    /// Returns the worker to ask instead of `target`, if the link to `target` is broken.
-    fn find_detour(&self, target: WorkerId) -> Option<WorkerId> {
-        if !self.reachability.is_broken((Side::Own, target)) {
-            return None;
-        }
-        self.list_neighbors(Side::Own, |member| member.id != target).first().map(WorkerInfo::get_id)
     }
 
     /// In the differential-privacy mode, adds noise that depends only on the operator's secret, the round and the shard.
