@@ -23,6 +23,9 @@ use crate::api::{CheckLink, ReadBlob};
 /// Each worker probes this many of those after it in the directory. Of two adjacent workers that are both isolated, the
 /// first then has three reporters and the second two.
 const PROBED_WORKER_COUNT: usize = 3;
+/// Broken links come in groups, and each that a reduce finds delays it by 15 s. So after the first, a worker also probes
+/// this many at random.
+const SAMPLED_WORKER_COUNT: usize = 32;
 /// In a long outage the links to all of the other operator's workers fail, so only this many of those are probed at once.
 const MAX_PROBED_PEER_FAILURES: usize = 16;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -60,6 +63,7 @@ impl Worker {
     }
 
     pub(super) async fn handle_check_link(self: Arc<Self>, CheckLink { target }: CheckLink) -> Result<bool> {
+        self.reachability.record_detour_request();
         Ok(matches!(self.call_worker(Side::Own, target, PROBE, PROBE_TIMEOUT).await, Ok(_) | Err(RpcError::Failed(_))))
     }
 
@@ -98,7 +102,11 @@ impl Worker {
         let directory = self.view.get_directory(Side::Own);
         let successors =
             directory.rotate_members(directory.locate_member(self.id)).filter(|member| member.id != self.id);
-        links.extend(successors.take(PROBED_WORKER_COUNT).map(|member| (Side::Own, member.id)));
+        let mut own_links = successors.map(|member| (Side::Own, member.id));
+        links.extend(own_links.by_ref().take(PROBED_WORKER_COUNT));
+        if self.reachability.is_network_faulty() {
+            links.extend(own_links.sample(&mut rand::rng(), SAMPLED_WORKER_COUNT));
+        }
         let peer_count = if peer_failures.is_empty() { 1 } else { usize::MAX };
         links.extend(peer_failures.into_iter().sample(&mut rand::rng(), MAX_PROBED_PEER_FAILURES));
         let peers = self.list_neighbors(Side::Peer, |_| true);

@@ -24,6 +24,8 @@ pub(super) struct Reachability {
     answer_time: Mutex<Option<Instant>>,
     /// When [`Self::postpone_reports`] was last called.
     postponement_time: Mutex<Option<Instant>>,
+    /// When a neighbor last asked this worker for a detour.
+    detour_request_time: Mutex<Option<Instant>>,
 }
 
 struct LinkFailure {
@@ -70,6 +72,20 @@ impl Reachability {
 
     pub(super) fn set_detour(&self, target: WorkerId, detour: Option<WorkerId>) {
         self.failures.lock().entry((Side::Own, target)).and_modify(|failure| failure.detour = detour);
+    }
+
+    pub(super) fn record_detour_request(&self) {
+        *self.detour_request_time.lock() = Some(Instant::now());
+    }
+
+    /// Returns whether this worker or a neighbor has a broken link within this operator.
+    pub(super) fn is_network_faulty(&self) -> bool {
+        self.detour_request_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
+            || self
+                .failures
+                .lock()
+                .iter()
+                .any(|(link, failure)| link.0 == Side::Own && failure.duration >= BROKEN_DELAY)
     }
 
     /// Returns the links whose last call was not answered, and forgets those that do not satisfy `is_current`.
@@ -165,6 +181,18 @@ mod tests {
             sleep(REPORT_DELAY).await;
             reachability.record_result(TARGET, start_time, Some(error));
             assert_eq!(reachability.is_broken(TARGET), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_recent_detour_request_or_a_broken_link_within_the_operator_shows_a_faulty_network() {
+        let (reachability, start_time) = (Reachability::default(), Instant::now());
+        reachability.record_detour_request();
+        assert!(reachability.is_network_faulty());
+        sleep(REPORT_DELAY).await;
+        for (side, expected) in [(Side::Peer, false), (Side::Own, true)] {
+            reachability.record_result((side, WorkerId(1)), start_time, Some(&NOT_SENT));
+            assert_eq!(reachability.is_network_faulty(), expected);
         }
     }
 
