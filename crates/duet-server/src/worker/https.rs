@@ -1,6 +1,7 @@
 //! The routes that phones and auditors call.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -75,6 +76,12 @@ async fn post_request(
 }
 
 async fn get_service(State(worker): WorkerState) -> Result<Json<ServiceInfo>, Failure> {
+    if worker.view.is_excluded.load(Ordering::Relaxed) {
+        return Err(Failure::new(
+            ErrorCode::Unavailable,
+            "this worker is excluded, and has no current list of workers",
+        ));
+    }
     let sealing_keys = worker.view.get_status()?.sealing_keys.clone();
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -48,13 +49,7 @@ impl Worker {
                     };
                     error
                 }
-                Err(error) => {
-                    // An excluded worker would otherwise return with reports of the healthy ones already due.
-                    if matches!(error, RpcError::Failed(_)) {
-                        self.reachability.postpone_reports();
-                    }
-                    error
-                }
+                Err(error) => error,
             };
             if error.to_string() != logged_error {
                 tracing::warn!(%error, "has no session with the primary");
@@ -76,7 +71,15 @@ impl Worker {
             blobs: self.store.list_blobs(),
             accumulators: self.accumulators.take_reports(&self.events),
         };
-        let (admission, secrets) = self.uplink.call(Register { registration }, REGISTER_TIMEOUT).await?;
+        let result = self.uplink.call(Register { registration }, REGISTER_TIMEOUT).await;
+        // Exclusion is the only reason for which a primary refuses a registration.
+        if let Err(RpcError::Failed(_)) = result {
+            self.view.is_excluded.store(true, Ordering::Relaxed);
+            // This worker would otherwise return with reports of the healthy ones already due.
+            self.reachability.postpone_reports();
+        }
+        let (admission, secrets) = result?;
+        self.view.is_excluded.store(false, Ordering::Relaxed);
         self.keys.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");

@@ -1,6 +1,7 @@
 //! What the primary has last told this worker.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use duet_ledger::{Directory, Plan, Status};
@@ -19,6 +20,8 @@ pub(super) struct View {
     pub(super) directory: watch::Sender<Arc<Directory>>,
     pub(super) peer_directory: watch::Sender<Arc<Directory>>,
     pub(super) plan: watch::Sender<Option<Arc<Plan>>>,
+    /// Whether the primary refuses this worker a session. The other fields are then out of date.
+    pub(super) is_excluded: AtomicBool,
 }
 
 impl View {

@@ -10,6 +10,7 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::raw_http::RawRequest;
 use crate::support::{TestCluster, wait_until_ok};
 
 /// The callers whose connections to an address are closed.
@@ -43,6 +44,13 @@ async fn an_isolated_worker_is_excluded_without_any_load() {
         let members = admin.get_status().await?.ledger.context("there is no primary")?.workers;
         let addresses: Vec<_> = members.iter().map(|member| &member.info.address).collect();
         ensure!(addresses.len() == 2 && !addresses.contains(&&isolated_address), "the members are {addresses:?}");
+        Ok(())
+    })
+    .await;
+    wait_until_ok(async || {
+        let (_, body) = RawRequest::start(&cluster, Party::Helper, "GET /v1/service", &[]).await.read_response().await;
+        let body = String::from_utf8(body)?;
+        ensure!(body.contains("this worker is excluded"), "the isolated worker's service discovery returned {body}");
         Ok(())
     })
     .await;
