@@ -79,8 +79,8 @@ pub enum Event {
     EvaluationFailed(Round, u32),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
-    /// The worker has long been unable to connect to this worker of its operator, and has no detour. If it names itself, it has been unable
-    /// to connect to all of its neighbors in the other operator.
+    /// The worker has long been unable to connect to this worker of its operator, and has no detour. If it names
+    /// itself, it has been unable to connect to any of its neighbors in the other operator.
     Unreachable(WorkerId),
 }
 
