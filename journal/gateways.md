@@ -59,8 +59,8 @@ because the other operator's healthy workers then also gave up, after asking tho
 probes up to 8 further owners at once, and gives up only if none answers.
 
 If every worker has one broken link, each to a different worker, nobody has two reporters and no owner reaches every accumulator.
-That stall remains. An owner could read such an accumulator through a third worker, which was not built: a relay that waits for the
-read budget of another relay can deadlock.
+That stall remained in 0.2.1. [broken-links.md](broken-links.md) has the detours that ended it, and that replaced the probing of
+further owners.
 
 Above 12 workers a relay's failure to connect reaches the shard's owner as an ordinary error, so the owner made all 8 attempts, and
 one broken link allowed no version in 100 s. The owner now gives up after 10 s of any failure under one plan. Summing the failed

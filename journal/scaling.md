@@ -129,3 +129,11 @@ The pause between scans, which should make admission follow evaluation, is too w
 
 Commit `9904613`, with the load and the faults of the earlier run on 22 machines, and the coordinator destroyed and not replaced. All
 13 rounds were published in 175 s, and every check passed on 25,051 uploads.
+
+The run of `220d5c4` kept its workers 99% busy: evaluation 52%, fetches 9%, checks 9%, and I/O, the overlay and the hypervisor the rest.
+
+`05cd2c1` (0.2.2) repeated that layout once, on machines that were all Zen 5: 49.5 s a round, 30 to 42 s from seal to publication, and
+2,249 MiB. No worker timed out, no sum was retried and no shard moved, so the 10 s limit on failed sums did not trouble a saturated
+reduce. One run each cannot show that the 3 s gained is the code's. The backlog is unchanged: seals come every 40 s, and the second
+publication came 53 s after the first. A longer run would therefore be paced by refusals at two sealed rounds, which began at the
+third seal. The 1,000-machine runs cost too much to repeat.

@@ -156,3 +156,22 @@ primary. The simulator's partitions cut a node off from everything, so its scena
 
 Left: phones keep choosing a leader worker that has no link to the helper. With 2 of 6 such workers, a client with a fixed number of
 sessions got 13 acks a second in place of 65.
+
+## Independent fault checks of 0.2.2
+
+A new checker, written by a model that had not written Duet, recomputed every model from the plaintext updates. It uses the SDK for its
+phones and none of the simulator, and detected all 17 violations that were planted in a record. Its time limits come from
+`docs/promises.md`, and were not changed between the runs. The checker's author made the first four runs, and the last two repeated them.
+
+| Commit | Where | Passed | Acked uploads | Faults |
+|---|---|---|---|---|
+| `7ee8973` | One machine | 44 of 51 scenarios | 138,380 | 166 |
+| `7ee8973` | 22 machines, with power loss, lost disks and partitions | 16 of 17 faults | 48,004 | 17 |
+| `cf12d50` | One machine | 51 of 51 | 158,149 | 166 |
+| `cf12d50` | 21 machines, two of the faults | 2 of 2 | 6,743 | 2 |
+| `05cd2c1` | One machine | 52 of 52 | 162,722 | 167 |
+| `05cd2c1` | 22 machines | 17 of 17 | 64,533 | 17 |
+
+No run violated P1 to P4. Every failure was a stall or a low rate under [broken links](broken-links.md), which the simulator can now
+produce. The local scenarios include a rolling upgrade from 0.2.1 under load. This checker did not cover P0, differential privacy, clock
+skew, overload or the early seal on full disks, and its load was light: 40 to 95 uploads a second.
