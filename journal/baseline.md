@@ -131,3 +131,27 @@ Updates/s/core gained a third at both sizes. The latencies are no better than th
 The suspected regression of seal to publish did not appear when three versions alternated on a Zen 5. The worst round at 2,000,000
 rows took 13.3 to 15.7 s for `def0491`, 8.9 to 10.2 s for 0.1.0 and 8.5 to 10.0 s for 0.2.0. Their updates/s/core were 3.9 to 4.5,
 5.2 to 5.3 and 6.8 to 7.3.
+
+## 0.2.2
+
+The same method and machine. Every check passed.
+
+| | `def0491` | `05cd2c1` |
+|---|---|---|
+| 200,000 rows: updates/s/server core | 24.9, 24.6, 26.4 | 31.7, 32.7, 35.6 |
+| Server CPU over the AES floor | 6.8, 6.9, 6.5 | 5.4, 5.2, 4.8 |
+| 2,000,000 rows: updates/s/server core | 2.91, 2.89, 3.38 | 3.88, 4.51, 4.35 |
+| Server CPU over the AES floor | 5.9, 5.9, 5.1 | 4.4, 3.8, 3.9 |
+| Seal to publish, worst round, s | 20.8, 19.2, 16.7 | 16.0, 13.6, 13.9 |
+| At 70% of each run's own rate: sessions/s | 61, 59, 72 | 80, 96, 92 |
+| Upload p99, ms | 443, 316, 430 | 289, 373, 379 |
+| Fetch p99, s | 2.49, 1.87, 1.93 | 1.46, 2.23, 1.99 |
+| Largest worker in `memory-2m.toml`, MiB | 2,473, 2,486, 2,471 | 2,532, 2,541, 2,690 |
+| One thread at 2,000,000 rows, ns: update | 31.2, 29.4, 29.7 | 24.2, 23.1, 22.9 |
+| Sparsity check | 2.6, 2.6, 2.6 | 3.3, 2.6, 2.6 |
+| Fetch | 5.1, 4.4, 5.0 | 5.1, 4.2, 4.2 |
+
+This is not a gain over 0.2.1, since no kernel changed. Two comparisons in the preceding 90 minutes, of commits that differ only in
+the handling of broken links, were worse at 2,000,000 rows. `7ee8973` gave 3.87, 4.27 and 3.51 updates/s/core against the baseline's
+2.85, 3.19 and 3.06, and `cf12d50` gave 4.12, 3.86 and 3.98 against 3.08, 3.24 and 2.96. The median of all nine is 3.98, or 4.3 times the
+floor, against 3.06. The update kernel's nine times at that size were 22.9 to 25.1 ns, and once 29.1.
