@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
+use super::reachability::Link;
 use super::view::wait_for_value;
 use crate::Failure;
 
@@ -30,7 +31,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Peers {
-    states: Mutex<HashMap<(Side, WorkerId), PeerState>>,
+    states: Mutex<HashMap<Link, PeerState>>,
     /// The moving average of each method's latency.
     latencies: Mutex<HashMap<&'static str, Duration>>,
 }
@@ -42,7 +43,7 @@ struct PeerState {
 }
 
 /// Counts a call as in progress until it is dropped.
-struct CallGuard<'a>(&'a Peers, (Side, WorkerId));
+struct CallGuard<'a>(&'a Peers, Link);
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
@@ -51,11 +52,11 @@ impl Drop for CallGuard<'_> {
 }
 
 impl Peers {
-    fn update_state<T>(&self, key: (Side, WorkerId), update: impl FnOnce(&mut PeerState) -> T) -> T {
+    fn update_state<T>(&self, key: Link, update: impl FnOnce(&mut PeerState) -> T) -> T {
         update(self.states.lock().entry(key).or_default())
     }
 
-    fn start_call(&self, key: (Side, WorkerId)) -> CallGuard<'_> {
+    fn start_call(&self, key: Link) -> CallGuard<'_> {
         self.update_state(key, |state| state.call_count += 1);
         CallGuard(self, key)
     }

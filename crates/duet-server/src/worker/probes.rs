@@ -80,7 +80,8 @@ impl Worker {
 
     /// Refuses a request at once if it could only wait for a connection to the other operator.
     pub(super) fn check_peer_links(&self) -> Result<(), Failure> {
-        if self.have_peer_links_failed_for(BROKEN_DELAY) {
+        // This runs for every request, so the neighbors are ranked only if a link is broken.
+        if self.reachability.has_broken_link(Side::Peer) && self.have_peer_links_failed_for(BROKEN_DELAY) {
             return Err(Failure::new(ErrorCode::Unavailable, "this worker cannot connect to the other operator"));
         }
         Ok(())

@@ -62,6 +62,10 @@ impl Reachability {
         self.has_failed_for(link, BROKEN_DELAY)
     }
 
+    pub(super) fn has_broken_link(&self, side: Side) -> bool {
+        self.failures.lock().iter().any(|(link, failure)| link.0 == side && failure.duration >= BROKEN_DELAY)
+    }
+
     pub(super) fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
         self.failures.lock().get(&link).is_some_and(|failure| failure.duration >= duration)
     }
@@ -81,11 +85,7 @@ impl Reachability {
     /// Returns whether this worker or a neighbor has a broken link within this operator.
     pub(super) fn is_network_faulty(&self) -> bool {
         self.detour_request_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
-            || self
-                .failures
-                .lock()
-                .iter()
-                .any(|(link, failure)| link.0 == Side::Own && failure.duration >= BROKEN_DELAY)
+            || self.has_broken_link(Side::Own)
     }
 
     /// Returns the links whose last call was not answered, and forgets those that do not satisfy `is_current`.
