@@ -36,6 +36,7 @@ mod prg;
 mod proof;
 mod shares;
 mod slots;
+mod totals;
 mod tree;
 mod update;
 
@@ -47,12 +48,15 @@ pub use fetch::{FetchDecoder, FetchKey, generate_fetch};
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use shares::{KeyShares, Party};
+pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};
 pub use update::{UpdateKey, corrupt_update, generate_update};
 
 /// The most rows that one key can fetch or update.
 pub const MAX_ROWS: usize = 300;
 /// Lanes in a row: a 64-number embedding and 4 auxiliary lanes.
 pub const LANE_COUNT: usize = 68;
+/// The first lanes of a row, which hold its embedding.
+pub const EMBEDDING_LANE_COUNT: usize = 64;
 /// Size of a row in little-endian encoding.
 pub const ROW_BYTES: usize = 4 * LANE_COUNT;
 /// A row range passed to an [`Evaluator`] starts at a multiple of this.

@@ -29,6 +29,7 @@ pub(crate) mod context {
     pub(crate) const TOP_STATES: &str = "duet-dpf v1 top states";
     pub(crate) const PROOF_SHARE: &str = "duet-dpf v1 proof share";
     pub(crate) const CHALLENGE: &str = "duet-dpf v1 challenge";
+    pub(crate) const CHECKSUM_WEIGHTS: &str = "duet-dpf v2 checksum weights";
 }
 
 /// Fills `output` from the concatenation of `inputs`, with BLAKE3 in key derivation mode.

@@ -1,0 +1,236 @@
+//! One operator's totals of rows, each only as wide as its row needs, and the checksum that verifies them.
+//!
+//! The encoding of a range of rows is that of each evaluated row in turn: the checksum, lanes 64 to 67, and lanes 0 to
+//! 63, all little-endian. It holds no bit above a lane's width, because such carries would identify the uploads that
+//! changed the row.
+
+use std::sync::LazyLock;
+
+use crate::error::check_length;
+use crate::prg::{context, derive_bytes};
+use crate::{EMBEDDING_LANE_COUNT, Error, LANE_COUNT, Row};
+
+const CHECKSUM_BYTES: usize = size_of::<u64>();
+const SCALAR_LANE_COUNT: usize = LANE_COUNT - EMBEDDING_LANE_COUNT;
+
+/// Odd weights detect every error that is confined to one lane.
+static CHECKSUM_WEIGHTS: LazyLock<[u64; LANE_COUNT]> = LazyLock::new(|| {
+    let mut weights = [0_u64; LANE_COUNT];
+    derive_bytes(context::CHECKSUM_WEIGHTS, &[], bytemuck::bytes_of_mut(&mut weights));
+    weights.map(|weight| weight | 1)
+});
+
+/// The number of low bits of lanes 0 to 63 that are evaluated. Lanes 64 to 67 have at least 16.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[expect(missing_docs, reason = "each variant names its number of bits")]
+pub enum Width {
+    Bits8 = 1,
+    Bits16 = 2,
+    Bits32 = 4,
+}
+
+impl Width {
+    /// All widths, narrowest first.
+    pub const ALL: [Self; 3] = [Self::Bits8, Self::Bits16, Self::Bits32];
+
+    /// Returns the narrowest width at which `lanes` do not wrap.
+    pub fn find_narrowest(lanes: &Row) -> Self {
+        let (embedding, scalars) = lanes.split_at(EMBEDDING_LANE_COUNT);
+        let count_bytes = |lanes: &[i32]| {
+            let magnitudes = lanes.iter().fold(0, |magnitudes, lane| magnitudes | (lane ^ (lane >> 31)));
+            (i32::BITS + 1 - magnitudes.leading_zeros()).div_ceil(8) as usize
+        };
+        let (lane_bytes, scalar_bytes) = (count_bytes(embedding), count_bytes(scalars));
+        let fits = |width: &Self| lane_bytes <= width.get_lane_bytes() && scalar_bytes <= width.get_scalar_bytes();
+        Self::ALL.into_iter().find(fits).expect("every lane fits in 32 bits")
+    }
+
+    /// Returns the size of one row's encoded total: 80, 144 or 280 bytes.
+    pub const fn get_total_bytes(self) -> usize {
+        CHECKSUM_BYTES + SCALAR_LANE_COUNT * self.get_scalar_bytes() + EMBEDDING_LANE_COUNT * self.get_lane_bytes()
+    }
+
+    const fn get_lane_bytes(self) -> usize {
+        self as usize
+    }
+
+    const fn get_scalar_bytes(self) -> usize {
+        if matches!(self, Self::Bits32) { 4 } else { 2 }
+    }
+}
+
+/// The lanes and the checksum of one row: an update, a share of a total, or an opened total.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct RowTotal {
+    /// The signed lanes.
+    pub lanes: Row,
+    /// The sum of the updates' checksums.
+    pub checksum: u64,
+}
+
+impl RowTotal {
+    /// Returns `lanes` with their checksum.
+    pub fn new(lanes: Row) -> Self {
+        let terms = lanes.iter().zip(&*CHECKSUM_WEIGHTS).map(|(&lane, weight)| weight.wrapping_mul(lane as u64));
+        Self { lanes, checksum: terms.fold(0, u64::wrapping_add) }
+    }
+
+    /// Decodes one row of `width`, and lifts each lane to the signed integer of that many bits.
+    ///
+    /// # Panics
+    /// If `bytes` is not [`Width::get_total_bytes`] long.
+    pub fn decode(width: Width, bytes: &[u8]) -> Self {
+        assert_eq!(bytes.len(), width.get_total_bytes());
+        let (checksum, bytes) = bytes.split_first_chunk().expect("a total starts with its checksum");
+        let (scalars, embedding) = bytes.split_at(SCALAR_LANE_COUNT * width.get_scalar_bytes());
+        let mut lanes = [0; LANE_COUNT];
+        let (embedding_lanes, scalar_lanes) = lanes.split_at_mut(EMBEDDING_LANE_COUNT);
+        lift_lanes(embedding_lanes, embedding);
+        lift_lanes(scalar_lanes, scalars);
+        Self { lanes, checksum: u64::from_le_bytes(*checksum) }
+    }
+
+    /// Appends the encoding at `width`, which reduces each lane modulo 2 to the power of its bits.
+    pub fn encode(&self, width: Width, output: &mut Vec<u8>) {
+        let (embedding, scalars) = self.lanes.split_at(EMBEDDING_LANE_COUNT);
+        output.extend(self.checksum.to_le_bytes());
+        for (lanes, lane_bytes) in [(scalars, width.get_scalar_bytes()), (embedding, width.get_lane_bytes())] {
+            match lane_bytes {
+                1 => output.extend(lanes.iter().map(|&lane| lane as u8)),
+                2 => output.extend(lanes.iter().flat_map(|&lane| (lane as u16).to_le_bytes())),
+                _ => output.extend_from_slice(bytemuck::cast_slice(lanes)),
+            }
+        }
+    }
+
+    /// Returns the difference of the checksum and the checksum of the lanes. It is zero unless a lane wrapped, a
+    /// machine erred or an upload had a false checksum. A lane that wrapped at 32 bits leaves the low 32 bits zero.
+    pub fn compute_residual(&self) -> u64 {
+        self.checksum.wrapping_sub(Self::new(self.lanes).checksum)
+    }
+}
+
+/// Whether a value is added to a sum or subtracted from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    /// The value is added.
+    Plus,
+    /// The value is subtracted.
+    Minus,
+}
+
+/// Returns the size of the encoded totals of rows with `widths`. A row with `None` is not evaluated.
+pub fn count_total_bytes(widths: &[Option<Width>]) -> usize {
+    widths.iter().flatten().map(|width| width.get_total_bytes()).sum()
+}
+
+/// Adds `source` to `target`, or subtracts it. Both are encoded totals of rows with `widths`.
+pub fn combine_totals(widths: &[Option<Width>], target: &mut [u8], sign: Sign, source: &[u8]) -> Result<(), Error> {
+    let expected_bytes = count_total_bytes(widths);
+    check_length("totals", target, expected_bytes)?;
+    check_length("totals", source, expected_bytes)?;
+    match sign {
+        Sign::Plus => combine_rows::<false>(widths, target, source),
+        Sign::Minus => combine_rows::<true>(widths, target, source),
+    }
+    Ok(())
+}
+
+fn combine_rows<const SUBTRACTS: bool>(widths: &[Option<Width>], mut target: &mut [u8], mut source: &[u8]) {
+    macro_rules! combine_lanes {
+        ($type:ty, $lane_count:expr) => {{
+            const LENGTH: usize = $lane_count * size_of::<$type>();
+            let (left, target_rest) = target.split_first_chunk_mut::<LENGTH>().expect("the length was checked");
+            let (right, source_rest) = source.split_first_chunk::<LENGTH>().expect("the length was checked");
+            for (left, right) in left.as_chunks_mut().0.iter_mut().zip(right.as_chunks().0) {
+                let (a, b) = (<$type>::from_le_bytes(*left), <$type>::from_le_bytes(*right));
+                *left = if SUBTRACTS { a.wrapping_sub(b) } else { a.wrapping_add(b) }.to_le_bytes();
+            }
+            (target, source) = (target_rest, source_rest);
+        }};
+    }
+    for width in widths.iter().flatten() {
+        combine_lanes!(u64, 1);
+        match width {
+            Width::Bits8 => {
+                combine_lanes!(u16, SCALAR_LANE_COUNT);
+                combine_lanes!(u8, EMBEDDING_LANE_COUNT);
+            }
+            Width::Bits16 => combine_lanes!(u16, LANE_COUNT),
+            Width::Bits32 => combine_lanes!(u32, LANE_COUNT),
+        }
+    }
+}
+
+/// Sign-extends the little-endian integers in `bytes`, of which there is one for each of `lanes`.
+fn lift_lanes(lanes: &mut [i32], bytes: &[u8]) {
+    match bytes.len() / lanes.len() {
+        1 => lanes.iter_mut().zip(bytes).for_each(|(lane, &byte)| *lane = (byte as i8).into()),
+        2 => {
+            lanes.iter_mut().zip(bytes.as_chunks().0).for_each(|(lane, half)| *lane = i16::from_le_bytes(*half).into())
+        }
+        _ => bytemuck::cast_slice_mut(lanes).copy_from_slice(bytes),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn encode_total(total: &RowTotal, width: Width) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        total.encode(width, &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn the_narrowest_width_changes_at_each_signed_limit() {
+        let cases = [
+            (0, [-128, 127], Width::Bits8),
+            (63, [-129, 128], Width::Bits16),
+            (0, [-32_768, 32_767], Width::Bits16),
+            (64, [-32_768, 32_767], Width::Bits8),
+            (67, [-32_769, 32_768], Width::Bits32),
+            (5, [i32::MIN, 32_768], Width::Bits32),
+        ];
+        for (lane, values, expected) in cases {
+            for value in values {
+                let mut lanes = [0; LANE_COUNT];
+                lanes[lane] = value;
+                assert_eq!(Width::find_narrowest(&lanes), expected, "lane {lane} is {value}");
+            }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn the_residual_of_an_opened_total_is_zero_unless_a_lane_wraps(
+            values in prop::array::uniform::<_, LANE_COUNT>(any::<i32>()),
+            share in prop::collection::vec(any::<u8>(), Width::Bits32.get_total_bytes()),
+            shift in 0..32,
+            width in prop::sample::select(&Width::ALL),
+        ) {
+            let total = RowTotal::new(values.map(|value| value >> shift));
+            let share = &share[..width.get_total_bytes()];
+            let mut opened = encode_total(&total, width);
+            combine_totals(&[None, Some(width)], &mut opened, Sign::Plus, share).unwrap();
+            combine_totals(&[Some(width), None], &mut opened, Sign::Minus, share).unwrap();
+            let opened = RowTotal::decode(width, &opened);
+            let fits = Width::find_narrowest(&total.lanes) <= width;
+            prop_assert_eq!((opened == total, opened.compute_residual() == 0), (fits, fits));
+        }
+    }
+
+    #[test]
+    fn lanes_carry_nothing_into_their_neighbors() {
+        for width in Width::ALL {
+            let mut sum = encode_total(&RowTotal::new([-1; LANE_COUNT]), width);
+            let addend = encode_total(&RowTotal::new([3; LANE_COUNT]), width);
+            combine_totals(&[Some(width)], &mut sum, Sign::Plus, &addend).unwrap();
+            assert!(RowTotal::decode(width, &sum) == RowTotal::new([2; LANE_COUNT]));
+            assert!(combine_totals(&[Some(width)], &mut sum, Sign::Plus, &addend[1..]).is_err());
+        }
+    }
+}
