@@ -142,21 +142,21 @@ pub struct Batch {
 
 /// A multiset hash of uploads. Every partial sum carries one, so that a missing or repeated upload is detected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Tally {
+pub struct MultisetHash {
     /// The number of uploads.
     pub upload_count: u64,
     id_sum: u128,
 }
 
-impl FromIterator<UploadId> for Tally {
+impl FromIterator<UploadId> for MultisetHash {
     fn from_iter<I: IntoIterator<Item = UploadId>>(ids: I) -> Self {
-        let mut tally = Self::default();
-        ids.into_iter().for_each(|id| tally += Self { upload_count: 1, id_sum: u128::from_le_bytes(id.0) });
-        tally
+        let mut multiset_hash = Self::default();
+        ids.into_iter().for_each(|id| multiset_hash += Self { upload_count: 1, id_sum: u128::from_le_bytes(id.0) });
+        multiset_hash
     }
 }
 
-impl AddAssign for Tally {
+impl AddAssign for MultisetHash {
     fn add_assign(&mut self, other: Self) {
         self.upload_count += other.upload_count;
         self.id_sum = self.id_sum.wrapping_add(other.id_sum);

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_control::{
+    Admission, Event, Progress, Registration, Session, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo,
+    WorkerLoad, WorkerStatus,
+};
 use duet_ledger::{
-    Admission, Attestation, BlobId, Change, Checkpoint, CosignReply, Directory, Event, Order, Progress, Proposal,
-    Receipt, Registration, Session, Submission, SubmissionResult, Tally, WorkerId, WorkerInfo, WorkerLoad,
-    WorkerStatus,
+    Attestation, BlobId, Change, Checkpoint, CosignReply, MultisetHash, Proposal, Receipt, Submission, SubmissionResult,
 };
 use duet_protocol::{
     Digest, InclusionProof, Payload, Round, SealingKey, SealingKeyId, Secret, Signed, SignedVersion, UploadId, Version,
@@ -21,7 +23,7 @@ use serde::Serialize;
 use crate::Failure;
 pub use crate::gateway::{Call, Replies, Reply};
 
-/// How long a [`PollOrders`] call is held.
+/// How long a [`PollCommands`] call is held.
 pub(crate) const POLL_DURATION: Duration = Duration::from_secs(5);
 
 const WORKER: (Side, Role) = (Side::Own, Role::Worker);
@@ -73,8 +75,8 @@ define_methods! {
     Primary Register { registration: Registration } -> (Admission, WorkerSecrets), callers: [WORKER];
     /// Sends a worker's events, and shows that it is alive.
     Primary Report { session: Session, load: WorkerLoad, events: Vec<Event> } -> (), callers: [WORKER];
-    /// Returns a worker's next orders as soon as some are due, or none after a few seconds.
-    Primary PollOrders { session: Session } -> Vec<Order>, callers: [WORKER];
+    /// Returns a worker's next commands as soon as some are due, or none after a few seconds.
+    Primary PollCommands { session: Session } -> Vec<WorkerCommand>, callers: [WORKER];
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
     /// Returns the seed of an HPKE private key.
@@ -85,7 +87,7 @@ define_methods! {
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns a published version whose record is retained.
     Primary GetVersion { version: Version } -> Option<SignedVersion>, callers: [WORKER, ADMIN];
-    /// Executes a gateway's batch. A [`PollOrders`] call in it is answered at once.
+    /// Executes a gateway's batch. A [`PollCommands`] call in it is answered at once.
     Primary ExecuteCalls { calls: Vec<Call> } -> Replies, callers: [WORKER];
 
     /// Helper: commits and signs the leader's next block.
@@ -114,7 +116,7 @@ define_methods! {
     Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
     /// Shows that this worker is alive.
     Worker Ping {} -> (), callers: [WORKER];
-    /// Returns whether `target` answers this worker. It is bulk so that it uses the connection that a detour needs.
+    /// Returns whether `target` answers this worker. It is bulk so that it uses the connection that a proxy needs.
     Worker CheckLink { target: WorkerId } -> bool, callers: [WORKER], bulk: true;
     /// Helper: checks and durably stores a segment. `tokens` and `openings` have one element for each upload.
     Worker RelaySegment { segment: Payload, tokens: Vec<String>, openings: Vec<CheckOpening> }
@@ -162,7 +164,7 @@ pub struct MaskedAnswer {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PartialSum {
     /// The uploads in the sum.
-    pub tally: Tally,
+    pub multiset_hash: MultisetHash,
     /// The rows, as little-endian `i32`.
     pub rows: Payload,
 }
@@ -174,7 +176,7 @@ pub struct PeerStatus {
     pub is_synchronized: bool,
     /// Whether the administrator has paused the rounds.
     pub is_paused: bool,
-    /// See [`Scheduler::is_catching_up`](duet_ledger::Scheduler::is_catching_up).
+    /// See [`Scheduler::is_catching_up`](duet_control::Scheduler::is_catching_up).
     pub is_catching_up: bool,
     /// The number of live workers.
     pub worker_count: u32,
@@ -185,7 +187,7 @@ pub struct PeerStatus {
     /// Set once the next version is stored durably.
     pub attestation: Option<Signed<Attestation>>,
     /// The workers, unless the receiver already has this directory.
-    pub directory: Option<Arc<Directory>>,
+    pub directory: Option<Arc<WorkerDirectory>>,
     /// The hash of the receiver's directory as the sender has it.
     pub known_directory_hash: Digest,
 }

@@ -1,6 +1,6 @@
 //! A deployment, a directory and requests for unit tests.
 
-use duet_ledger::{Directory, Member, WorkerInfo};
+use duet_control::{Member, WorkerDirectory, WorkerInfo};
 use duet_protocol::{
     Deployment, OperatorSecret, Parameters, Profile, Request, RequestHeader, RequestKind, Secret, Version, encode,
 };
@@ -11,14 +11,14 @@ pub(crate) fn create_deployment() -> Deployment {
     Deployment::new(create_profile(1), create_profile(2)).unwrap()
 }
 
-pub(crate) fn create_directory(worker_count: usize) -> Directory {
+pub(crate) fn create_directory(worker_count: usize) -> WorkerDirectory {
     let create_member = |index| {
         let info = WorkerInfo { address: format!("worker-{index}"), url: String::new(), zone: String::new() };
         Member { id: info.get_id(), info, weight: Member::MEDIAN_WEIGHT, has_space: true }
     };
     let mut members: Vec<Member> = (0..worker_count).map(create_member).collect();
     members.sort_by_key(|member| member.id);
-    Directory { members }
+    WorkerDirectory { members }
 }
 
 /// Returns an upload that has a valid header with `version`, and zeros for its shares and its signature.

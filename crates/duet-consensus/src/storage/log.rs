@@ -135,9 +135,9 @@ impl RaftLogReader<Types> for Log {
         let mut entries = self.try_get_log_entries(start..end).await?;
         let mut total_bytes = 0;
         entries.retain(|entry| {
-            let has_room = total_bytes < REPLICATION_BATCH_BYTES;
+            let has_capacity = total_bytes < REPLICATION_BATCH_BYTES;
             total_bytes += get_command_bytes(entry);
-            has_room
+            has_capacity
         });
         Ok(entries)
     }

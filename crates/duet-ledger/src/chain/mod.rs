@@ -13,7 +13,7 @@ use duet_protocol::{
 };
 pub(crate) use execution::Delta;
 
-use crate::{Batch, BlobId, Block, Policy, SegmentId, Tally};
+use crate::{Batch, BlobId, Block, MultisetHash, Policy, SegmentId};
 
 /// Each unpublished round costs every worker an accumulator of the size of the table.
 const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
@@ -28,7 +28,7 @@ pub struct SealedRound {
     /// What the round's record will say about the list.
     pub summary: ListSummary,
     /// What the round's total must carry.
-    pub tally: Tally,
+    pub multiset_hash: MultisetHash,
 }
 
 /// A chain of co-signed blocks, reduced to the state that later blocks and the scheduler depend on.
@@ -276,8 +276,8 @@ impl Index {
         for (&round, batches) in state.batches.range(..open_round) {
             self.sealed_rounds.entry(round).or_insert_with(|| {
                 let list: Vec<UploadId> = batches.iter().flat_map(|batch| &batch.uploads).map(|(id, _)| *id).collect();
-                let (summary, tally) = (ListSummary::new(round, &list), list.iter().copied().collect());
-                SealedRound { list: Arc::new(list), summary, tally }
+                let (summary, multiset_hash) = (ListSummary::new(round, &list), list.iter().copied().collect());
+                SealedRound { list: Arc::new(list), summary, multiset_hash }
             });
         }
     }

@@ -8,7 +8,7 @@ use duet_protocol::{CosignedHeader, Digest, Party, Round, SignedVersion, UploadI
 use rayon::prelude::*;
 
 use crate::cosigning::apply_invalid_command;
-use crate::fixture::{Keys, LedgerPair, create_upload};
+use crate::fixture::{Keys, create_populated_pair};
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -21,15 +21,6 @@ struct CheckpointFields {
     lists: BTreeMap<Round, Vec<UploadId>>,
     history: Vec<SignedVersion>,
     manifests: BTreeMap<Version, Vec<Digest>>,
-}
-
-/// Returns ledgers with 3 published rounds, a sealed round, an open round and two open epochs.
-pub fn create_populated_pair() -> LedgerPair {
-    let mut pair = LedgerPair::with_initial_version(2);
-    pair.complete_rounds(3);
-    pair.advance_epoch();
-    (0..3).for_each(|number| _ = pair.submit_uploads(&[create_upload(number, 3)]));
-    pair
 }
 
 #[test]

@@ -163,6 +163,15 @@ impl LedgerPair {
     }
 }
 
+/// Returns ledgers with 3 published rounds, a sealed round, an open round and two open epochs.
+pub fn create_populated_pair() -> LedgerPair {
+    let mut pair = LedgerPair::with_initial_version(2);
+    pair.complete_rounds(3);
+    pair.advance_epoch();
+    (0..3).for_each(|number| _ = pair.submit_uploads(&[create_upload(number, 3)]));
+    pair
+}
+
 /// Returns a valid upload whose ID and device both derive from `number`.
 pub fn create_upload(number: u64, base_version: u64) -> CheckedUpload {
     let bytes = create_digest(number).truncate();

@@ -1,12 +1,11 @@
-//! Tests of the ledger and the scheduler through their public interface.
+//! Tests of the ledger through its public interface.
 
 mod chain;
 mod checkpoint;
 mod cosigning;
 mod decoding;
 mod fixture;
+mod fuzzer;
 mod model_check;
 mod proposer;
 mod reference;
-mod scheduler;
-mod simulation;

@@ -11,7 +11,7 @@ use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::term::{Responder, Term, wait_for_signal};
+use super::term::{PrimaryState, Responder, wait_for_signal};
 use crate::Failure;
 use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, SealRound, Submit};
 
@@ -19,15 +19,15 @@ use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, SealRound, Submit};
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each block costs the leader two Raft commits however small it is. This bounds their share of a core in a large
-/// cluster, and adds little to the pace for which a worker gathers a segment.
-const MAX_BLOCKS_PER_PACE: u32 = 4;
+/// cluster, and adds little to the batch interval for which a worker gathers a segment.
+const MAX_BLOCKS_PER_BATCH_INTERVAL: u32 = 4;
 /// 20 blocks a second take about 7% of a small coordinator's core.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 const COSIGN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A checkpoint at full scale has about 60 MB.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
-impl Term {
+impl PrimaryState {
     pub(super) async fn handle_submit(self: Arc<Self>, request: Submit) -> Result<Result<SubmissionResult, Failure>> {
         let (responder, result) = oneshot::channel();
         if self.proposer.lock().handle_submission(self.get_time(), request.submission, responder).is_err() {
@@ -93,8 +93,8 @@ impl Term {
             wait_for_signal(&self.proposer_signal, IDLE_INTERVAL).await;
             return Ok(BlockResponders::default());
         };
-        *next_block_time =
-            Instant::now() + MAX_BLOCK_INTERVAL.min(self.scheduler.lock().get_pace() / MAX_BLOCKS_PER_PACE);
+        *next_block_time = Instant::now()
+            + MAX_BLOCK_INTERVAL.min(self.scheduler.lock().get_batch_interval() / MAX_BLOCKS_PER_BATCH_INTERVAL);
         self.commit_command(Command::Propose(body)).await?;
         Ok(BlockResponders { height, responders })
     }

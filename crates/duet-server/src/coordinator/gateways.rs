@@ -6,10 +6,10 @@ use anyhow::{Result, ensure};
 use duet_protocol::Party;
 use futures::future::join_all;
 
-use super::term::Term;
-use crate::api::{Call, ExecuteCalls, PollOrders, Replies, Reply};
+use super::term::PrimaryState;
+use crate::api::{Call, ExecuteCalls, PollCommands, Replies, Reply};
 
-impl Term {
+impl PrimaryState {
     pub(super) async fn handle_execute_calls(self: Arc<Self>, ExecuteCalls { calls }: ExecuteCalls) -> Result<Replies> {
         let results = join_all(calls.into_iter().map(|call| self.clone().execute_call(call))).await;
         Ok(Replies::pack(results.into_iter().map(|result| result.map_err(|error| format!("{error:#}"))).collect()))
@@ -19,8 +19,8 @@ impl Term {
         Ok(match call {
             Call::Register(request) => Reply::Register(self.handle_register(request).await?),
             Call::Report(request) => Reply::Report(self.handle_report(request).await?),
-            Call::PollOrders(PollOrders { session }) => {
-                Reply::PollOrders(self.scheduler.lock().poll_orders(self.get_time(), session)?)
+            Call::PollCommands(PollCommands { session }) => {
+                Reply::PollCommands(self.scheduler.lock().poll_commands(self.get_time(), session)?)
             }
             Call::Submit(request) => {
                 ensure!(self.coordinator.party == Party::Leader, "only the leader takes submissions");

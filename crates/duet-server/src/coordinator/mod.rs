@@ -20,7 +20,7 @@ use duet_ledger::{Chain, Command, Ledger, LedgerError, LedgerSnapshot, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
 use quorum::wait_for_term_end;
-use term::Term;
+use term::PrimaryState;
 use tokio::sync::watch;
 
 use crate::api::{GetReplicaStatus, PrimaryMethod, WaitForPrimacy};
@@ -67,7 +67,7 @@ struct Coordinator {
     /// Reaches the other operator's primary.
     peer: PrimaryClient,
     /// Set while this coordinator is the primary.
-    term: watch::Sender<Option<Arc<Term>>>,
+    term: watch::Sender<Option<Arc<PrimaryState>>>,
 }
 
 impl Coordinator {
@@ -84,31 +84,33 @@ impl Coordinator {
                 }
             })
             .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
-            .merge(self.route(Term::handle_register))
-            .merge(self.route(Term::handle_report))
-            .merge(self.route(Term::handle_poll_orders))
-            .merge(self.route(Term::handle_execute_calls))
-            .merge(self.route(Term::handle_locate_blob))
-            .merge(self.route(Term::handle_get_opening_seed))
-            .merge(self.route(Term::handle_read_list))
-            .merge(self.route(Term::handle_get_version))
-            .merge(self.route(Term::handle_get_head))
-            .merge(self.route(Term::handle_get_height))
-            .merge(self.route(Term::handle_get_manifest))
-            .merge(self.route(Term::handle_get_ledger_status))
-            .merge(self.route(Term::handle_configure))
+            .merge(self.route(PrimaryState::handle_register))
+            .merge(self.route(PrimaryState::handle_report))
+            .merge(self.route(PrimaryState::handle_poll_commands))
+            .merge(self.route(PrimaryState::handle_execute_calls))
+            .merge(self.route(PrimaryState::handle_locate_blob))
+            .merge(self.route(PrimaryState::handle_get_opening_seed))
+            .merge(self.route(PrimaryState::handle_read_list))
+            .merge(self.route(PrimaryState::handle_get_version))
+            .merge(self.route(PrimaryState::handle_get_head))
+            .merge(self.route(PrimaryState::handle_get_height))
+            .merge(self.route(PrimaryState::handle_get_manifest))
+            .merge(self.route(PrimaryState::handle_get_ledger_status))
+            .merge(self.route(PrimaryState::handle_configure))
             .merge(match self.party {
-                Party::Leader => self.route(Term::handle_submit).merge(self.route(Term::handle_seal_round)),
+                Party::Leader => {
+                    self.route(PrimaryState::handle_submit).merge(self.route(PrimaryState::handle_seal_round))
+                }
                 Party::Helper => self
-                    .route(Term::handle_cosign)
-                    .merge(self.route(Term::handle_exchange_status))
-                    .merge(self.route(Term::handle_get_checkpoint))
-                    .merge(self.route(Term::handle_put_checkpoint)),
+                    .route(PrimaryState::handle_cosign)
+                    .merge(self.route(PrimaryState::handle_exchange_status))
+                    .merge(self.route(PrimaryState::handle_get_checkpoint))
+                    .merge(self.route(PrimaryState::handle_put_checkpoint)),
             })
     }
 
     /// Routes `M` to `handler` during a term. A call fails if its term ends first.
-    fn route<M: PrimaryMethod, F>(&self, handler: fn(Arc<Term>, M) -> F) -> Router
+    fn route<M: PrimaryMethod, F>(&self, handler: fn(Arc<PrimaryState>, M) -> F) -> Router
     where
         F: Future<Output = Result<M::Output>> + Send + 'static,
     {
@@ -130,12 +132,12 @@ impl Coordinator {
         loop {
             let number = *raft_term.wait_for(Option::is_some).await?;
             tracing::info!(term = number, "became the primary");
-            let term = Arc::new(Term::new(self.clone()));
+            let term = Arc::new(PrimaryState::new(self.clone()));
             self.term.send_replace(Some(term.clone()));
             let get_primary_address = || self.replica.get_primary_address();
-            let get_pace = || term.scheduler.lock().get_pace();
+            let get_batch_interval = || term.scheduler.lock().get_batch_interval();
             tokio::select! {
-                result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_pace) => result?,
+                result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_batch_interval) => result?,
                 () = term.run() => {}
             }
             self.term.send_replace(None);

@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_ledger::{Conditions, Directory};
+use duet_control::{Conditions, WorkerDirectory};
 use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use tokio::time::{Instant, timeout};
 
 use super::mismatch::MismatchDetector;
-use super::term::{Term, wait_for_signal};
+use super::term::{PrimaryState, wait_for_signal};
 use crate::api::{ExchangeStatus, PeerStatus, PeerSummary};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
@@ -26,7 +26,7 @@ const FIRST_CONTACT_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct PeerState {
     status: Option<(Instant, PeerStatus)>,
-    directory: Option<(Digest, Arc<Directory>)>,
+    directory: Option<(Digest, Arc<WorkerDirectory>)>,
     /// This operator's key, which costs a signature to derive.
     own_sealing_key: Option<Signed<SealingKey>>,
 }
@@ -43,7 +43,7 @@ impl PeerState {
     }
 }
 
-impl Term {
+impl PrimaryState {
     /// Leader: calls the helper several times a second.
     pub(super) async fn run_status_exchange(&self) {
         let mut mismatch_detector = MismatchDetector::default();
@@ -164,6 +164,6 @@ impl Term {
     }
 }
 
-fn hash_directory(directory: &Directory) -> Digest {
+fn hash_directory(directory: &WorkerDirectory) -> Digest {
     hash_bytes(&encode(directory))
 }

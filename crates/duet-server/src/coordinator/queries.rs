@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
-use duet_ledger::{Command, Scheduler};
+use duet_control::Scheduler;
+use duet_ledger::Command;
 use duet_protocol::{Digest, Payload, Secret, SignedVersion, encode_list};
 
-use super::term::Term;
+use super::term::PrimaryState;
 use crate::api::{
     Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetVersion, LedgerStatus, ReadList,
 };
 
-impl Term {
+impl PrimaryState {
     pub(super) async fn handle_get_head(self: Arc<Self>, _: GetHead) -> Result<Option<SignedVersion>> {
         self.check_synchronized()?;
         self.coordinator.replica.confirm_primary().await?;

@@ -10,9 +10,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 /// How long a primary keeps its workers without a quorum. It commits nothing meanwhile.
-const QUORUM_GRACE_PACES: u32 = 8;
+const QUORUM_GRACE_BATCH_INTERVALS: u32 = 8;
 /// How often a primary without a quorum looks for a successor.
-const POLLS_PER_PACE: u32 = 8;
+const POLLS_PER_BATCH_INTERVAL: u32 = 8;
 
 /// Resolves when this coordinator has stopped being the primary of the Raft term `number`: another term or another
 /// primary has begun, or `raft_term` has been `None` for [`QUORUM_GRACE_PACES`]. It fails if `raft_term` closes.
@@ -20,19 +20,19 @@ pub(super) async fn wait_for_term_end(
     raft_term: &mut watch::Receiver<Option<u64>>,
     number: Option<u64>,
     get_primary_address: impl Fn() -> Option<String>,
-    get_pace: impl Fn() -> Duration,
+    get_batch_interval: impl Fn() -> Duration,
 ) -> Result<()> {
     let own_address = get_primary_address();
     loop {
         raft_term.wait_for(|current| *current != number).await?;
-        let pace = get_pace();
-        let deadline = Instant::now() + QUORUM_GRACE_PACES * pace;
+        let batch_interval = get_batch_interval();
+        let deadline = Instant::now() + QUORUM_GRACE_BATCH_INTERVALS * batch_interval;
         while *raft_term.borrow() != number {
             let has_successor = get_primary_address().is_some_and(|address| Some(address) != own_address);
             if has_successor || raft_term.borrow().is_some() || Instant::now() >= deadline {
                 return Ok(());
             }
-            sleep(pace / POLLS_PER_PACE).await;
+            sleep(batch_interval / POLLS_PER_BATCH_INTERVAL).await;
         }
     }
 }
@@ -43,9 +43,9 @@ mod tests {
 
     use super::*;
 
-    const PACE: Duration = Duration::from_millis(400);
-    const GRACE_PERIOD_MS: u64 = QUORUM_GRACE_PACES as u64 * PACE.as_millis() as u64;
-    const POLL_INTERVAL_MS: u64 = PACE.as_millis() as u64 / POLLS_PER_PACE as u64;
+    const BATCH_INTERVAL: Duration = Duration::from_millis(400);
+    const GRACE_PERIOD_MS: u64 = QUORUM_GRACE_BATCH_INTERVALS as u64 * BATCH_INTERVAL.as_millis() as u64;
+    const POLL_INTERVAL_MS: u64 = BATCH_INTERVAL.as_millis() as u64 / POLLS_PER_BATCH_INTERVAL as u64;
 
     /// What the replica reports: its term as the primary, and the primary's address.
     type ReplicaState = (Option<u64>, Option<&'static str>);
@@ -68,7 +68,7 @@ mod tests {
         let get_primary_address = || primary_address.get().map(String::from);
         tokio::select! {
             biased;
-            result = wait_for_term_end(&mut raft_term, PRIMARY.0, get_primary_address, || PACE) => {
+            result = wait_for_term_end(&mut raft_term, PRIMARY.0, get_primary_address, || BATCH_INTERVAL) => {
                 result.unwrap();
                 Some(start_time.elapsed().as_millis() as u64)
             }

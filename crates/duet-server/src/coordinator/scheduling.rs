@@ -4,29 +4,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_ledger::{Admission, Attestation, Order, Publication, WorkerId, WorkerInfo};
+use duet_control::{Admission, WorkerCommand, WorkerId, WorkerInfo};
+use duet_ledger::{Attestation, Publication};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Signed, WorkerSecrets};
 use scopeguard::ScopeGuard;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::term::{Term, wait_for_signal};
-use crate::api::{LocateBlob, POLL_DURATION, PollOrders, Register, Report};
+use super::term::{PrimaryState, wait_for_signal};
+use crate::api::{LocateBlob, POLL_DURATION, PollCommands, Register, Report};
 
 /// The longest time between two steps of the scheduler.
 const IDLE_INTERVAL: Duration = Duration::from_millis(40);
-/// Bounds the steps in one pace, and so the scheduler's share of a core.
-const MAX_STEPS_PER_PACE: u32 = 8;
+/// Bounds the steps in one batch interval, and so the scheduler's share of a core.
+const MAX_STEPS_PER_BATCH_INTERVAL: u32 = 8;
 
-impl Term {
+impl PrimaryState {
     pub(super) async fn run_scheduler(&self) {
         let (mut logged_position, mut logged_plan) = (None, None);
         loop {
             let conditions = self.get_conditions();
             let is_available = conditions.unavailability.is_none();
             self.expire_submissions(if is_available { ErrorCode::Overloaded } else { ErrorCode::Unavailable });
-            let pace = {
+            let batch_interval = {
                 let mut scheduler = self.scheduler.lock();
                 let now = self.get_time();
                 let stored = self.coordinator.read_chain(|chain| {
@@ -46,10 +47,10 @@ impl Term {
                     tracing::info!(round = plan.round.0, accumulator_count = plan.members.len(), "evaluated a round");
                     logged_plan = Some(plan.clone());
                 }
-                scheduler.list_workers_with_orders(now).for_each(|id| self.get_order_signal(id).notify_waiters());
-                scheduler.get_pace()
+                scheduler.list_workers_with_commands(now).for_each(|id| self.get_command_signal(id).notify_waiters());
+                scheduler.get_batch_interval()
             };
-            sleep(pace / MAX_STEPS_PER_PACE).await;
+            sleep(batch_interval / MAX_STEPS_PER_BATCH_INTERVAL).await;
             wait_for_signal(&self.scheduler_signal, IDLE_INTERVAL).await;
         }
     }
@@ -76,18 +77,21 @@ impl Term {
         Ok(())
     }
 
-    pub(super) async fn handle_poll_orders(self: Arc<Self>, PollOrders { session }: PollOrders) -> Result<Vec<Order>> {
+    pub(super) async fn handle_poll_commands(
+        self: Arc<Self>,
+        PollCommands { session }: PollCommands,
+    ) -> Result<Vec<WorkerCommand>> {
         let deadline = Instant::now() + POLL_DURATION;
-        let signal = self.get_order_signal(session.worker);
+        let signal = self.get_command_signal(session.worker);
         // This future is dropped when the worker's connection closes, as it does when its process dies.
         let on_disconnect =
             scopeguard::guard((), |()| self.scheduler.lock().handle_disconnect(self.get_time(), session));
         loop {
             let notified = signal.notified();
-            let orders = self.scheduler.lock().poll_orders(self.get_time(), session)?;
-            if !orders.is_empty() || timeout_at(deadline, notified).await.is_err() {
+            let commands = self.scheduler.lock().poll_commands(self.get_time(), session)?;
+            if !commands.is_empty() || timeout_at(deadline, notified).await.is_err() {
                 ScopeGuard::into_inner(on_disconnect);
-                return Ok(orders);
+                return Ok(commands);
             }
         }
     }
@@ -96,8 +100,8 @@ impl Term {
         Ok(self.scheduler.lock().locate_blob(&request.id))
     }
 
-    fn get_order_signal(&self, worker: WorkerId) -> Arc<Notify> {
-        self.order_signals.lock().entry(worker).or_default().clone()
+    fn get_command_signal(&self, worker: WorkerId) -> Arc<Notify> {
+        self.command_signals.lock().entry(worker).or_default().clone()
     }
 
     /// Attests to the next version while the workers hold all its copies.

@@ -6,7 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_ledger::{Command, Proposer, Publication, Scheduler, SubmissionResult, WorkerId};
+use duet_control::{Scheduler, WorkerId};
+use duet_ledger::{Command, Proposer, Publication, SubmissionResult};
 use duet_protocol::Party;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -21,7 +22,7 @@ use crate::Failure;
 pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
 
 /// Locks are taken in the order of the fields, and the ledger is read last.
-pub(super) struct Term {
+pub(super) struct PrimaryState {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
     pub(super) scheduler: Mutex<Scheduler>,
@@ -30,8 +31,8 @@ pub(super) struct Term {
     pub(super) throughput: Mutex<Throughput>,
     /// The next version once this operator has stored it, with this operator's own attestation.
     pub(super) stored_version: Mutex<Option<Publication>>,
-    /// Wakes each worker's `PollOrders` call.
-    pub(super) order_signals: Mutex<HashMap<WorkerId, Arc<Notify>>>,
+    /// Wakes each worker's `PollCommands` call.
+    pub(super) command_signals: Mutex<HashMap<WorkerId, Arc<Notify>>>,
     /// Since when the leader's pending block has awaited its signature.
     pub(super) cosign_start_time: Mutex<Option<Instant>>,
     /// Whether a block was co-signed in this term. Before that, the ledger may be an old copy.
@@ -41,7 +42,7 @@ pub(super) struct Term {
     pub(super) exchange_signal: Notify,
 }
 
-impl Term {
+impl PrimaryState {
     pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
         Self {
             start_time: Instant::now(),
@@ -50,7 +51,7 @@ impl Term {
             peer: Mutex::default(),
             throughput: Mutex::default(),
             stored_version: Mutex::default(),
-            order_signals: Mutex::default(),
+            command_signals: Mutex::default(),
             cosign_start_time: Mutex::default(),
             is_synchronized: AtomicBool::new(false),
             scheduler_signal: Notify::new(),

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::Order;
+use duet_control::WorkerCommand;
 
-use crate::api::{GetOpeningSeed, GetVersion, LocateBlob, PollOrders, PrimaryMethod, Register, Report, Submit};
+use crate::api::{GetOpeningSeed, GetVersion, LocateBlob, PollCommands, PrimaryMethod, Register, Report, Submit};
 
 /// A call that a gateway can forward.
 pub(crate) trait ForwardedMethod: PrimaryMethod {
@@ -39,14 +39,14 @@ macro_rules! define_calls {
     };
 }
 
-define_calls!(Register, Report, PollOrders, Submit, GetOpeningSeed, LocateBlob, GetVersion);
+define_calls!(Register, Report, PollCommands, Submit, GetOpeningSeed, LocateBlob, GetVersion);
 
-/// The results of a batch of calls, in which an order that goes to several workers appears once.
+/// The results of a batch of calls, in which a command that goes to several workers appears once.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Replies {
-    /// Each result without its orders, and the indices of those in `orders`.
+    /// Each result without its commands, and the indices of those in `commands`.
     results: Vec<(Result<Reply, String>, Vec<u32>)>,
-    orders: Vec<Order>,
+    commands: Vec<WorkerCommand>,
 }
 
 impl Replies {
@@ -55,13 +55,13 @@ impl Replies {
         let mut broadcast_indices = HashMap::new();
         for mut result in results {
             let mut indices = Vec::new();
-            if let Ok(Reply::PollOrders(orders)) = &mut result {
-                for order in orders.drain(..) {
-                    let next_index = replies.orders.len() as u32;
-                    let index = get_broadcast_address(&order)
+            if let Ok(Reply::PollCommands(commands)) = &mut result {
+                for command in commands.drain(..) {
+                    let next_index = replies.commands.len() as u32;
+                    let index = get_broadcast_address(&command)
                         .map_or(next_index, |address| *broadcast_indices.entry(address).or_insert(next_index));
                     if index == next_index {
-                        replies.orders.push(order);
+                        replies.commands.push(command);
                     }
                     indices.push(index);
                 }
@@ -73,32 +73,37 @@ impl Replies {
 
     /// Returns the argument of [`Replies::pack`], or `None` if an index is out of range.
     pub(crate) fn unpack(self) -> Option<Vec<Result<Reply, String>>> {
-        let Self { results, orders } = self;
-        let restore_orders = |(mut result, indices): (Result<Reply, String>, Vec<u32>)| {
-            if let Ok(Reply::PollOrders(target)) = &mut result {
-                *target = indices.iter().map(|index| orders.get(*index as usize).cloned()).collect::<Option<_>>()?;
+        let Self { results, commands } = self;
+        let restore_commands = |(mut result, indices): (Result<Reply, String>, Vec<u32>)| {
+            if let Ok(Reply::PollCommands(target)) = &mut result {
+                *target = indices.iter().map(|index| commands.get(*index as usize).cloned()).collect::<Option<_>>()?;
             }
             Some(result)
         };
-        results.into_iter().map(restore_orders).collect()
+        results.into_iter().map(restore_commands).collect()
     }
 }
 
 /// Returns the address of the value that all copies of a broadcast share.
-fn get_broadcast_address(order: &Order) -> Option<(std::mem::Discriminant<Order>, usize)> {
-    let address = match order {
-        Order::SetStatus(status) => Arc::as_ptr(status).addr(),
-        Order::SetDirectory(directory) | Order::SetPeerDirectory(directory) => Arc::as_ptr(directory).addr(),
-        Order::SetPlan(plan) => Arc::as_ptr(plan).addr(),
-        Order::LoadModel(model) => Arc::as_ptr(model).addr(),
-        Order::Evaluate(_) | Order::Run(_) | Order::Delete(_) | Order::VerifyAccumulator(..) => return None,
+fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discriminant<WorkerCommand>, usize)> {
+    let address = match command {
+        WorkerCommand::SetStatus(status) => Arc::as_ptr(status).addr(),
+        WorkerCommand::SetDirectory(directory) | WorkerCommand::SetPeerDirectory(directory) => {
+            Arc::as_ptr(directory).addr()
+        }
+        WorkerCommand::SetPlan(plan) => Arc::as_ptr(plan).addr(),
+        WorkerCommand::LoadModel(model) => Arc::as_ptr(model).addr(),
+        WorkerCommand::Evaluate(_)
+        | WorkerCommand::Run(_)
+        | WorkerCommand::Delete(_)
+        | WorkerCommand::VerifyAccumulator(..) => return None,
     };
-    Some((std::mem::discriminant(order), address))
+    Some((std::mem::discriminant(command), address))
 }
 
 #[cfg(test)]
 mod tests {
-    use duet_ledger::Tally;
+    use duet_ledger::MultisetHash;
     use duet_protocol::{Round, encode};
 
     use super::*;
@@ -106,27 +111,30 @@ mod tests {
 
     fn create_results() -> Vec<Result<Reply, String>> {
         let directory = Arc::new(create_directory(3));
-        let verify = |round| Order::VerifyAccumulator(Round(round), Tally::default());
+        let verify = |round| WorkerCommand::VerifyAccumulator(Round(round), MultisetHash::default());
         vec![
-            Ok(Reply::PollOrders(vec![verify(1), Order::SetDirectory(directory.clone())])),
+            Ok(Reply::PollCommands(vec![verify(1), WorkerCommand::SetDirectory(directory.clone())])),
             Err("the session is unknown".into()),
             Ok(Reply::Report(())),
-            Ok(Reply::PollOrders(vec![Order::SetPeerDirectory(directory.clone()), Order::SetDirectory(directory)])),
-            Ok(Reply::PollOrders(vec![Order::SetDirectory(Arc::new(create_directory(2))), verify(2)])),
+            Ok(Reply::PollCommands(vec![
+                WorkerCommand::SetPeerDirectory(directory.clone()),
+                WorkerCommand::SetDirectory(directory),
+            ])),
+            Ok(Reply::PollCommands(vec![WorkerCommand::SetDirectory(Arc::new(create_directory(2))), verify(2)])),
         ]
     }
 
     #[test]
-    fn a_broadcast_is_packed_once_and_each_worker_gets_its_orders_in_sequence() {
+    fn a_broadcast_is_packed_once_and_each_worker_gets_its_commands_in_sequence() {
         let replies = Replies::pack(create_results());
-        assert_eq!(replies.orders.len(), 5);
+        assert_eq!(replies.commands.len(), 5);
         assert_eq!(encode(&replies.unpack().unwrap()), encode(&create_results()));
     }
 
     #[test]
     fn an_index_out_of_range_is_refused() {
         let mut replies = Replies::pack(create_results());
-        replies.orders.pop();
+        replies.commands.pop();
         assert!(replies.unpack().is_none());
     }
 }

@@ -73,8 +73,8 @@ impl Forwarder {
         match result {
             Ok(replies) => {
                 for (pending, result) in batch.into_iter().zip(replies.unpack().unwrap_or_default()) {
-                    let has_no_orders = matches!(&result, Ok(Reply::PollOrders(orders)) if orders.is_empty());
-                    if has_no_orders && pending.arrival_time.elapsed() < POLL_DURATION {
+                    let has_no_commands = matches!(&result, Ok(Reply::PollCommands(commands)) if commands.is_empty());
+                    if has_no_commands && pending.arrival_time.elapsed() < POLL_DURATION {
                         self.enqueue_call(pending);
                     } else {
                         let _ = pending.response.send(result.map_err(RpcError::Failed));

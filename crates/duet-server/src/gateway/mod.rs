@@ -11,7 +11,7 @@ mod uplink;
 use std::time::Duration;
 
 pub use batch::{Call, Replies, Reply};
-use duet_ledger::{Directory, Member};
+use duet_control::{Member, WorkerDirectory};
 pub(crate) use forwarder::Forwarder;
 pub(crate) use uplink::Uplink;
 
@@ -21,7 +21,7 @@ const MIN_WORKER_COUNT: usize = 32;
 const INTERVAL_PER_GATEWAY: Duration = Duration::from_millis(8);
 
 /// Returns the workers that act as gateways: 4 of 32, and 14 of 400.
-fn list_gateways(directory: &Directory) -> Vec<&Member> {
+fn list_gateways(directory: &WorkerDirectory) -> Vec<&Member> {
     let worker_count = directory.members.len();
     let gateway_count = if worker_count < MIN_WORKER_COUNT { 0 } else { (worker_count / 2).isqrt() };
     let is_fast = |member: &&Member| member.weight > Member::MEDIAN_WEIGHT / 2;
@@ -29,7 +29,7 @@ fn list_gateways(directory: &Directory) -> Vec<&Member> {
 }
 
 /// Returns the time for which a gateway gathers a batch.
-pub(crate) fn get_batch_interval(directory: &Directory) -> Duration {
+pub(crate) fn get_batch_interval(directory: &WorkerDirectory) -> Duration {
     INTERVAL_PER_GATEWAY * list_gateways(directory).len().max(1) as u32
 }
 

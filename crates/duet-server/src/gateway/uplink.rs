@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_ledger::{Directory, WorkerId};
+use duet_control::{WorkerDirectory, WorkerId};
 use duet_protocol::{encode, hash_bytes};
 use duet_transport::{Client, RpcError, Side};
 use parking_lot::Mutex;
@@ -51,7 +51,7 @@ impl Uplink {
         Self { direct, client, id, routes: watch::Sender::default(), answer_time: Mutex::new(Instant::now()) }
     }
 
-    pub(crate) fn set_directory(&self, directory: &Directory) {
+    pub(crate) fn set_directory(&self, directory: &WorkerDirectory) {
         self.routes.send_modify(|routes| {
             routes.candidates = rank_gateways(directory, self.id);
             routes.suspects.retain(|address| routes.candidates.contains(address));
@@ -182,7 +182,7 @@ impl Uplink {
 /// Returns the gateways of the worker `id`, best first. With rendezvous hashing, the loss of one gateway moves only its
 /// own workers, and spreads them over the others. A gateway uses itself, so it leaves the directory if it cannot reach
 /// the primary.
-fn rank_gateways(directory: &Directory, id: WorkerId) -> Vec<String> {
+fn rank_gateways(directory: &WorkerDirectory, id: WorkerId) -> Vec<String> {
     let mut gateways = list_gateways(directory);
     gateways.sort_by_cached_key(|gateway| (gateway.id != id, hash_bytes(&encode(&(id, gateway.id)))));
     let candidate_count = directory.members.len().div_ceil(DIRECT_WORKER_COUNT).min(MAX_CANDIDATE_COUNT);

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use duet_control::AccumulatorReport;
 use duet_dpf::{UPDATE_BATCH_SIZE, UpdateKey};
-use duet_ledger::{AccumulatorReport, Tally};
+use duet_ledger::MultisetHash;
 use duet_protocol::Round;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -42,13 +43,13 @@ pub(super) struct RoundState {
 pub(super) struct Sum {
     /// Set by the first pass.
     pub(super) table: Option<Table>,
-    pub(super) tally: Tally,
+    pub(super) multiset_hash: MultisetHash,
 }
 
 pub(super) struct LoadedBatch {
     pub(super) index: u32,
     pub(super) keys: Vec<UpdateKey>,
-    pub(super) tally: Tally,
+    pub(super) multiset_hash: MultisetHash,
 }
 
 impl RoundState {
@@ -93,8 +94,8 @@ impl Accumulators {
     }
 
     /// Returns whether the accumulator of `round` holds exactly the uploads of `expected`, and discards it otherwise.
-    pub(super) fn verify_or_discard(&self, round: Round, expected: Tally) -> bool {
-        let is_valid = self.read_rows(round, 0..0).is_ok_and(|sum| sum.tally == expected);
+    pub(super) fn verify_or_discard(&self, round: Round, expected: MultisetHash) -> bool {
+        let is_valid = self.read_rows(round, 0..0).is_ok_and(|sum| sum.multiset_hash == expected);
         self.discard_rounds(|other| !is_valid && other == round);
         is_valid
     }
@@ -105,7 +106,7 @@ impl Accumulators {
         let sum = sum.with_context(|| format!("this worker has no accumulator for round {round}"))?;
         let sum = sum.try_read().with_context(|| format!("this worker is still evaluating round {round}"))?;
         let table = sum.table.as_ref().context("the accumulator is empty")?;
-        Ok(PartialSum { tally: sum.tally, rows: table.get_bytes(rows).to_vec().into() })
+        Ok(PartialSum { multiset_hash: sum.multiset_hash, rows: table.get_bytes(rows).to_vec().into() })
     }
 
     /// Returns whether batches wait for evaluation, in the primary's queue or in this worker's.
@@ -151,7 +152,7 @@ impl Accumulators {
 
 #[cfg(test)]
 mod tests {
-    use duet_ledger::Event;
+    use duet_control::Event;
     use duet_protocol::{Party, UploadId};
 
     use super::*;
@@ -160,12 +161,12 @@ mod tests {
 
     const ROUND: Round = Round(3);
 
-    fn create_tally(byte: u8) -> Tally {
+    fn create_multiset_hash(byte: u8) -> MultisetHash {
         [UploadId([byte; 16])].into_iter().collect()
     }
 
-    fn insert_accumulator(accumulators: &Accumulators, tally: Tally) -> Arc<RwLock<Sum>> {
-        let sum = Arc::new(RwLock::new(Sum { table: Some(TablePool::default().take(1).unwrap()), tally }));
+    fn insert_accumulator(accumulators: &Accumulators, multiset_hash: MultisetHash) -> Arc<RwLock<Sum>> {
+        let sum = Arc::new(RwLock::new(Sum { table: Some(TablePool::default().take(1).unwrap()), multiset_hash }));
         accumulators.rounds.lock().insert(ROUND, RoundState { sum: sum.clone(), ..RoundState::default() });
         sum
     }
@@ -178,7 +179,7 @@ mod tests {
         let create_batch = |(index, upload_count): (u32, &usize)| LoadedBatch {
             index,
             keys: (0..*upload_count).map(|_| decode()).collect(),
-            tally: Tally::default(),
+            multiset_hash: MultisetHash::default(),
         };
         let loaded: Vec<_> = (0..).zip(upload_counts).map(create_batch).collect();
         RoundState { pending: (0..loaded.len() as u32).collect(), loaded, ..RoundState::default() }
@@ -197,21 +198,21 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_accumulator_with_another_tally_is_discarded() {
+    async fn an_accumulator_with_another_multiset_hash_is_discarded() {
         let accumulators = Accumulators::default();
-        insert_accumulator(&accumulators, create_tally(1));
-        assert!(accumulators.verify_or_discard(ROUND, create_tally(1)));
+        insert_accumulator(&accumulators, create_multiset_hash(1));
+        assert!(accumulators.verify_or_discard(ROUND, create_multiset_hash(1)));
         assert!(accumulators.read_rows(ROUND, 0..1).is_ok());
-        assert!(!accumulators.verify_or_discard(ROUND, create_tally(2)));
+        assert!(!accumulators.verify_or_discard(ROUND, create_multiset_hash(2)));
         assert!(accumulators.take_reports(&EventQueue::default()).is_empty());
     }
 
     #[tokio::test]
     async fn a_pass_over_a_discarded_accumulator_is_not_credited_to_its_successor() {
         let accumulators = Accumulators::default();
-        let discarded = insert_accumulator(&accumulators, Tally::default());
+        let discarded = insert_accumulator(&accumulators, MultisetHash::default());
         accumulators.discard_rounds(|_| true);
-        let current = insert_accumulator(&accumulators, Tally::default());
+        let current = insert_accumulator(&accumulators, MultisetHash::default());
         accumulators.update_round(ROUND, &discarded, |state| state.evaluated.push(0));
         accumulators.update_round(ROUND, &current, |state| state.evaluated.push(1));
         let events = EventQueue::default();

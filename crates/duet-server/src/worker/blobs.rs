@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_ledger::{BlobId, WorkerId, WorkerInfo};
+use duet_control::{WorkerId, WorkerInfo};
+use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, hash_bytes};
 use duet_transport::Side;

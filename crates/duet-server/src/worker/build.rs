@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use duet_control::WorkerId;
 use duet_dpf::Row;
-use duet_ledger::{BlobId, WorkerId};
+use duet_ledger::BlobId;
 use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
 use duet_transport::{RpcError, Side};
 use tokio::time::{Instant, sleep, timeout};
@@ -48,7 +49,7 @@ impl Worker {
 
     /// Returns the preceding version's shard plus the leader's total minus the helper's.
     async fn add_round(self: &Arc<Self>, round: Round, index: u32, base_hash: Digest) -> Result<Vec<u8>> {
-        // Without the other operator's total this one's would be computed in vain. The delay paces the reassignments.
+        // Without the other operator's total this one's would be computed in vain. The delay limits the reassignments.
         if self.check_peer_access().is_err() {
             sleep(OWNER_TIMEOUT).await;
             self.check_peer_access()?;

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use duet_control::{Assignment, Event};
 use duet_dpf::{TILE_ROWS, UPDATE_RANGE_ROWS, UpdateKey};
-use duet_ledger::{Assignment, BlobId, Event};
+use duet_ledger::BlobId;
 use duet_protocol::{Request, RequestKind};
 use rayon::prelude::*;
 use tokio::time::Instant;
@@ -22,7 +23,7 @@ impl Worker {
     pub(super) fn start_evaluation(self: &Arc<Self>, assignment: Assignment) {
         let Assignment { round, batch_index, segment, .. } = assignment;
         if let Some(age) = self.store.get_age(&BlobId::Segment(segment)) {
-            self.accumulators.throughput.lock().record_assignment(age, self.view.get_pace());
+            self.accumulators.throughput.lock().record_assignment(age, self.view.get_batch_interval());
         }
         let sum = self.accumulators.add_pending_batch(round, batch_index);
         let worker = self.clone();
@@ -73,7 +74,7 @@ impl Worker {
             Some(table) => table,
             None => sum.table.insert(self.take_table()?),
         };
-        batches.iter().for_each(|batch| sum.tally += batch.tally);
+        batches.iter().for_each(|batch| sum.multiset_hash += batch.multiset_hash);
         let keys: Vec<UpdateKey> = batches.into_iter().flat_map(|batch| batch.keys).collect();
         let start_time = Instant::now();
         let range_rows = choose_range_rows(table.len(), self.compute.thread_count);
@@ -108,7 +109,7 @@ impl Worker {
             Ok(LoadedBatch {
                 index: batch_index,
                 keys,
-                tally: keyed.iter().map(|(_, request)| request.get_upload_id()).collect(),
+                multiset_hash: keyed.iter().map(|(_, request)| request.get_upload_id()).collect(),
             })
         })
         .await

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use duet_ledger::Event;
+use duet_control::Event;
 use duet_protocol::Round;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-/// The longest time between two reports, unless the pace is longer. Both must be well below the policy's
+/// The longest time between two reports, unless the batch interval is longer. Both must be well below the policy's
 /// `worker_timeout`.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -43,15 +43,15 @@ impl EventQueue {
         );
     }
 
-    /// Resolves at an urgent event, `pace` after a routine one, or when a heartbeat is due.
-    pub async fn wait_until_due(&self, pace: Duration) {
+    /// Resolves at an urgent event, `batch_interval` after a routine one, or when a heartbeat is due.
+    pub async fn wait_until_due(&self, batch_interval: Duration) {
         let wait_for_routine = async {
             self.routine_signal.notified().await;
-            tokio::time::sleep(pace).await;
+            tokio::time::sleep(batch_interval).await;
         };
         tokio::select! {
             () = self.urgent_signal.notified() => {}
-            _ = tokio::time::timeout(REPORT_INTERVAL.max(pace), wait_for_routine) => {}
+            _ = tokio::time::timeout(REPORT_INTERVAL.max(batch_interval), wait_for_routine) => {}
         }
     }
 }

@@ -109,7 +109,7 @@ impl Worker {
             fetches.len()
         );
         let answer = async {
-            let _slot = self.intake.admit_relay()?;
+            let _slot = self.admission.admit_relay()?;
             self.models.wait_for_version(version).await?;
             let model = self.models.get_exact(version)?;
             let fetches = fetches.into_iter().map(|(bytes, token)| (bytes.0, token)).collect();

@@ -57,7 +57,7 @@ async fn post_request(
 ) -> Result<Vec<u8>, Failure> {
     let result = async {
         let max_bytes = Request::get_length(worker.deployment.get_catalog(), kind);
-        let (bytes, _memory) = worker.intake.read_body(body, max_bytes).await?;
+        let (bytes, _memory) = worker.admission.read_body(body, max_bytes).await?;
         let start_time = Instant::now();
         let token = get_bearer_token(&headers)?;
         let request = Request::decode(&worker.deployment, kind, bytes)?;
@@ -106,17 +106,17 @@ async fn get_version(State(worker): WorkerState, Path(version): Path<String>) ->
         let latest = worker.models.get_announced_version();
         return latest.map(Json).ok_or_else(|| Failure::new(ErrorCode::UnknownVersion, "no version is published yet"));
     }
-    let _permit = worker.intake.admit_public_read().await?;
+    let _permit = worker.admission.admit_public_read().await?;
     find_version(&worker, Version(parse_number(&version)?)).await.map(Json)
 }
 
 async fn get_list(State(worker): WorkerState, Path(round): Path<String>) -> Result<Bytes, Failure> {
-    let _permit = worker.intake.admit_public_read().await?;
+    let _permit = worker.admission.admit_public_read().await?;
     let round = Round(parse_number(&round)?);
     let hash = find_version(&worker, round.get_output_version()).await?.record.list.hash;
     let list = worker.load_blob(BlobId::List { round, hash }, &[]).await;
     let list = list.map_err(|error| Failure::from_outage("no copy of the list is reachable", error))?;
-    worker.intake.admit_response(list.0)
+    worker.admission.admit_response(list.0)
 }
 
 async fn find_version(worker: &Worker, version: Version) -> Result<SignedVersion, Failure> {

@@ -2,10 +2,11 @@
 //!
 //! An upload passes through `https`, `upload` and `ack` on the leader and `relay` on the helper, and later through
 //! `evaluation`, `reduce` and `build` on both. A fetch passes through `https` and `fetch`, and reads `model`. Both
-//! operators authenticate every request in `keys`. The primary's orders arrive in `session`.
+//! operators authenticate every request in `keys`. The primary's commands arrive in `session`.
 
 mod accumulators;
 mod ack;
+mod admission;
 mod batching;
 mod blobs;
 mod build;
@@ -14,7 +15,6 @@ mod evaluation;
 mod events;
 mod fetch;
 mod https;
-mod intake;
 mod keys;
 mod model;
 mod peers;
@@ -34,8 +34,8 @@ mod view;
 use std::sync::Arc;
 
 use anyhow::Result;
+use duet_control::{WorkerId, WorkerInfo};
 use duet_dpf::{Backend, Evaluator, ROW_BYTES};
-use duet_ledger::{WorkerId, WorkerInfo};
 use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
@@ -91,7 +91,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         challenges: sparsity::ChallengeCache::default(),
         peers: peers::Peers::default(),
         reachability: reachability::Reachability::default(),
-        intake: intake::Intake::default(),
+        admission: admission::AdmissionControl::default(),
         tables: table::TablePool::default(),
         accumulators: accumulators::Accumulators::default(),
         totals: reduce::Totals::default(),
@@ -133,7 +133,7 @@ struct Worker {
     challenges: sparsity::ChallengeCache,
     peers: peers::Peers,
     reachability: reachability::Reachability,
-    intake: intake::Intake,
+    admission: admission::AdmissionControl,
     tables: table::TablePool,
     accumulators: accumulators::Accumulators,
     totals: reduce::Totals,

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_ledger::{BlobId, ModelOrder, WorkerId};
+use duet_control::{ModelLocations, WorkerId};
+use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, SignedVersion, Version};
 use duet_transport::Side;
@@ -36,7 +37,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A version in memory.
 pub(super) struct Model {
-    order: Arc<ModelOrder>,
+    locations: Arc<ModelLocations>,
     /// Locked for writing only while a shard is loaded.
     pub(super) table: RwLock<Table>,
     /// Each cell is set once its shard is verified and in `table`.
@@ -46,7 +47,7 @@ pub(super) struct Model {
 #[derive(Default)]
 pub(super) struct Models {
     /// The latest published version.
-    announced: watch::Sender<Option<Arc<ModelOrder>>>,
+    announced: watch::Sender<Option<Arc<ModelLocations>>>,
     /// The version that is being loaded, or was loaded last.
     loading: watch::Sender<Option<Arc<Model>>>,
     /// The complete versions, oldest first. Together with `loading` these are at most two.
@@ -55,11 +56,11 @@ pub(super) struct Models {
 
 impl Model {
     pub(super) fn get_signed_version(&self) -> &Arc<SignedVersion> {
-        &self.order.version
+        &self.locations.version
     }
 
     pub(super) fn get_version(&self) -> Version {
-        get_ordered_version(&self.order)
+        get_located_version(&self.locations)
     }
 
     pub(super) fn copy_rows(&self, rows: Range<u32>) -> Payload {
@@ -77,19 +78,19 @@ impl Model {
 
 impl Models {
     /// Records a published version, unless a later one is known.
-    pub(super) fn announce_version(&self, order: Arc<ModelOrder>) {
+    pub(super) fn announce_version(&self, locations: Arc<ModelLocations>) {
         self.announced.send_if_modified(|announced| {
             let is_newer =
-                announced.as_ref().is_none_or(|known| get_ordered_version(known) < get_ordered_version(&order));
+                announced.as_ref().is_none_or(|known| get_located_version(known) < get_located_version(&locations));
             if is_newer {
-                *announced = Some(order);
+                *announced = Some(locations);
             }
             is_newer
         });
     }
 
     pub(super) fn get_announced_version(&self) -> Option<SignedVersion> {
-        self.announced.borrow().as_ref().map(|order| (*order.version).clone())
+        self.announced.borrow().as_ref().map(|locations| (*locations.version).clone())
     }
 
     pub(super) fn get_loaded_version(&self) -> Option<Version> {
@@ -134,22 +135,22 @@ impl Worker {
         let models = &self.models;
         loop {
             let loaded_version = models.get_loaded_version();
-            let order = wait_for_value(&models.announced, |order| {
-                order.clone().filter(|order| Some(get_ordered_version(order)) > loaded_version)
+            let locations = wait_for_value(&models.announced, |locations| {
+                locations.clone().filter(|locations| Some(get_located_version(locations)) > loaded_version)
             })
             .await;
-            let version = get_ordered_version(&order);
+            let version = get_located_version(&locations);
             // Free the tables that this version makes obsolete, so that it takes one of them.
             models.loading.send_replace(None);
             models.release_before(version);
             self.accumulators.discard_rounds(|round| round.get_output_version() <= version);
             let table = RwLock::new(self.compute(Priority::Evaluation, Self::take_table).await?);
-            let loaded_shards = order.manifest.iter().map(|_| OnceCell::new()).collect();
-            let model = Arc::new(Model { order, table, loaded_shards });
+            let loaded_shards = locations.manifest.iter().map(|_| OnceCell::new()).collect();
+            let model = Arc::new(Model { locations, table, loaded_shards });
             models.loading.send_replace(Some(model.clone()));
             // Two publications later the shards may have been deleted.
-            let is_superseded = |order: &Option<Arc<ModelOrder>>| {
-                order.as_ref().filter(|order| get_ordered_version(order).0 > version.0 + 1).map(|_| ())
+            let is_superseded = |locations: &Option<Arc<ModelLocations>>| {
+                locations.as_ref().filter(|locations| get_located_version(locations).0 > version.0 + 1).map(|_| ())
             };
             let start_time = Instant::now();
             tokio::select! {
@@ -196,24 +197,24 @@ impl Worker {
     }
 
     async fn load_shard(&self, model: &Model, index: u32, relay: Option<WorkerId>) -> Result<()> {
-        let (order, version) = (&model.order, model.get_version());
+        let (locations, version) = (&model.locations, model.get_version());
         let cell = model.loaded_shards.get(index as usize).with_context(|| format!("there is no shard {index}"))?;
-        let id = BlobId::Shard { version, index, hash: order.manifest[index as usize] };
+        let id = BlobId::Shard { version, index, hash: locations.manifest[index as usize] };
         let read = async || match relay.filter(|_| !self.store.contains(&id)) {
             Some(relay) => check_hash(
                 id,
                 self.call_worker(Side::Own, relay, ReadModelShard { version, shard_index: index }, RELAY_TIMEOUT)
                     .await?,
             ),
-            None => self.load_blob(id, &order.holders[index as usize]).await,
+            None => self.load_blob(id, &locations.holders[index as usize]).await,
         };
         let load = async || model.write_rows(self.deployment.get_parameters().get_shard_rows(index), &read().await?);
         cell.get_or_try_init(load).await.copied()
     }
 }
 
-fn get_ordered_version(order: &ModelOrder) -> Version {
-    order.version.record.version
+fn get_located_version(locations: &ModelLocations) -> Version {
+    locations.version.record.version
 }
 
 fn create_version_failure(version: Version) -> Failure {

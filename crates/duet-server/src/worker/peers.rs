@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use duet_ledger::{Member, WorkerId, WorkerInfo};
+use duet_control::{Member, WorkerId, WorkerInfo};
 use duet_protocol::http::ErrorCode;
 use duet_transport::{Method, RpcError, Side};
 use futures::StreamExt;

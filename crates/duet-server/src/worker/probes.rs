@@ -1,11 +1,12 @@
-//! Tests this worker's links, finds detours around the broken ones, and reports what stays unreachable to the primary.
+//! Tests this worker's links, finds proxies around the broken ones, and reports what stays unreachable to the primary.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_ledger::{BlobId, Event, WorkerId, WorkerInfo};
+use duet_control::{Event, WorkerId, WorkerInfo};
+use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round};
 use duet_transport::{RpcError, Side};
@@ -46,7 +47,7 @@ impl Worker {
             let is_searched = |link: &&Link| link.0 == Side::Own && self.reachability.is_broken(**link);
             let mut ids: Vec<WorkerId> = links.iter().filter(is_searched).map(|(_, id)| *id).collect();
             let probes = links.iter().map(|&(side, id)| self.attempt_call(side, id, PROBE, PROBE_TIMEOUT));
-            join(join_all(probes), join_all(ids.iter().map(|id| self.update_detour(*id)))).await;
+            join(join_all(probes), join_all(ids.iter().map(|id| self.update_proxy(*id)))).await;
 
             ids.retain(|id| self.reachability.is_reportable(*id));
             if !self.view.has_outage() && self.have_peer_links_failed_for(REPORT_DELAY) {
@@ -63,19 +64,19 @@ impl Worker {
     }
 
     pub(super) async fn handle_check_link(self: Arc<Self>, CheckLink { target }: CheckLink) -> Result<bool> {
-        self.reachability.record_detour_request();
+        self.reachability.record_proxy_request();
         Ok(matches!(self.call_worker(Side::Own, target, PROBE, PROBE_TIMEOUT).await, Ok(_) | Err(RpcError::Failed(_))))
     }
 
     /// Returns the worker to ask instead of `target`, if the link to `target` is broken. Until a probe has confirmed a
-    /// detour, it is any neighbor.
-    pub(super) fn find_detour(&self, target: WorkerId) -> Option<WorkerId> {
+    /// proxy, it is any neighbor.
+    pub(super) fn find_proxy(&self, target: WorkerId) -> Option<WorkerId> {
         if !self.reachability.is_broken((Side::Own, target)) {
             return None;
         }
         let find_neighbor =
             || self.list_neighbors(Side::Own, |member| member.id != target).first().map(WorkerInfo::get_id);
-        self.reachability.get_detour(target).or_else(find_neighbor)
+        self.reachability.get_proxy(target).or_else(find_neighbor)
     }
 
     /// Refuses a request at once if it could only wait for a connection to the other operator.
@@ -116,18 +117,18 @@ impl Worker {
     }
 
     /// Asks all neighbors at once whether they can connect to `target`, and records the first that can.
-    async fn update_detour(&self, target: WorkerId) {
+    async fn update_proxy(&self, target: WorkerId) {
         let check_link = async |neighbor: WorkerInfo| {
             let result = self.client.call(Side::Own, &neighbor.address, CheckLink { target }, PROBE_TIMEOUT).await;
             (result == Ok(true)).then(|| neighbor.get_id())
         };
         let neighbors = self.list_neighbors(Side::Own, |member| member.id != target);
         let checks: FuturesUnordered<_> = neighbors.into_iter().map(check_link).collect();
-        let detour = checks.filter_map(ready).next().await;
-        if detour.is_some() && self.reachability.get_detour(target).is_none() {
-            tracing::warn!(address = self.get_worker_address(target), "using a detour around a broken link");
+        let proxy = checks.filter_map(ready).next().await;
+        if proxy.is_some() && self.reachability.get_proxy(target).is_none() {
+            tracing::warn!(address = self.get_worker_address(target), "using a proxy around a broken link");
         }
-        self.reachability.set_detour(target, detour);
+        self.reachability.set_proxy(target, proxy);
     }
 
     fn log_report(&self, id: WorkerId) {

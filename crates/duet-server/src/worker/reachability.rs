@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use duet_ledger::WorkerId;
+use duet_control::WorkerId;
 use duet_transport::{RpcError, Side};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -24,8 +24,8 @@ pub(super) struct Reachability {
     answer_time: Mutex<Option<Instant>>,
     /// When [`Self::postpone_reports`] was last called.
     postponement_time: Mutex<Option<Instant>>,
-    /// When a neighbor last asked this worker for a detour.
-    detour_request_time: Mutex<Option<Instant>>,
+    /// When a neighbor last asked this worker for a proxy.
+    proxy_request_time: Mutex<Option<Instant>>,
 }
 
 struct LinkFailure {
@@ -33,14 +33,14 @@ struct LinkFailure {
     /// The time from `start_time` to the last failure to connect.
     duration: Duration,
     /// A worker that can connect to the link's target.
-    detour: Option<WorkerId>,
+    proxy: Option<WorkerId>,
 }
 
 impl Reachability {
     /// Records the end of a call over `link` that began at `start_time`.
     pub(super) fn record_result(&self, link: Link, start_time: Instant, error: Option<&RpcError>) {
         let now = Instant::now();
-        let create_failure = |start_time| LinkFailure { start_time, duration: Duration::ZERO, detour: None };
+        let create_failure = |start_time| LinkFailure { start_time, duration: Duration::ZERO, proxy: None };
         let mut failures = self.failures.lock();
         match error {
             Some(RpcError::NotSent(_)) => {
@@ -70,21 +70,21 @@ impl Reachability {
         self.failures.lock().get(&link).is_some_and(|failure| failure.duration >= duration)
     }
 
-    pub(super) fn get_detour(&self, target: WorkerId) -> Option<WorkerId> {
-        self.failures.lock().get(&(Side::Own, target))?.detour
+    pub(super) fn get_proxy(&self, target: WorkerId) -> Option<WorkerId> {
+        self.failures.lock().get(&(Side::Own, target))?.proxy
     }
 
-    pub(super) fn set_detour(&self, target: WorkerId, detour: Option<WorkerId>) {
-        self.failures.lock().entry((Side::Own, target)).and_modify(|failure| failure.detour = detour);
+    pub(super) fn set_proxy(&self, target: WorkerId, proxy: Option<WorkerId>) {
+        self.failures.lock().entry((Side::Own, target)).and_modify(|failure| failure.proxy = proxy);
     }
 
-    pub(super) fn record_detour_request(&self) {
-        *self.detour_request_time.lock() = Some(Instant::now());
+    pub(super) fn record_proxy_request(&self) {
+        *self.proxy_request_time.lock() = Some(Instant::now());
     }
 
     /// Returns whether this worker or a neighbor has a broken link within this operator.
     pub(super) fn is_network_faulty(&self) -> bool {
-        self.detour_request_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
+        self.proxy_request_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
             || self.has_broken_link(Side::Own)
     }
 
@@ -103,7 +103,7 @@ impl Reachability {
     /// A worker that reaches no other worker of its operator reports none, because the fault is then its own.
     pub(super) fn is_reportable(&self, id: WorkerId) -> bool {
         self.has_failed_for((Side::Own, id), REPORT_DELAY)
-            && self.get_detour(id).is_none()
+            && self.get_proxy(id).is_none()
             && self.answer_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
             && self.postponement_time.lock().is_none_or(|time| time.elapsed() >= 2 * REPORT_DELAY)
     }
@@ -162,14 +162,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_worker_is_not_reported_while_it_has_a_detour() {
+    async fn a_worker_is_not_reported_while_it_has_a_proxy() {
         let (reachability, start_time) = (Reachability::default(), Instant::now());
         sleep(REPORT_DELAY).await;
         reachability.record_result((Side::Own, WorkerId(1)), start_time, None);
         reachability.record_result(TARGET, start_time, Some(&NOT_SENT));
-        for detour in [Some(WorkerId(1)), None] {
-            reachability.set_detour(TARGET.1, detour);
-            assert_eq!(reachability.is_reportable(TARGET.1), detour.is_none());
+        for proxy in [Some(WorkerId(1)), None] {
+            reachability.set_proxy(TARGET.1, proxy);
+            assert_eq!(reachability.is_reportable(TARGET.1), proxy.is_none());
         }
     }
 
@@ -185,9 +185,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_recent_detour_request_or_a_broken_link_within_the_operator_shows_a_faulty_network() {
+    async fn only_a_recent_proxy_request_or_a_broken_link_within_the_operator_shows_a_faulty_network() {
         let (reachability, start_time) = (Reachability::default(), Instant::now());
-        reachability.record_detour_request();
+        reachability.record_proxy_request();
         assert!(reachability.is_network_faulty());
         sleep(REPORT_DELAY).await;
         for (side, expected) in [(Side::Peer, false), (Side::Own, true)] {

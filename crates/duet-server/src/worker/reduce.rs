@@ -2,15 +2,15 @@
 //!
 //! Workers form groups of about the square root of their number. A shard's owner asks one member of each
 //! group for the group's sum. Any worker can sum any accumulators, so a broken link is bypassed through a third.
-//! Whatever the plan, a total is used only if its tally matches the co-signed list.
+//! Whatever the plan, a total is used only if its multiset hash matches the co-signed list.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use duet_control::{ReducePlan, WorkerDirectory, WorkerId};
 use duet_dpf::Row;
-use duet_ledger::{Directory, Plan, WorkerId};
 use duet_protocol::{Payload, Round};
 use duet_transport::Side;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -81,7 +81,7 @@ impl Worker {
     pub(super) async fn handle_sum_accumulators(self: Arc<Self>, request: SumAccumulators) -> Result<PartialSum> {
         let SumAccumulators { round, shard_index, members } = request;
         match members[..] {
-            // The request may itself be a detour, and a second one could lead in a circle.
+            // The request may itself be a proxy, and a second one could lead in a circle.
             [member] => self.read_accumulator(round, shard_index, member).await,
             _ => self.sum_group(round, shard_index, &members).await,
         }
@@ -90,7 +90,7 @@ impl Worker {
     /// Returns this operator's total for one shard, or `None` while the primary has sent no plan for `round`. It sends
     /// one only for a round whose seal both operators have signed.
     pub(super) async fn get_total(self: &Arc<Self>, round: Round, shard_index: u32) -> Result<Option<Payload>> {
-        let select = |plan: &Option<Arc<Plan>>| plan.clone().filter(|plan| plan.round == round);
+        let select = |plan: &Option<Arc<ReducePlan>>| plan.clone().filter(|plan| plan.round == round);
         let Ok(plan) = timeout(PLAN_TIMEOUT, wait_for_value(&self.view.plan, select)).await else { return Ok(None) };
         let cell = self.totals.cells.lock().entry((round, shard_index)).or_default().clone();
         // The noise can take longer than a call's timeout, so the task outlives its caller and a retry finds the result.
@@ -99,8 +99,8 @@ impl Worker {
         tokio::spawn(task).await?.map(Some)
     }
 
-    async fn compute_total(self: &Arc<Self>, plan: &Plan, shard_index: u32) -> Result<Payload> {
-        let is_replaced = |current: &Option<Arc<Plan>>| (current.as_deref() != Some(plan)).then_some(());
+    async fn compute_total(self: &Arc<Self>, plan: &ReducePlan, shard_index: u32) -> Result<Payload> {
+        let is_replaced = |current: &Option<Arc<ReducePlan>>| (current.as_deref() != Some(plan)).then_some(());
         let sum = tokio::select! {
             biased;
             () = wait_for_value(&self.view.plan, is_replaced) => bail!("the plan of round {} was replaced", plan.round),
@@ -109,29 +109,29 @@ impl Worker {
         self.add_noise(plan.round, shard_index, sum).await
     }
 
-    async fn sum_members(&self, plan: &Plan, shard_index: u32) -> Result<Payload> {
+    async fn sum_members(&self, plan: &ReducePlan, shard_index: u32) -> Result<Payload> {
         let round = plan.round;
         let groups = list_groups(&self.view.get_directory(Side::Own), &plan.members, self.id, shard_index);
         let sum_group = async |(relay, members): (WorkerId, Vec<WorkerId>)| {
             if relay == self.id {
                 return self.sum_group(round, shard_index, &members).await;
             }
-            self.request_sum(self.find_detour(relay).unwrap_or(relay), round, shard_index, members).await
+            self.request_sum(self.find_proxy(relay).unwrap_or(relay), round, shard_index, members).await
         };
         let total = add_sums(groups.into_iter().map(sum_group).collect()).await?;
         ensure!(
-            total.tally == plan.tally,
+            total.multiset_hash == plan.multiset_hash,
             "the accumulators hold {} uploads that are not the {} of round {round}",
-            total.tally.upload_count,
-            plan.tally.upload_count
+            total.multiset_hash.upload_count,
+            plan.multiset_hash.upload_count
         );
         Ok(total.rows)
     }
 
     async fn sum_group(&self, round: Round, shard_index: u32, members: &[WorkerId]) -> Result<PartialSum> {
-        let read_member = async |member: WorkerId| match self.find_detour(member) {
+        let read_member = async |member: WorkerId| match self.find_proxy(member) {
             // Only the last hop takes from a read budget, so two workers never wait for each other's.
-            Some(detour) => self.request_sum(detour, round, shard_index, vec![member]).await,
+            Some(proxy) => self.request_sum(proxy, round, shard_index, vec![member]).await,
             None => self.read_accumulator(round, shard_index, member).await,
         };
         add_sums(members.iter().copied().map(read_member).collect()).await
@@ -173,7 +173,7 @@ impl Worker {
 /// Splits the sorted `members` into groups, each with the worker that sums it for `owner`. That is the one at the owner's
 /// position in its group. Groups follow the directory and not the plan, so each round uses the same few connections.
 fn list_groups(
-    directory: &Directory,
+    directory: &WorkerDirectory,
     members: &[WorkerId],
     owner: WorkerId,
     shard_index: u32,
@@ -197,13 +197,13 @@ async fn add_sums(mut sums: Vec<impl Future<Output = Result<PartialSum>>>) -> Re
     let offset = rand::random_range(0..sums.len().max(1));
     sums.rotate_left(offset);
     let mut sums = stream::iter(sums).buffer_unordered(FAN_IN);
-    let PartialSum { mut tally, rows } = sums.try_next().await?.context("the sum has no members")?;
+    let PartialSum { mut multiset_hash, rows } = sums.try_next().await?.context("the sum has no members")?;
     let mut rows = Vec::from(rows.0);
     while let Some(sum) = sums.try_next().await? {
         combine_lanes(&mut rows, &sum.rows, i32::wrapping_add)?;
-        tally += sum.tally;
+        multiset_hash += sum.multiset_hash;
     }
-    Ok(PartialSum { tally, rows: rows.into() })
+    Ok(PartialSum { multiset_hash, rows: rows.into() })
 }
 
 #[cfg(test)]
@@ -214,7 +214,7 @@ mod tests {
 
     fn create_sum(upload_ids: &[u8], lanes: &[i32]) -> PartialSum {
         PartialSum {
-            tally: upload_ids.iter().map(|byte| UploadId([*byte; 16])).collect(),
+            multiset_hash: upload_ids.iter().map(|byte| UploadId([*byte; 16])).collect(),
             rows: bytemuck::cast_slice(lanes).to_vec().into(),
         }
     }
@@ -241,10 +241,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn lanes_wrap_independently_and_tallies_add_up() {
+    async fn lanes_wrap_independently_and_multiset_hashes_add_up() {
         let total = add_ready_sums((0..9).map(|byte| create_sum(&[byte], &[i32::MAX, -1, 2])).collect()).await.unwrap();
         let expected = create_sum(&Vec::from_iter(0..9), &[i32::MAX - 8, -9, 18]);
-        assert_eq!((total.tally, &total.rows[..]), (expected.tally, &expected.rows[..]));
+        assert_eq!((total.multiset_hash, &total.rows[..]), (expected.multiset_hash, &expected.rows[..]));
     }
 
     #[tokio::test]

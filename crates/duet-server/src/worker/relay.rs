@@ -16,7 +16,7 @@ impl Worker {
         self: Arc<Self>,
         request: RelaySegment,
     ) -> Result<Result<RelayReply, Failure>> {
-        let _slot = match self.intake.admit_relay() {
+        let _slot = match self.admission.admit_relay() {
             Ok(slot) => slot,
             Err(failure) => return Ok(Err(failure)),
         };

@@ -1,4 +1,4 @@
-//! The worker's session with its primary: reports go out, and orders come in.
+//! The worker's session with its primary: reports go out, and commands come in.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_ledger::{Order, Registration, Session, Status, WorkerLoad};
+use duet_control::{Registration, RoundStatus, Session, WorkerCommand, WorkerLoad};
 use duet_protocol::Party;
 use duet_transport::{RpcError, Side};
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
-use crate::api::{PollOrders, Register, Report};
+use crate::api::{PollCommands, Register, Report};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the primary holds the call.
@@ -30,7 +30,7 @@ impl Worker {
         loop {
             let session = Session { worker: self.id, nonce: rand::random() };
             let refuse_after_delay = async {
-                tokio::time::sleep_until(contact_time + OUTAGE_DELAY + 4 * self.view.get_pace()).await;
+                tokio::time::sleep_until(contact_time + OUTAGE_DELAY + 4 * self.view.get_batch_interval()).await;
                 self.view.set_disconnected();
                 self.monitor.set_ready(false);
                 std::future::pending().await
@@ -45,7 +45,7 @@ impl Worker {
                     logged_error.clear();
                     let Err(error) = tokio::select! {
                         result = self.send_reports(session, &mut contact_time) => result,
-                        result = self.receive_orders(session) => result,
+                        result = self.receive_commands(session) => result,
                     };
                     error
                 }
@@ -57,7 +57,7 @@ impl Worker {
             }
             self.uplink.handle_session_end();
             // Hundreds of workers lose their sessions at the same moment, so they spread their registrations.
-            sleep(RETRY_DELAY + self.view.get_pace().mul_f64(rand::random())).await;
+            sleep(RETRY_DELAY + self.view.get_batch_interval().mul_f64(rand::random())).await;
         }
     }
 
@@ -91,37 +91,37 @@ impl Worker {
 
     async fn send_reports(&self, session: Session, contact_time: &mut Instant) -> Result<Infallible, RpcError> {
         loop {
-            self.events.wait_until_due(self.view.get_pace()).await;
+            self.events.wait_until_due(self.view.get_batch_interval()).await;
             let report = Report { session, load: self.measure_load(), events: self.events.take() };
-            self.uplink.call_as_heartbeat(report, REPORT_TIMEOUT + 4 * self.view.get_pace()).await?;
+            self.uplink.call_as_heartbeat(report, REPORT_TIMEOUT + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();
             self.update_readiness();
         }
     }
 
-    async fn receive_orders(self: &Arc<Self>, session: Session) -> Result<Infallible, RpcError> {
+    async fn receive_commands(self: &Arc<Self>, session: Session) -> Result<Infallible, RpcError> {
         loop {
             let mut garbage = Vec::new();
-            for order in self.uplink.call(PollOrders { session }, POLL_TIMEOUT).await? {
-                match order {
-                    Order::SetStatus(status) => self.set_status(status),
-                    Order::SetDirectory(directory) => {
+            for command in self.uplink.call(PollCommands { session }, POLL_TIMEOUT).await? {
+                match command {
+                    WorkerCommand::SetStatus(status) => self.set_status(status),
+                    WorkerCommand::SetDirectory(directory) => {
                         self.uplink.set_directory(&directory);
                         self.view.directory.send_replace(directory);
                     }
-                    Order::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
-                    Order::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
-                    Order::LoadModel(order) => self.models.announce_version(order),
-                    Order::Evaluate(assignment) => self.start_evaluation(assignment),
-                    Order::VerifyAccumulator(round, tally) => {
-                        if !self.accumulators.verify_or_discard(round, tally) {
+                    WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
+                    WorkerCommand::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
+                    WorkerCommand::LoadModel(command) => self.models.announce_version(command),
+                    WorkerCommand::Evaluate(assignment) => self.start_evaluation(assignment),
+                    WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
+                        if !self.accumulators.verify_or_discard(round, multiset_hash) {
                             return Err(RpcError::Failed(format!(
-                                "the accumulator of round {round} has another tally"
+                                "the accumulator of round {round} has another multiset hash"
                             )));
                         }
                     }
-                    Order::Run(task) => _ = tokio::spawn(self.clone().run_task(task)),
-                    Order::Delete(blob) => garbage.push(blob),
+                    WorkerCommand::Run(task) => _ = tokio::spawn(self.clone().run_task(task)),
+                    WorkerCommand::Delete(blob) => garbage.push(blob),
                 }
             }
             if !garbage.is_empty() {
@@ -131,7 +131,7 @@ impl Worker {
         }
     }
 
-    fn set_status(&self, status: Arc<Status>) {
+    fn set_status(&self, status: Arc<RoundStatus>) {
         let is_published = |round: duet_protocol::Round| round.get_output_version() < status.next_version;
         self.accumulators.discard_rounds(is_published);
         self.totals.discard_rounds(is_published);

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use duet_ledger::{BlobId, Event, SegmentId};
+use duet_control::Event;
+use duet_ledger::{BlobId, SegmentId};
 use duet_protocol::{Digest, Payload, Round, Version, hash_bytes};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_ledger::{BlobId, Event, Task};
+use duet_control::{Event, Task};
+use duet_ledger::BlobId;
 use tokio::sync::Semaphore;
 
 use super::Worker;

@@ -11,8 +11,8 @@ const RATE_LIFETIME: Duration = Duration::from_secs(180);
 const RATE_SMOOTHING: f64 = 0.25;
 /// A batch waits while its holders' queues are full. A publication causes shorter waits than this at any load.
 const LATE_ASSIGNMENT_DELAY: Duration = Duration::from_millis(500);
-/// Even without a wait, a segment's submission, block, report and order each take up to one pace.
-const ASSIGNMENT_PACE_COUNT: u32 = 4;
+/// Even without a wait, a segment's submission, block, report and command each take up to one batch interval.
+const ASSIGNMENT_BATCH_INTERVAL_COUNT: u32 = 4;
 /// Old batches are also assigned after a worker's loss, which must not stop fetches for long.
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 
@@ -52,8 +52,9 @@ impl Throughput {
     }
 
     /// Records that a batch was assigned `segment_age` after this worker stored its segment.
-    pub(super) fn record_assignment(&mut self, segment_age: Duration, pace: Duration) {
-        let lateness = segment_age.checked_sub(LATE_ASSIGNMENT_DELAY + ASSIGNMENT_PACE_COUNT * pace);
+    pub(super) fn record_assignment(&mut self, segment_age: Duration, batch_interval: Duration) {
+        let lateness =
+            segment_age.checked_sub(LATE_ASSIGNMENT_DELAY + ASSIGNMENT_BATCH_INTERVAL_COUNT * batch_interval);
         self.late_assignment = lateness.map(|lateness| (lateness.min(MAX_LATENESS), Instant::now()));
     }
 
@@ -97,7 +98,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_wait_beyond_the_pace_is_late() {
+    fn only_a_wait_beyond_the_batch_interval_is_late() {
         let mut throughput = Throughput::default();
         throughput.record_assignment(2 * LATE_ASSIGNMENT_DELAY, Duration::ZERO);
         assert!(throughput.is_assignment_late());

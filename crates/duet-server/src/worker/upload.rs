@@ -55,7 +55,8 @@ impl Worker {
     pub(super) async fn run_uploads(self: Arc<Self>, mut batches: Batches) -> Result<()> {
         let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
         loop {
-            let (jobs, slot) = batches.gather_batch(MAX_BATCH_UPLOADS, || self.view.get_pace(), &slots).await?;
+            let (jobs, slot) =
+                batches.gather_batch(MAX_BATCH_UPLOADS, || self.view.get_batch_interval(), &slots).await?;
             tokio::spawn(self.clone().process_uploads(jobs, slot));
         }
     }
@@ -149,7 +150,7 @@ impl Worker {
             if Instant::now() >= deadline {
                 break Failure::from_outage("the ledger is unreachable", error);
             }
-            sleep(RETRY_DELAY + self.view.get_pace().mul_f64(rand::random())).await;
+            sleep(RETRY_DELAY + self.view.get_batch_interval().mul_f64(rand::random())).await;
         };
         Err(if is_ambiguous {
             Failure::new(ErrorCode::NoVerdict, format!("the upload may be saved, but {refusal}"))

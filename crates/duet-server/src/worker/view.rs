@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use duet_ledger::{Directory, Plan, Status};
+use duet_control::{ReducePlan, RoundStatus, WorkerDirectory};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
 use tokio::sync::watch;
@@ -16,28 +16,28 @@ const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct View {
-    pub(super) status: watch::Sender<Option<Arc<Status>>>,
-    pub(super) directory: watch::Sender<Arc<Directory>>,
-    pub(super) peer_directory: watch::Sender<Arc<Directory>>,
-    pub(super) plan: watch::Sender<Option<Arc<Plan>>>,
+    pub(super) status: watch::Sender<Option<Arc<RoundStatus>>>,
+    pub(super) directory: watch::Sender<Arc<WorkerDirectory>>,
+    pub(super) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
+    pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
     /// Whether the primary refuses this worker a session. The other fields are then out of date.
     pub(super) is_excluded: AtomicBool,
 }
 
 impl View {
-    pub(super) fn get_status(&self) -> Result<Arc<Status>, Failure> {
+    pub(super) fn get_status(&self) -> Result<Arc<RoundStatus>, Failure> {
         self.status.borrow().clone().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the worker is starting"))
     }
 
-    pub(super) fn get_pace(&self) -> Duration {
-        self.get_status().map_or(Duration::ZERO, |status| status.get_pace())
+    pub(super) fn get_batch_interval(&self) -> Duration {
+        self.get_status().map_or(Duration::ZERO, |status| status.get_batch_interval())
     }
 
-    pub(super) fn get_directory(&self, side: Side) -> Arc<Directory> {
+    pub(super) fn get_directory(&self, side: Side) -> Arc<WorkerDirectory> {
         self.select_directory(side).borrow().clone()
     }
 
-    pub(super) fn select_directory(&self, side: Side) -> &watch::Sender<Arc<Directory>> {
+    pub(super) fn select_directory(&self, side: Side) -> &watch::Sender<Arc<WorkerDirectory>> {
         match side {
             Side::Own => &self.directory,
             Side::Peer => &self.peer_directory,
@@ -55,7 +55,7 @@ impl View {
 
     /// Returns why uploads are refused. If the cause is overload, it first waits a little for that to end.
     pub(super) async fn find_refusal(&self) -> Option<Failure> {
-        let is_overloaded = |status: &Status| matches!(status.refusal, Some((ErrorCode::Overloaded, _)));
+        let is_overloaded = |status: &RoundStatus| matches!(status.refusal, Some((ErrorCode::Overloaded, _)));
         if self.get_status().is_ok_and(|status| is_overloaded(&status)) {
             let _ = tokio::time::timeout(OVERLOAD_TIMEOUT, self.wait_for_status(|status| !is_overloaded(status))).await;
         }
@@ -74,12 +74,12 @@ impl View {
         Failure::new(ErrorCode::Unavailable, status.refusal.clone().map(|(_, detail)| detail).unwrap_or_default())
     }
 
-    pub(super) async fn wait_for_status(&self, predicate: impl Fn(&Status) -> bool) -> Arc<Status> {
+    pub(super) async fn wait_for_status(&self, predicate: impl Fn(&RoundStatus) -> bool) -> Arc<RoundStatus> {
         wait_for_value(&self.status, |status| status.clone().filter(|status| predicate(status))).await
     }
 }
 
-fn is_unavailable(status: &Status) -> bool {
+fn is_unavailable(status: &RoundStatus) -> bool {
     matches!(status.refusal, Some((ErrorCode::Unavailable, _)))
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_ledger::Tally;
+use duet_ledger::MultisetHash;
 use duet_protocol::{Digest, Round, UploadId, decode_list, hash_bytes};
 use duet_server::Admin;
 use parking_lot::Mutex;
@@ -16,9 +16,9 @@ use super::LedgerBenchmark;
 #[derive(Default)]
 pub(super) struct Audit {
     /// The acked uploads of each round.
-    acks: Mutex<BTreeMap<Round, Tally>>,
+    acks: Mutex<BTreeMap<Round, MultisetHash>>,
     /// The uploads of each downloaded list, by the list's hash.
-    lists: Mutex<BTreeMap<Digest, Tally>>,
+    lists: Mutex<BTreeMap<Digest, MultisetHash>>,
     /// The duration of each submission, in the order of their ends.
     pub(super) latencies_us: Mutex<Vec<u64>>,
     /// The sessions that ended with a failed call.
@@ -27,7 +27,7 @@ pub(super) struct Audit {
 
 impl Audit {
     pub(super) fn record_ack(&self, round: Round, id: UploadId) {
-        *self.acks.lock().entry(round).or_default() += Tally::from_iter([id]);
+        *self.acks.lock().entry(round).or_default() += MultisetHash::from_iter([id]);
     }
 
     pub(super) fn record_latency(&self, latency: Duration) {
@@ -35,13 +35,13 @@ impl Audit {
     }
 
     pub(super) fn record_list(&self, bytes: &[u8]) -> Result<()> {
-        let (hash, tally) = (hash_bytes(bytes), decode_list(bytes)?.into_iter().collect());
-        self.lists.lock().insert(hash, tally);
+        let (hash, multiset_hash) = (hash_bytes(bytes), decode_list(bytes)?.into_iter().collect());
+        self.lists.lock().insert(hash, multiset_hash);
         Ok(())
     }
 
     pub(super) fn count_acks(&self) -> u64 {
-        self.acks.lock().values().map(|tally| tally.upload_count).sum()
+        self.acks.lock().values().map(|multiset_hash| multiset_hash.upload_count).sum()
     }
 
     /// Checks that the co-signed record of each round names a list of exactly the uploads that were acked for it.

@@ -1,4 +1,4 @@
-//! A worker that keeps a session with its primary and obeys every order, without storing or computing anything.
+//! A worker that keeps a session with its primary and obeys every command, without storing or computing anything.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,11 +7,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::{
+    Assignment, Event, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerInfo, WorkerLoad,
+};
 use duet_dpf::UPDATE_BATCH_SIZE;
-use duet_ledger::{Assignment, BlobId, Event, Order, Registration, Session, Status, Task, WorkerInfo, WorkerLoad};
+use duet_ledger::BlobId;
 use duet_local::LocalCluster;
 use duet_protocol::{Party, Version, encode, hash_bytes};
-use duet_server::api::{PollOrders, ReadList, Register, Report};
+use duet_server::api::{PollCommands, ReadList, Register, Report};
 use duet_server::{EventQueue, PrimaryClient};
 use duet_transport::{Role, RpcError, Side};
 use parking_lot::Mutex;
@@ -32,7 +35,7 @@ pub(super) struct StubWorker {
     pub(super) primary: PrimaryClient,
     info: WorkerInfo,
     load: Mutex<WorkerLoad>,
-    status: watch::Sender<Option<Arc<Status>>>,
+    status: watch::Sender<Option<Arc<RoundStatus>>>,
     blobs: Mutex<BTreeSet<BlobId>>,
     events: EventQueue,
     assignments: Mutex<Vec<Assignment>>,
@@ -77,13 +80,13 @@ impl StubWorker {
     }
 
     /// Returns the status once it admits uploads.
-    pub(super) async fn wait_until_open(&self) -> Result<Arc<Status>> {
-        let is_open = |status: &Arc<Status>| status.refusal.is_none() && status.next_version > Version(0);
+    pub(super) async fn wait_until_open(&self) -> Result<Arc<RoundStatus>> {
+        let is_open = |status: &Arc<RoundStatus>| status.refusal.is_none() && status.next_version > Version(0);
         let status = self.status.subscribe().wait_for(|status| status.as_ref().is_some_and(is_open)).await?.clone();
         Ok(status.expect("the status is open"))
     }
 
-    pub(super) fn get_status(&self) -> Option<Arc<Status>> {
+    pub(super) fn get_status(&self) -> Option<Arc<RoundStatus>> {
         self.status.borrow().clone()
     }
 
@@ -101,46 +104,48 @@ impl StubWorker {
         self.primary.call(Register { registration }, CALL_TIMEOUT).await?;
         tokio::select! {
             result = self.send_reports(session) => result,
-            result = self.receive_orders(session, replica, audit) => result,
+            result = self.receive_commands(session, replica, audit) => result,
             never = self.evaluate_batches() => match never {},
         }
     }
 
     async fn send_reports(&self, session: Session) -> Result<Infallible> {
         loop {
-            self.events.wait_until_due(self.get_status().map_or(Duration::ZERO, |status| status.get_pace())).await;
+            self.events
+                .wait_until_due(self.get_status().map_or(Duration::ZERO, |status| status.get_batch_interval()))
+                .await;
             let report = Report { session, load: *self.load.lock(), events: self.events.take() };
             self.primary.call(report, CALL_TIMEOUT).await?;
         }
     }
 
-    async fn receive_orders(&self, session: Session, replica: &Self, audit: &Audit) -> Result<Infallible> {
+    async fn receive_commands(&self, session: Session, replica: &Self, audit: &Audit) -> Result<Infallible> {
         loop {
-            for order in self.primary.call(PollOrders { session }, CALL_TIMEOUT).await? {
-                match order {
-                    Order::SetStatus(status) => {
+            for command in self.primary.call(PollCommands { session }, CALL_TIMEOUT).await? {
+                match command {
+                    WorkerCommand::SetStatus(status) => {
                         let previous = self.status.send_replace(Some(status.clone()));
                         if previous.is_none_or(|previous| previous.open_round != status.open_round) {
                             self.events.flush();
                         }
                     }
-                    Order::LoadModel(order) => {
-                        self.load.lock().loaded_version = Some(order.version.record.version);
+                    WorkerCommand::LoadModel(command) => {
+                        self.load.lock().loaded_version = Some(command.version.record.version);
                         self.events.flush();
                     }
-                    Order::Evaluate(assignment) => {
+                    WorkerCommand::Evaluate(assignment) => {
                         self.assignments.lock().push(assignment);
                         self.assignment_signal.notify_one();
                     }
-                    Order::Run(task) => {
+                    WorkerCommand::Run(task) => {
                         self.run_task(task, replica, audit).await?;
                         self.events.push(Event::TaskEnded(task), true);
                     }
-                    Order::Delete(blob) => _ = self.blobs.lock().remove(&blob),
-                    Order::SetDirectory(_)
-                    | Order::SetPeerDirectory(_)
-                    | Order::SetPlan(_)
-                    | Order::VerifyAccumulator(..) => {}
+                    WorkerCommand::Delete(blob) => _ = self.blobs.lock().remove(&blob),
+                    WorkerCommand::SetDirectory(_)
+                    | WorkerCommand::SetPeerDirectory(_)
+                    | WorkerCommand::SetPlan(_)
+                    | WorkerCommand::VerifyAccumulator(..) => {}
                 }
             }
         }

@@ -151,8 +151,9 @@ impl Load {
         while unassigned_count > 0 || !sessions.is_empty() {
             let round_size = self.scenario.phones_per_round.into();
             // The run grows only while the cluster keeps up, so a slow machine builds no backlog.
-            let has_room = sessions.len() <= self.scenario.arrival.concurrency as usize;
-            if has_room && unassigned_count <= round_size && self.recorder.is_series_running.load(Ordering::Relaxed) {
+            let has_capacity = sessions.len() <= self.scenario.arrival.concurrency as usize;
+            if has_capacity && unassigned_count <= round_size && self.recorder.is_series_running.load(Ordering::Relaxed)
+            {
                 self.quota.fetch_add(round_size, Ordering::Relaxed);
                 unassigned_count += round_size;
             }

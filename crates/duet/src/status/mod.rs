@@ -4,7 +4,7 @@ mod page;
 mod text;
 
 use duet_config::get_party_name;
-use duet_ledger::WorkerStatus;
+use duet_control::WorkerStatus;
 use duet_protocol::{Party, Version};
 use duet_server::api::{LedgerStatus, PeerSummary};
 use duet_server::{ClusterStatus, CoordinatorStatus};

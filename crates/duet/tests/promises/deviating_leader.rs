@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use duet_control::WorkerInfo;
 use duet_dpf::Row;
-use duet_ledger::{BlockBody, Command, CosignReply, Ledger, Policy, Proposal, Submission, Verdict, WorkerInfo};
+use duet_ledger::{BlockBody, Command, CosignReply, Ledger, Policy, Proposal, Submission, Verdict};
 use duet_local::NodeRole;
 use duet_protocol::{Party, Request, Round, Signed};
 use duet_server::api::{

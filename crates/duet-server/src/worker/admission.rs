@@ -29,7 +29,7 @@ const MAX_PUBLIC_READS: usize = 8;
 /// The batches that a helper worker processes at once. Each takes up to 12 MB.
 const MAX_RELAYS: usize = 32;
 
-pub(super) struct Intake {
+pub(super) struct AdmissionControl {
     /// One permit for each allocated byte. A buffer grows as bytes arrive, so a sender that stalls early holds few.
     budget: Semaphore,
     response_budget: Arc<Semaphore>,
@@ -37,7 +37,7 @@ pub(super) struct Intake {
     relays: Semaphore,
 }
 
-impl Default for Intake {
+impl Default for AdmissionControl {
     fn default() -> Self {
         Self {
             budget: Semaphore::new(BUDGET_BYTES),
@@ -48,7 +48,7 @@ impl Default for Intake {
     }
 }
 
-impl Intake {
+impl AdmissionControl {
     /// Returns a body of at most `max_bytes`, and the permit that accounts for it. Without memory for it, the body is
     /// still read to its end, because a phone that is cut off cannot tell a refusal from a lost ack.
     pub(super) async fn read_body(
@@ -133,35 +133,36 @@ mod tests {
 
     #[tokio::test]
     async fn a_body_holds_its_permits_and_may_not_exceed_max_bytes() {
-        let intake = Intake::default();
-        let read = |length| intake.read_body(Body::from_stream(create_chunks(length)), MAX_BYTES);
+        let admission = AdmissionControl::default();
+        let read = |length| admission.read_body(Body::from_stream(create_chunks(length)), MAX_BYTES);
         assert_eq!(read(MAX_BYTES + 1).await.unwrap_err().code, ErrorCode::TooLarge);
         let (bytes, _permit) = read(MAX_BYTES).await.unwrap();
         assert_eq!(bytes, Vec::from_iter((0..MAX_BYTES).map(|index| index as u8)));
-        assert_eq!(intake.budget.available_permits(), BUDGET_BYTES - MAX_BYTES);
+        assert_eq!(admission.budget.available_permits(), BUDGET_BYTES - MAX_BYTES);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_body_holds_a_small_buffer_until_it_times_out() {
-        let intake = Intake::default();
-        let mut read = pin!(intake.read_body(Body::from_stream(create_chunks(1).chain(stream::pending())), MAX_BYTES));
+        let admission = AdmissionControl::default();
+        let mut read =
+            pin!(admission.read_body(Body::from_stream(create_chunks(1).chain(stream::pending())), MAX_BYTES));
         assert!(futures::poll!(&mut read).is_pending());
-        assert_eq!(intake.budget.available_permits(), BUDGET_BYTES - GROWTH_FACTOR);
+        assert_eq!(admission.budget.available_permits(), BUDGET_BYTES - GROWTH_FACTOR);
         assert_eq!(read.await.unwrap_err().code, ErrorCode::SlowRequest);
-        assert_eq!(intake.budget.available_permits(), BUDGET_BYTES);
+        assert_eq!(admission.budget.available_permits(), BUDGET_BYTES);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_without_memory_is_refused_only_at_its_end() {
-        let intake = Intake::default();
-        let _permit = intake.budget.try_acquire_many((BUDGET_BYTES - ADMISSION_BYTES + 1) as u32).unwrap();
+        let admission = AdmissionControl::default();
+        let _permit = admission.budget.try_acquire_many((BUDGET_BYTES - ADMISSION_BYTES + 1) as u32).unwrap();
         let (delay, start_time) = (Duration::from_secs(1), Instant::now());
         let chunks = create_chunks(3).then(move |chunk| async move {
             tokio::time::sleep(delay).await;
             chunk
         });
         assert_eq!(
-            intake.read_body(Body::from_stream(chunks), MAX_BYTES).await.unwrap_err().code,
+            admission.read_body(Body::from_stream(chunks), MAX_BYTES).await.unwrap_err().code,
             ErrorCode::Overloaded
         );
         assert_eq!(start_time.elapsed(), 3 * delay);
@@ -169,11 +170,11 @@ mod tests {
 
     #[test]
     fn a_response_counts_against_the_budget_until_its_last_part_is_dropped() {
-        let intake = Intake::default();
+        let admission = AdmissionControl::default();
         let bytes = Bytes::from(vec![0; RESPONSE_BUDGET_BYTES / 2 + 1]);
-        let unsent_part = intake.admit_response(bytes.clone()).unwrap().slice(1..);
-        assert!(intake.admit_response(bytes.clone()).is_err());
+        let unsent_part = admission.admit_response(bytes.clone()).unwrap().slice(1..);
+        assert!(admission.admit_response(bytes.clone()).is_err());
         drop(unsent_part);
-        assert!(intake.admit_response(bytes).is_ok());
+        assert!(admission.admit_response(bytes).is_ok());
     }
 }

@@ -1,17 +1,18 @@
 //! The messages between the scheduler and its workers.
 //!
-//! A worker registers with its whole state, then sends [`Event`]s and receives [`Order`]s, each in order. After any
+//! A worker registers with its whole state, then sends [`Event`]s and receives [`WorkerCommand`]s, each in order. After any
 //! failed call it registers again, so no message is ever retransmitted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::{BlobId, MultisetHash, SegmentId};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
 
-use crate::{BlobId, Directory, SegmentId, Tally, WorkerId, WorkerInfo};
+use crate::{WorkerDirectory, WorkerId, WorkerInfo};
 
 /// A worker's whole state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -79,24 +80,24 @@ pub enum Event {
     EvaluationFailed(Round, u32),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
-    /// The worker has long been unable to connect to this worker of its operator, and has no detour. If it names
+    /// The worker has long been unable to connect to this worker of its operator, and has no proxy. If it names
     /// itself, it has been unable to connect to any of its neighbors in the other operator.
     Unreachable(WorkerId),
 }
 
 /// An instruction to a worker.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Order {
+pub enum WorkerCommand {
     /// Replaces the worker's view of the ledger.
-    SetStatus(Arc<Status>),
+    SetStatus(Arc<RoundStatus>),
     /// Replaces the list of this operator's workers.
-    SetDirectory(Arc<Directory>),
+    SetDirectory(Arc<WorkerDirectory>),
     /// Replaces the list of the other operator's workers.
-    SetPeerDirectory(Arc<Directory>),
+    SetPeerDirectory(Arc<WorkerDirectory>),
     /// Replaces the reduce plan.
-    SetPlan(Arc<Plan>),
+    SetPlan(Arc<ReducePlan>),
     /// Loads a published version into memory.
-    LoadModel(Arc<ModelOrder>),
+    LoadModel(Arc<ModelLocations>),
     /// Adds a batch to the round's accumulator.
     Evaluate(Assignment),
     /// Produces a blob.
@@ -105,12 +106,12 @@ pub enum Order {
     Delete(BlobId),
     /// States what the round's accumulator must hold. If it does not, no total could ever match the list, so the worker
     /// discards it and registers again.
-    VerifyAccumulator(Round, Tally),
+    VerifyAccumulator(Round, MultisetHash),
 }
 
 /// What workers know of the ledger and of the other operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Status {
+pub struct RoundStatus {
     /// The epoch that new segments name.
     pub epoch: u64,
     /// The round that takes uploads.
@@ -123,39 +124,39 @@ pub struct Status {
     pub refusal: Option<(ErrorCode, String)>,
     /// The keys that phones seal to.
     pub sealing_keys: Option<SealingKeys>,
-    /// See [`Policy::copy_count`](crate::Policy::copy_count).
+    /// See [`Policy::copy_count`](duet_ledger::Policy::copy_count).
     pub copy_count: u32,
-    /// See [`Status::get_pace`].
-    pub pace_ms: u32,
+    /// See [`RoundStatus::get_batch_interval`].
+    pub batch_interval_ms: u32,
 }
 
-impl Status {
+impl RoundStatus {
     /// Returns the time for which a worker gathers routine messages before it calls the primary. It grows with the
     /// number of workers, so that the primary's load does not.
-    pub fn get_pace(&self) -> Duration {
-        Duration::from_millis(self.pace_ms.into())
+    pub fn get_batch_interval(&self) -> Duration {
+        Duration::from_millis(self.batch_interval_ms.into())
     }
 }
 
 /// Names the accumulators that together hold each upload of a sealed round exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Plan {
+pub struct ReducePlan {
     /// The sealed round.
     pub round: Round,
     /// What each total must carry. It comes from the co-signed list.
-    pub tally: Tally,
+    pub multiset_hash: MultisetHash,
     /// The workers that hold the accumulators, ordered by ID.
     pub members: Vec<WorkerId>,
 }
 
 /// A published version and where its shards are.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ModelOrder {
+pub struct ModelLocations {
     /// The version.
     pub version: Arc<SignedVersion>,
     /// The hash of each shard.
     pub manifest: Arc<Vec<Digest>>,
-    /// The workers that stored each shard when the order was made.
+    /// The workers that stored each shard when the command was made.
     pub holders: Vec<Vec<WorkerId>>,
 }
 
@@ -166,9 +167,9 @@ pub struct Assignment {
     pub round: Round,
     /// The batch's index in the round.
     pub batch_index: u32,
-    /// See [`Batch::segment`](crate::Batch::segment).
+    /// See [`Batch::segment`](duet_ledger::Batch::segment).
     pub segment: SegmentId,
-    /// See [`Batch::mask`](crate::Batch::mask).
+    /// See [`Batch::mask`](duet_ledger::Batch::mask).
     pub mask: u64,
 }
 

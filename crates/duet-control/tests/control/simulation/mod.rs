@@ -4,8 +4,8 @@
 //! seed fixes the settings, the workload and every fault, so a failure repeats exactly:
 //!
 //! ```text
-//! DUET_SIMULATION_SEEDS=10000 cargo test -p duet-ledger simulation    # seeds 0 to 9999
-//! DUET_SIMULATION_SEED=42 cargo test -p duet-ledger every_seed        # one seed, with a trace of its messages
+//! DUET_SIMULATION_SEEDS=10000 cargo test -p duet-control simulation    # seeds 0 to 9999
+//! DUET_SIMULATION_SEED=42 cargo test -p duet-control every_seed        # one seed, with a trace of its messages
 //! ```
 
 mod checker;
@@ -43,7 +43,7 @@ const EXPECTED_OCCURRENCES: [&str; 16] = [
     "refusal",
     "rejection",
     "restored from the other operator",
-    "tally mismatch",
+    "multiset_hash mismatch",
     "worker crash",
 ];
 
@@ -58,7 +58,7 @@ fn every_seed_keeps_the_promises() {
     let reports: Vec<_> =
         (0..seed_count).into_par_iter().map(run_seed).collect::<Result<_, _>>().unwrap_or_else(|seed| {
             panic!(
-                "seed {seed} failed; replay it with DUET_SIMULATION_SEED={seed} cargo test -p duet-ledger every_seed"
+                "seed {seed} failed; replay it with DUET_SIMULATION_SEED={seed} cargo test -p duet-control every_seed"
             )
         });
     let mut totals: BTreeMap<&str, u64> = BTreeMap::new();

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use duet_ledger::{BlobId, Chain};
 use duet_protocol::{Digest, Version};
 
 use super::membership::Membership;
 use super::storage::Storage;
-use crate::{BlobId, Chain, Task};
+use crate::Task;
 
 /// The least time between two attempts at one shard.
 const RETRY_DELAY: Duration = Duration::from_millis(250);

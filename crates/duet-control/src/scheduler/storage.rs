@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use duet_ledger::{BlobId, Chain};
 use duet_protocol::{Digest, Version};
 
 use super::membership::Membership;
-use crate::{BlobId, Chain, Order, Task, WorkerId};
+use crate::{Task, WorkerCommand, WorkerId};
 
 /// A copy counts as missing after this long, because the report of a new copy may still be on its way. A blob that has
 /// lost every copy is repaired at once, because it now depends on the other operator's disks alone.
@@ -102,7 +103,7 @@ impl Storage {
     pub(super) fn collect_garbage(&mut self, chain: &Chain, membership: &mut Membership) {
         for (blob, holders) in self.holders.extract_if(.., |blob, _| chain.is_garbage(blob)) {
             for holder in holders {
-                membership.workers.entry(holder).and_modify(|worker| worker.send_later(Order::Delete(blob)));
+                membership.workers.entry(holder).and_modify(|worker| worker.send_later(WorkerCommand::Delete(blob)));
             }
         }
     }
@@ -114,7 +115,7 @@ impl Storage {
         membership: &mut Membership,
         copy_count: usize,
     ) {
-        let delay = REPAIR_DELAY + 2 * membership.get_pace();
+        let delay = REPAIR_DELAY + 2 * membership.get_batch_interval();
         let in_progress = membership.list_tasks();
         let underreplicated: Vec<BlobId> = chain
             .list_required_blobs()

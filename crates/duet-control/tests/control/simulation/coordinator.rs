@@ -4,9 +4,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use duet_ledger::{
-    Change, Command, Conditions, CosignReply, Ledger, NextBlock, Policy, Proposer, Scheduler, SegmentId,
-};
+use duet_control::{Conditions, Scheduler};
+use duet_ledger::{Change, Command, CosignReply, Ledger, NextBlock, Policy, Proposer, SegmentId};
 use duet_protocol::{Party, Signature};
 use rand::RngExt;
 
@@ -150,7 +149,7 @@ impl Primary {
             }
             Message::Report(session, load, events) => {
                 let result = self.scheduler.handle_report(now, session, load, events);
-                Message::Orders(session, result.and_then(|()| self.scheduler.poll_orders(now, session)).ok())
+                Message::Commands(session, result.and_then(|()| self.scheduler.poll_commands(now, session)).ok())
             }
             Message::Submit(submission) => {
                 let responder = (source, submission.receipt.value.segment);

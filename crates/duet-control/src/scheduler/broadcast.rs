@@ -1,20 +1,21 @@
-//! The orders that go to every worker: directories, the status, published versions and reduce plans.
+//! The commands that go to every worker: directories, the status, published versions and reduce plans.
 
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_ledger::{BlobId, Chain};
 use duet_protocol::http::ErrorCode;
 
 use super::{Conditions, Scheduler};
-use crate::{BlobId, Chain, ModelOrder, Order, Plan, Status};
+use crate::{ModelLocations, ReducePlan, RoundStatus, WorkerCommand};
 
 impl Scheduler {
-    /// Sends `order` to every worker, and keeps it for those that register later.
-    pub(super) fn broadcast_order(&mut self, order: Order) {
-        self.membership.workers.values_mut().for_each(|worker| worker.send_now(order.clone()));
-        self.broadcasts.retain(|earlier| discriminant(earlier) != discriminant(&order));
-        self.broadcasts.push(order);
+    /// Sends `command` to every worker, and keeps it for those that register later.
+    pub(super) fn broadcast_command(&mut self, command: WorkerCommand) {
+        self.membership.workers.values_mut().for_each(|worker| worker.send_now(command.clone()));
+        self.broadcasts.retain(|earlier| discriminant(earlier) != discriminant(&command));
+        self.broadcasts.push(command);
     }
 
     pub(super) fn broadcast_conditions(&mut self, chain: &Chain, conditions: &Conditions) {
@@ -22,7 +23,7 @@ impl Scheduler {
             && self.peer_directory.as_ref() != Some(directory)
         {
             self.peer_directory = Some(directory.clone());
-            self.broadcast_order(Order::SetPeerDirectory(directory.clone()));
+            self.broadcast_command(WorkerCommand::SetPeerDirectory(directory.clone()));
         }
         let refusal = match conditions.unavailability {
             Some(reason) => Some((ErrorCode::Unavailable, reason)),
@@ -34,7 +35,7 @@ impl Scheduler {
             }
             None => None,
         };
-        let status = Arc::new(Status {
+        let status = Arc::new(RoundStatus {
             epoch: chain.get_epoch(),
             open_round: chain.get_open_round(),
             next_version: chain.get_next_version(),
@@ -42,24 +43,28 @@ impl Scheduler {
             refusal: refusal.map(|(code, reason)| (code, reason.into())),
             sealing_keys: conditions.sealing_keys.clone(),
             copy_count: self.policy.copy_count as u32,
-            pace_ms: self.get_pace().as_millis() as u32,
+            batch_interval_ms: self.get_batch_interval().as_millis() as u32,
         });
         if self.status.as_ref() != Some(&status) {
             self.status = Some(status.clone());
-            self.broadcast_order(Order::SetStatus(status));
+            self.broadcast_command(WorkerCommand::SetStatus(status));
         }
     }
 
-    pub(super) fn spread_model(&mut self, chain: &Chain) {
+    pub(super) fn distribute_model(&mut self, chain: &Chain) {
         let Some(version) = chain.get_latest_version() else { return };
         let number = version.record.version;
-        if self.spread_version.replace(number) == Some(number) {
+        if self.distributed_version.replace(number) == Some(number) {
             return;
         }
         let manifest = chain.get_manifest(number).expect("the latest model is retained").clone();
         let holders =
             BlobId::list_shards(number, &manifest).map(|blob| self.storage.get_holders(&blob).to_vec()).collect();
-        self.broadcast_order(Order::LoadModel(Arc::new(ModelOrder { version: version.clone(), manifest, holders })));
+        self.broadcast_command(WorkerCommand::LoadModel(Arc::new(ModelLocations {
+            version: version.clone(),
+            manifest,
+            holders,
+        })));
     }
 
     /// Sends the reduce plan if it has changed, and returns whether the next version can be built.
@@ -67,7 +72,7 @@ impl Scheduler {
         let Some(round) = chain.get_next_version().get_source_round() else {
             let is_imported = chain.get_deployment().get_parameters().initial_model_hash.is_some();
             // The first workers of a large cluster would otherwise hold every shard, and serve it to all the others.
-            let are_workers_joining = now < self.join_time + 8 * self.get_pace();
+            let are_workers_joining = now < self.join_time + 8 * self.get_batch_interval();
             return !is_imported
                 && !are_workers_joining
                 && self.membership.directory.list_active().len() >= self.policy.copy_count;
@@ -77,14 +82,18 @@ impl Scheduler {
             self.plan = None;
             return false;
         };
-        let plan = Arc::new(Plan { round, tally: sealed.tally, members: members.keys().copied().collect() });
+        let plan = Arc::new(ReducePlan {
+            round,
+            multiset_hash: sealed.multiset_hash,
+            members: members.keys().copied().collect(),
+        });
         if self.plan.as_ref() != Some(&plan) {
-            for (&id, &tally) in members {
-                let order = Order::VerifyAccumulator(round, tally);
-                self.membership.workers.entry(id).and_modify(|worker| worker.send_now(order));
+            for (&id, &multiset_hash) in members {
+                let command = WorkerCommand::VerifyAccumulator(round, multiset_hash);
+                self.membership.workers.entry(id).and_modify(|worker| worker.send_now(command));
             }
             self.plan = Some(plan.clone());
-            self.broadcast_order(Order::SetPlan(plan));
+            self.broadcast_command(WorkerCommand::SetPlan(plan));
         }
         true
     }

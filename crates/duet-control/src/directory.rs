@@ -52,12 +52,12 @@ impl Member {
 
 /// The live workers of one operator, ordered by ID.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Directory {
+pub struct WorkerDirectory {
     /// The workers.
     pub members: Vec<Member>,
 }
 
-impl Directory {
+impl WorkerDirectory {
     /// Returns the member `id`.
     pub fn get_member(&self, id: WorkerId) -> Option<&Member> {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])

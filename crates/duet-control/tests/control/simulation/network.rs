@@ -5,10 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_ledger::{
-    Admission, Checkpoint, CosignReply, Directory, Event, Order, Proposal, Publication, Registration, SegmentId,
-    Session, Submission, SubmissionResult, WorkerLoad,
-};
+use duet_control::{Admission, Event, Registration, Session, WorkerCommand, WorkerDirectory, WorkerLoad};
+use duet_ledger::{Checkpoint, CosignReply, Proposal, Publication, SegmentId, Submission, SubmissionResult};
 use duet_protocol::{Party, Version};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -39,7 +37,7 @@ pub enum Message {
     Register(Registration),
     Admit(Session, Admission),
     Report(Session, WorkerLoad, Vec<Event>),
-    Orders(Session, Option<Vec<Order>>),
+    Commands(Session, Option<Vec<WorkerCommand>>),
     Submit(Submission),
     /// `None` if the submission was never proposed.
     Submitted(SegmentId, Option<Box<SubmissionResult>>),
@@ -55,7 +53,7 @@ pub enum Message {
 /// What each primary regularly tells the other.
 #[derive(Clone, Debug)]
 pub struct PeerState {
-    pub directory: Arc<Directory>,
+    pub directory: Arc<WorkerDirectory>,
     pub loaded_version: Option<Version>,
     pub publication: Option<Publication>,
 }
@@ -109,7 +107,11 @@ impl Network {
         // Sessions and submissions are calls over TCP, which never delivers one twice. Workers repeat submissions.
         let is_delivered_once = matches!(
             message,
-            Message::Register(_) | Message::Admit(..) | Message::Report(..) | Message::Orders(..) | Message::Submit(_)
+            Message::Register(_)
+                | Message::Admit(..)
+                | Message::Report(..)
+                | Message::Commands(..)
+                | Message::Submit(_)
         );
         if !is_delivered_once && self.draw_event(self.rates.duplication) {
             let time = self.draw_time(1..MAX_DELAY_MS);

@@ -1,7 +1,7 @@
 //! Directs one operator's workers towards what its chain requires.
 //!
 //! The caller passes in workers' messages with the `handle_*` methods, calls [`Scheduler::step`] every few
-//! milliseconds, and delivers the results of [`Scheduler::poll_orders`].
+//! milliseconds, and delivers the results of [`Scheduler::poll_commands`].
 
 mod broadcast;
 mod build;
@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use build::{Build, find_stored_manifest};
+use duet_ledger::{BlobId, Chain, Policy};
 use duet_protocol::{Digest, Round, SealingKeys, Version};
 use evaluation::Evaluation;
 use isolation::Isolation;
@@ -24,7 +25,7 @@ pub use progress::{Progress, WorkerStatus};
 use storage::Storage;
 
 use crate::{
-    Admission, BlobId, Chain, Directory, Event, Order, Plan, Policy, Registration, Session, Status, WorkerId,
+    Admission, Event, ReducePlan, Registration, RoundStatus, Session, WorkerCommand, WorkerDirectory, WorkerId,
     WorkerInfo, WorkerLoad,
 };
 
@@ -34,8 +35,8 @@ const REGISTRATION_PERIOD: Duration = Duration::from_millis(1500);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time between two scans of all blobs.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
-/// The paces between two scans while no repair is under way. A scan at full scale visits 40,000 segments.
-const PACES_PER_IDLE_SCAN: u32 = 4;
+/// The batch intervals between two scans while no repair is under way. A scan at full scale visits 40,000 segments.
+const BATCH_INTERVALS_PER_IDLE_SCAN: u32 = 4;
 
 /// What the scheduler is told besides the chain.
 #[derive(Clone, Debug, Default)]
@@ -45,7 +46,7 @@ pub struct Conditions {
     /// Both operators' current sealing keys, once the other operator has been reached.
     pub sealing_keys: Option<SealingKeys>,
     /// The other operator's workers.
-    pub peer_directory: Option<Arc<Directory>>,
+    pub peer_directory: Option<Arc<WorkerDirectory>>,
     /// The newest version that nearly all of the other operator's workers have in memory.
     pub peer_loaded_version: Option<Version>,
     /// The addresses of the workers to drain.
@@ -68,12 +69,12 @@ pub struct Scheduler {
     storage: Storage,
     evaluation: Evaluation,
     build: Build,
-    /// The latest order of each kind that goes to every worker, for those that register later.
-    broadcasts: Vec<Order>,
-    status: Option<Arc<Status>>,
-    peer_directory: Option<Arc<Directory>>,
-    plan: Option<Arc<Plan>>,
-    spread_version: Option<Version>,
+    /// The latest command of each kind that goes to every worker, for those that register later.
+    broadcasts: Vec<WorkerCommand>,
+    status: Option<Arc<RoundStatus>>,
+    peer_directory: Option<Arc<WorkerDirectory>>,
+    plan: Option<Arc<ReducePlan>>,
+    distributed_version: Option<Version>,
     /// The time of the last scan, and the chain's open round and next version then.
     last_scan: Option<(Duration, (Round, Version))>,
 }
@@ -94,7 +95,7 @@ impl Scheduler {
             status: None,
             peer_directory: None,
             plan: None,
-            spread_version: None,
+            distributed_version: None,
             last_scan: None,
         }
     }
@@ -178,17 +179,19 @@ impl Scheduler {
                 self.last_scan = None;
             }
         }
-        let is_settled =
-            chain.get_latest_version().is_none() || now >= self.start_time + REGISTRATION_PERIOD + 4 * self.get_pace();
-        if is_settled && let Some(directory) = self.membership.refresh_directory(now, self.policy.copy_count) {
-            self.broadcast_order(Order::SetDirectory(directory));
+        let is_registration_complete = chain.get_latest_version().is_none()
+            || now >= self.start_time + REGISTRATION_PERIOD + 4 * self.get_batch_interval();
+        if is_registration_complete
+            && let Some(directory) = self.membership.refresh_directory(now, self.policy.copy_count)
+        {
+            self.broadcast_command(WorkerCommand::SetDirectory(directory));
         }
-        if is_settled {
+        if is_registration_complete {
             self.storage.detect_total_loss(now, chain);
         }
         self.broadcast_conditions(chain, conditions);
-        if is_settled {
-            self.spread_model(chain);
+        if is_registration_complete {
+            self.distribute_model(chain);
             self.evaluation.assign_batches(now, chain, &self.storage, &mut self.membership, self.policy.copy_count);
             self.scan_blobs(now, chain);
             if self.prepare_build(now, chain) {
@@ -198,17 +201,21 @@ impl Scheduler {
         timed_out
     }
 
-    /// Returns the workers for which [`Scheduler::poll_orders`] has something.
-    pub fn list_workers_with_orders(&self, now: Duration) -> impl Iterator<Item = WorkerId> {
-        let pace = self.get_pace();
-        self.membership.workers.iter().filter(move |(_, worker)| worker.has_due_orders(now, pace)).map(|(id, _)| *id)
+    /// Returns the workers for which [`Scheduler::poll_commands`] has something.
+    pub fn list_workers_with_commands(&self, now: Duration) -> impl Iterator<Item = WorkerId> {
+        let batch_interval = self.get_batch_interval();
+        self.membership
+            .workers
+            .iter()
+            .filter(move |(_, worker)| worker.has_due_commands(now, batch_interval))
+            .map(|(id, _)| *id)
     }
 
-    /// Returns the orders that are due for `session`. They are never sent again.
-    pub fn poll_orders(&mut self, now: Duration, session: Session) -> Result<Vec<Order>, UnknownSession> {
-        let pace = self.get_pace();
+    /// Returns the commands that are due for `session`. They are never sent again.
+    pub fn poll_commands(&mut self, now: Duration, session: Session) -> Result<Vec<WorkerCommand>, UnknownSession> {
+        let batch_interval = self.get_batch_interval();
         let worker = self.membership.get_session_mut(session).ok_or(UnknownSession)?;
-        Ok(if worker.has_due_orders(now, pace) { worker.take_orders(now) } else { Vec::new() })
+        Ok(if worker.has_due_commands(now, batch_interval) { worker.take_commands(now) } else { Vec::new() })
     }
 
     /// Returns the manifest of the next version once this operator has stored it durably.
@@ -222,17 +229,17 @@ impl Scheduler {
     }
 
     /// Returns the directory that was last sent to the workers.
-    pub fn get_directory(&self) -> &Arc<Directory> {
+    pub fn get_directory(&self) -> &Arc<WorkerDirectory> {
         &self.membership.directory
     }
 
     /// Returns the status that was last sent to the workers.
-    pub fn get_status(&self) -> Option<&Arc<Status>> {
+    pub fn get_status(&self) -> Option<&Arc<RoundStatus>> {
         self.status.as_ref()
     }
 
     /// Returns the reduce plan that was last sent to the workers.
-    pub fn get_plan(&self) -> Option<&Arc<Plan>> {
+    pub fn get_plan(&self) -> Option<&Arc<ReducePlan>> {
         self.plan.as_ref()
     }
 
@@ -241,9 +248,9 @@ impl Scheduler {
         self.membership.get_loaded_version()
     }
 
-    /// See [`Status::get_pace`].
-    pub fn get_pace(&self) -> Duration {
-        self.membership.get_pace()
+    /// See [`RoundStatus::get_batch_interval`].
+    pub fn get_batch_interval(&self) -> Duration {
+        self.membership.get_batch_interval()
     }
 
     /// Returns whether this operator has lost its workers' disks and is copying the blobs back. Both operators refuse
@@ -254,7 +261,7 @@ impl Scheduler {
 
     /// Returns whether either operator has too few workers with disk space to store an upload.
     pub fn are_disks_full(&self) -> bool {
-        let is_full = |directory: &Arc<Directory>| {
+        let is_full = |directory: &Arc<WorkerDirectory>| {
             let members = directory.list_active();
             members.iter().filter(|member| member.has_space).count() < self.policy.copy_count.min(members.len())
         };
@@ -268,7 +275,7 @@ impl Scheduler {
 
     fn remove_silent_workers(&mut self, now: Duration) -> Vec<WorkerInfo> {
         // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
-        let slack = 4 * self.get_pace();
+        let slack = 4 * self.get_batch_interval();
         let is_silent = |worker: &Worker| {
             now >= worker.report_time + self.policy.worker_timeout.max(3 * slack)
                 || worker.disconnect_time.is_some_and(|time| now >= time + RECONNECT_TIMEOUT + slack)
@@ -287,8 +294,8 @@ impl Scheduler {
 
     fn scan_blobs(&mut self, now: Duration, chain: &Chain) {
         let position = (chain.get_open_round(), chain.get_next_version());
-        let pace_count = if self.storage.is_repair_expected() { 1 } else { PACES_PER_IDLE_SCAN };
-        let interval = SCAN_INTERVAL.max(pace_count * self.get_pace());
+        let batch_interval_count = if self.storage.is_repair_expected() { 1 } else { BATCH_INTERVALS_PER_IDLE_SCAN };
+        let interval = SCAN_INTERVAL.max(batch_interval_count * self.get_batch_interval());
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
             self.storage.collect_garbage(chain, &mut self.membership);

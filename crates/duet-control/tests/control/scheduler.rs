@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use duet_ledger::{
-    AccumulatorReport, BlobId, Conditions, Event, Order, Registration, Scheduler, Session, Task, WorkerId, WorkerInfo,
+use duet_control::{
+    AccumulatorReport, Conditions, Event, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo,
     WorkerLoad,
 };
+use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Round, Version};
 
@@ -16,8 +17,8 @@ const STEP_MS: u64 = 100;
 /// Longer than every delay of the scheduler, and shorter than `worker_timeout`.
 const SETTLING_MS: u64 = 3000;
 
-/// Each order, with the number of the worker that received it.
-type Orders = Vec<(u64, Order)>;
+/// Each command, with the number of the worker that received it.
+type Commands = Vec<(u64, WorkerCommand)>;
 
 pub fn create_registration(number: u64) -> Registration {
     let info = WorkerInfo { address: format!("worker-{number}"), url: String::new(), zone: String::new() };
@@ -67,48 +68,52 @@ impl Harness {
         self.scheduler.handle_report(self.now, session, load, events).unwrap();
     }
 
-    fn run_for(&mut self, duration_ms: u64) -> Orders {
-        let mut orders = Vec::new();
+    fn run_for(&mut self, duration_ms: u64) -> Commands {
+        let mut commands = Vec::new();
         for _ in 0..duration_ms / STEP_MS {
             self.now += Duration::from_millis(STEP_MS);
             self.scheduler.step(self.now, self.pair.get_chain(), &self.conditions);
             for (&number, &Registration { session, load, .. }) in &self.workers {
                 self.scheduler.handle_report(self.now, session, load, Vec::new()).unwrap();
-                orders.extend(
-                    self.scheduler.poll_orders(self.now, session).unwrap().into_iter().map(|order| (number, order)),
+                commands.extend(
+                    self.scheduler
+                        .poll_commands(self.now, session)
+                        .unwrap()
+                        .into_iter()
+                        .map(|command| (number, command)),
                 );
             }
         }
-        orders
+        commands
     }
 }
 
-fn list_assignments(orders: &Orders) -> Vec<(u64, u32)> {
-    let get_assignment = |(number, order): &(u64, Order)| match order {
-        Order::Evaluate(assignment) => Some((*number, assignment.batch_index)),
+fn list_assignments(commands: &Commands) -> Vec<(u64, u32)> {
+    let get_assignment = |(number, command): &(u64, WorkerCommand)| match command {
+        WorkerCommand::Evaluate(assignment) => Some((*number, assignment.batch_index)),
         _ => None,
     };
-    orders.iter().filter_map(get_assignment).collect()
+    commands.iter().filter_map(get_assignment).collect()
 }
 
-fn list_restores(orders: &Orders) -> Vec<(u64, BlobId)> {
-    let get_restore = |(number, order): &(u64, Order)| {
-        if let Order::Run(Task::Restore(blob)) = order { Some((*number, *blob)) } else { None }
+fn list_restores(commands: &Commands) -> Vec<(u64, BlobId)> {
+    let get_restore = |(number, command): &(u64, WorkerCommand)| {
+        if let WorkerCommand::Run(Task::Restore(blob)) = command { Some((*number, *blob)) } else { None }
     };
-    orders.iter().filter_map(get_restore).collect()
+    commands.iter().filter_map(get_restore).collect()
 }
 
-fn list_builds(orders: &Orders) -> Vec<(u64, Task)> {
-    let get_build = |(number, order): &(u64, Order)| match order {
-        Order::Run(task @ Task::Build { .. }) => Some((*number, *task)),
+fn list_builds(commands: &Commands) -> Vec<(u64, Task)> {
+    let get_build = |(number, command): &(u64, WorkerCommand)| match command {
+        WorkerCommand::Run(task @ Task::Build { .. }) => Some((*number, *task)),
         _ => None,
     };
-    orders.iter().filter_map(get_build).collect()
+    commands.iter().filter_map(get_build).collect()
 }
 
-fn find_plan_members(orders: &Orders) -> Option<BTreeSet<WorkerId>> {
-    orders.iter().rev().find_map(|(_, order)| match order {
-        Order::SetPlan(plan) => Some(plan.members.iter().copied().collect()),
+fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
+    commands.iter().rev().find_map(|(_, command)| match command {
+        WorkerCommand::SetPlan(plan) => Some(plan.members.iter().copied().collect()),
         _ => None,
     })
 }
@@ -123,12 +128,12 @@ fn a_queue_is_bounded_and_the_plan_waits_for_every_batch() {
     harness.add_holder(0, &[]);
     assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0), (0, 1), (0, 2), (0, 3)]);
     harness.report_events(0, (0..4).map(|index| Event::Evaluated(Round(0), index)).collect());
-    let orders = harness.run_for(SETTLING_MS);
-    assert_eq!((list_assignments(&orders), find_plan_members(&orders)), (vec![(0, 4)], None));
+    let commands = harness.run_for(SETTLING_MS);
+    assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (vec![(0, 4)], None));
     assert_eq!(harness.scheduler.get_progress(harness.pair.get_chain()).backlog_upload_count, 32);
     harness.report_events(0, vec![Event::Evaluated(Round(0), 4)]);
-    let orders = harness.run_for(STEP_MS);
-    assert_eq!((find_plan_members(&orders), list_builds(&orders).len()), (get_ids(&[0]), 2));
+    let commands = harness.run_for(STEP_MS);
+    assert_eq!((find_plan_members(&commands), list_builds(&commands).len()), (get_ids(&[0]), 2));
 }
 
 #[test]
@@ -158,8 +163,8 @@ fn a_failed_batch_is_retried_and_another_workers_report_is_ignored() {
     harness.add_worker(1, create_registration(1));
     assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0)]);
     harness.report_events(1, vec![Event::Evaluated(Round(0), 0), Event::EvaluationFailed(Round(0), 0)]);
-    let orders = harness.run_for(SETTLING_MS);
-    assert_eq!((list_assignments(&orders), find_plan_members(&orders)), (Vec::new(), None));
+    let commands = harness.run_for(SETTLING_MS);
+    assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (Vec::new(), None));
     harness.report_events(0, vec![Event::EvaluationFailed(Round(0), 0)]);
     assert_eq!(list_assignments(&harness.run_for(900)), []);
     assert_eq!(list_assignments(&harness.run_for(STEP_MS)), [(0, 0)]);
@@ -169,13 +174,13 @@ fn a_failed_batch_is_retried_and_another_workers_report_is_ignored() {
 fn a_new_primary_adopts_disjoint_accumulators_and_discards_overlapping_ones() {
     let mut harness = Harness::new(3);
     assert_eq!(harness.add_holder(0, &[0, 1]), []);
-    let mut orders = harness.run_for(1000);
+    let mut commands = harness.run_for(1000);
     assert_eq!(harness.add_holder(1, &[1, 2]), [Round(0)]);
     assert_eq!(harness.add_holder(2, &[2, 3]), [Round(0)]);
     assert_eq!(harness.add_holder(3, &[2]), []);
-    orders.extend(harness.run_for(SETTLING_MS));
-    assert_eq!((list_assignments(&orders), list_restores(&orders)), (Vec::new(), Vec::new()));
-    assert_eq!(find_plan_members(&orders), get_ids(&[0, 3]));
+    commands.extend(harness.run_for(SETTLING_MS));
+    assert_eq!((list_assignments(&commands), list_restores(&commands)), (Vec::new(), Vec::new()));
+    assert_eq!(find_plan_members(&commands), get_ids(&[0, 3]));
 }
 
 #[test]
@@ -188,8 +193,8 @@ fn an_accumulator_keeps_its_pending_batches_unless_it_names_one_twice() {
     assert_eq!(register(&[0, 0], &[]), [Round(0)]);
     assert_eq!(register(&[0], &[0]), [Round(0)]);
     assert_eq!(register(&[0], &[1]), []);
-    let orders = harness.run_for(SETTLING_MS);
-    assert_eq!((list_assignments(&orders), find_plan_members(&orders)), (Vec::new(), None));
+    let commands = harness.run_for(SETTLING_MS);
+    assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (Vec::new(), None));
     harness.report_events(0, vec![Event::Evaluated(Round(0), 1)]);
     assert_eq!(find_plan_members(&harness.run_for(STEP_MS)), get_ids(&[0]));
 }
@@ -216,22 +221,22 @@ fn a_registration_replaces_the_earlier_session_and_its_inventory() {
     harness.run_for(SETTLING_MS);
     let earlier = harness.workers[&0].clone();
     harness.add_worker(0, Registration { session: Session { nonce: 1, ..earlier.session }, ..create_registration(0) });
-    assert!(harness.scheduler.poll_orders(harness.now, earlier.session).is_err());
+    assert!(harness.scheduler.poll_commands(harness.now, earlier.session).is_err());
     assert!(earlier.blobs.iter().all(|blob| harness.scheduler.locate_blob(blob).is_empty()));
-    let orders = harness.run_for(SETTLING_MS);
-    assert_eq!(list_assignments(&orders), [(0, 0)]);
-    assert!(orders.iter().any(|(_, order)| matches!(order, Order::LoadModel(_))));
+    let commands = harness.run_for(SETTLING_MS);
+    assert_eq!(list_assignments(&commands), [(0, 0)]);
+    assert!(commands.iter().any(|(_, command)| matches!(command, WorkerCommand::LoadModel(_))));
 }
 
 #[test]
 fn an_accumulator_is_verified_again_after_its_worker_discards_it() {
     let mut harness = Harness::new(3);
-    let list_verifications = |orders: Orders| -> Vec<_> {
-        let get_verification = |(number, order)| match order {
-            Order::VerifyAccumulator(Round(0), tally) => Some((number, tally.upload_count)),
+    let list_verifications = |commands: Commands| -> Vec<_> {
+        let get_verification = |(number, command)| match command {
+            WorkerCommand::VerifyAccumulator(Round(0), multiset_hash) => Some((number, multiset_hash.upload_count)),
             _ => None,
         };
-        orders.into_iter().filter_map(get_verification).collect()
+        commands.into_iter().filter_map(get_verification).collect()
     };
     harness.add_holder(0, &[0, 1, 2]);
     assert_eq!(list_verifications(harness.run_for(SETTLING_MS)), [(0, 96)]);
@@ -290,7 +295,8 @@ fn a_copy_is_restored_to_a_worker_with_space_in_another_zone() {
 
 #[test]
 fn a_blob_without_any_copy_is_restored_without_delay() {
-    let list_blobs = |orders: &Orders| list_restores(orders).into_iter().map(|(_, blob)| blob).collect::<BTreeSet<_>>();
+    let list_blobs =
+        |commands: &Commands| list_restores(commands).into_iter().map(|(_, blob)| blob).collect::<BTreeSet<_>>();
     let add_empty_workers =
         |harness: &mut Harness| (0..2).for_each(|number| _ = harness.add_worker(number, create_registration(number)));
 
@@ -332,9 +338,9 @@ fn a_worker_is_drained_once_its_copies_and_its_accumulators_are_unneeded() {
     harness.add_worker(2, create_registration(2));
     harness.conditions.draining_addresses.insert("worker-0".into());
     let is_drained = |harness: &Harness| harness.scheduler.list_workers().iter().any(|worker| worker.is_drained);
-    let orders = harness.run_for(2 * SETTLING_MS);
-    assert!(list_builds(&orders).iter().all(|(number, _)| *number != 0));
-    let restores = list_restores(&orders);
+    let commands = harness.run_for(2 * SETTLING_MS);
+    assert!(list_builds(&commands).iter().all(|(number, _)| *number != 0));
+    let restores = list_restores(&commands);
     assert_eq!(restores, Vec::from_iter(harness.workers[&0].blobs.iter().map(|blob| (2, *blob))));
     harness.report_events(2, restores.iter().map(|(_, blob)| Event::Stored(*blob)).collect());
     harness.run_for(SETTLING_MS);
@@ -354,9 +360,10 @@ fn a_segment_is_deleted_from_every_holder_after_its_publication() {
     let mut harness = Harness::new(1);
     (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
     let segment = BlobId::Segment(harness.pair.get_chain().get_batches()[&Round(0)][0].segment);
-    let list_deletions = |orders: Orders| -> Vec<_> {
-        let get_deletion = |(number, order)| if let Order::Delete(blob) = order { Some((number, blob)) } else { None };
-        orders.into_iter().filter_map(get_deletion).collect()
+    let list_deletions = |commands: Commands| -> Vec<_> {
+        let get_deletion =
+            |(number, command)| if let WorkerCommand::Delete(blob) = command { Some((number, blob)) } else { None };
+        commands.into_iter().filter_map(get_deletion).collect()
     };
     assert_eq!(list_deletions(harness.run_for(SETTLING_MS)), []);
     harness.pair.publish_version();

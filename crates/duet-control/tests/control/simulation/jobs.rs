@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use duet_ledger::{Assignment, BlobId, Event, ModelOrder, Tally, Task};
+use duet_control::{Assignment, Event, ModelLocations, Task};
+use duet_ledger::{BlobId, MultisetHash};
 use duet_protocol::{Digest, Party, Round, UploadId, Version, encode, hash_bytes};
 
 use super::network::{WorkerIndex, get_other_party};
@@ -12,7 +13,7 @@ use super::world::World;
 pub enum Job {
     Evaluate(Assignment),
     Run(Task),
-    Load(Arc<ModelOrder>),
+    Load(Arc<ModelLocations>),
     Segment(SegmentJob),
 }
 
@@ -36,7 +37,7 @@ impl World {
     fn advance_job(&mut self, index: WorkerIndex, job: Job) -> Option<Job> {
         let event = match job {
             Job::Segment(job) => return self.advance_segment(index, job).map(Job::Segment),
-            Job::Load(order) => return (!self.load_model(index, &order)).then_some(Job::Load(order)),
+            Job::Load(command) => return (!self.load_model(index, &command)).then_some(Job::Load(command)),
             Job::Evaluate(assignment) => self.evaluate_batch(index, assignment),
             Job::Run(task) => {
                 match task {
@@ -60,11 +61,11 @@ impl World {
         let attempts = self.contents.segments[&segment].iter().enumerate();
         let uploads: Vec<_> =
             attempts.filter(|(position, _)| mask >> position & 1 == 1).map(|(_, attempt)| attempt.upload.id).collect();
-        let accumulator = self.get_worker(index).memory.accumulators.get_mut(&round).expect("the order created it");
+        let accumulator = self.get_worker(index).memory.accumulators.get_mut(&round).expect("the command created it");
         assert!(!accumulator.evaluated.contains(&batch_index), "{index:?} was assigned {assignment:?} twice");
         accumulator.evaluated.push(batch_index);
         accumulator.sum = uploads.iter().fold(accumulator.sum, |sum, id| sum.wrapping_add(compute_share(index.0, *id)));
-        accumulator.tally += uploads.into_iter().collect();
+        accumulator.multiset_hash += uploads.into_iter().collect();
         Event::Evaluated(round, batch_index)
     }
 
@@ -102,28 +103,28 @@ impl World {
         self.store_copies(index, blob).then_some(())
     }
 
-    /// Sums the accumulators that the plan of `index` names, and releases the total only if its tally is the plan's.
+    /// Sums the accumulators that the plan of `index` names, and releases the total only if its multiset hash is the plan's.
     fn compute_total(&mut self, index: WorkerIndex, round: Round) -> Option<u64> {
         let plan = self.get_worker(index).memory.plan.clone().filter(|plan| plan.round == round)?;
-        let (mut tally, mut total) = (Tally::default(), 0_u64);
+        let (mut multiset_hash, mut total) = (MultisetHash::default(), 0_u64);
         for id in &plan.members {
             let member = self.find_worker(index.0, *id);
             self.can_call(index, member).then_some(())?;
             let accumulator = self.get_worker(member).memory.accumulators.get(&round)?;
-            tally += accumulator.tally;
+            multiset_hash += accumulator.multiset_hash;
             total = total.wrapping_add(accumulator.sum);
         }
-        if tally != plan.tally {
-            self.record_occurrence("tally mismatch");
+        if multiset_hash != plan.multiset_hash {
+            self.record_occurrence("multiset_hash mismatch");
             return None;
         }
         self.checker.observe_total(index.0, round, total);
         Some(total)
     }
 
-    fn load_model(&mut self, index: WorkerIndex, order: &ModelOrder) -> bool {
-        let version = order.version.record.version;
-        let shards: Vec<_> = BlobId::list_shards(version, &order.manifest).collect();
+    fn load_model(&mut self, index: WorkerIndex, command: &ModelLocations) -> bool {
+        let version = command.version.record.version;
+        let shards: Vec<_> = BlobId::list_shards(version, &command.manifest).collect();
         if !shards.iter().all(|shard| self.can_read_blob(index, *shard)) {
             return false;
         }

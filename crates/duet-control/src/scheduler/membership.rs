@@ -1,4 +1,4 @@
-//! The workers that are registered with this primary, and the orders that await each.
+//! The workers that are registered with this primary, and the commands that await each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use duet_protocol::Version;
 
 use super::isolation::REPORT_LIFETIME;
-use crate::{Directory, Member, Order, Session, Task, WorkerId, WorkerInfo, WorkerLoad};
+use crate::{Member, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad};
 
 const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
 /// A reduce waits for its slowest member, which must send a whole accumulator however little it has evaluated. So a
@@ -21,7 +21,7 @@ const MAX_STANDBY_RATIO: usize = 3;
 /// Every worker of both operators downloads a changed directory, so weights alone change it this rarely.
 const WEIGHT_INTERVAL: Duration = Duration::from_secs(5);
 /// The bytes of one change grow with the square of the number of workers: 25 MB for 400, which the gateways send.
-const PACES_PER_WEIGHT_CHANGE: u32 = 32;
+const BATCH_INTERVALS_PER_WEIGHT_CHANGE: u32 = 32;
 
 pub(super) struct Worker {
     pub(super) nonce: u64,
@@ -35,13 +35,19 @@ pub(super) struct Worker {
     pub(super) peer_failure_time: Option<Duration>,
     pub(super) queued_upload_count: u32,
     pub(super) tasks: BTreeSet<Task>,
-    orders: Vec<Order>,
-    has_urgent_order: bool,
+    commands: Vec<WorkerCommand>,
+    has_urgent_command: bool,
     delivery_time: Duration,
 }
 
 impl Worker {
-    pub(super) fn new(now: Duration, nonce: u64, info: WorkerInfo, load: WorkerLoad, orders: Vec<Order>) -> Self {
+    pub(super) fn new(
+        now: Duration,
+        nonce: u64,
+        info: WorkerInfo,
+        load: WorkerLoad,
+        commands: Vec<WorkerCommand>,
+    ) -> Self {
         Self {
             nonce,
             info,
@@ -52,43 +58,43 @@ impl Worker {
             peer_failure_time: None,
             queued_upload_count: 0,
             tasks: BTreeSet::new(),
-            orders,
-            has_urgent_order: true,
+            commands,
+            has_urgent_command: true,
             delivery_time: now,
         }
     }
 
-    /// Queues an order that may wait for the next routine delivery.
-    pub(super) fn send_later(&mut self, order: Order) {
-        self.orders.push(order);
+    /// Queues a command that may wait for the next routine delivery.
+    pub(super) fn send_later(&mut self, command: WorkerCommand) {
+        self.commands.push(command);
     }
 
-    /// Queues an order that a publication may be waiting for.
-    pub(super) fn send_now(&mut self, order: Order) {
-        self.orders.push(order);
-        self.has_urgent_order = true;
+    /// Queues a command that a publication may be waiting for.
+    pub(super) fn send_now(&mut self, command: WorkerCommand) {
+        self.commands.push(command);
+        self.has_urgent_command = true;
     }
 
     pub(super) fn start_task(&mut self, task: Task) {
         self.tasks.insert(task);
-        self.send_now(Order::Run(task));
+        self.send_now(WorkerCommand::Run(task));
     }
 
-    pub(super) fn has_due_orders(&self, now: Duration, pace: Duration) -> bool {
-        !self.orders.is_empty() && (self.has_urgent_order || now >= self.delivery_time + pace)
+    pub(super) fn has_due_commands(&self, now: Duration, batch_interval: Duration) -> bool {
+        !self.commands.is_empty() && (self.has_urgent_command || now >= self.delivery_time + batch_interval)
     }
 
-    pub(super) fn take_orders(&mut self, now: Duration) -> Vec<Order> {
-        self.has_urgent_order = false;
+    pub(super) fn take_commands(&mut self, now: Duration) -> Vec<WorkerCommand> {
+        self.has_urgent_command = false;
         self.delivery_time = now;
-        std::mem::take(&mut self.orders)
+        std::mem::take(&mut self.commands)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Membership {
     pub(super) workers: BTreeMap<WorkerId, Worker>,
-    pub(super) directory: Arc<Directory>,
+    pub(super) directory: Arc<WorkerDirectory>,
     directory_time: Duration,
     weight_time: Duration,
 }
@@ -108,8 +114,8 @@ impl Membership {
     }
 
     /// Two milliseconds for each worker limit each kind of routine call to 500 a second, which one core can serve. Beyond
-    /// 200 workers the gateways' batches keep the primary's load down, and a longer pace would only add latency.
-    pub(super) fn get_pace(&self) -> Duration {
+    /// 200 workers the gateways' batches keep the primary's load down, and a longer batch interval would only add latency.
+    pub(super) fn get_batch_interval(&self) -> Duration {
         Duration::from_millis((2 * self.workers.len()).next_multiple_of(8).clamp(8, 400) as u64)
     }
 
@@ -129,12 +135,13 @@ impl Membership {
     }
 
     /// Rebuilds the directory if that is due, and returns it if it changed.
-    pub(super) fn refresh_directory(&mut self, now: Duration, copy_count: usize) -> Option<Arc<Directory>> {
-        if now < self.directory_time + 4 * self.get_pace() {
+    pub(super) fn refresh_directory(&mut self, now: Duration, copy_count: usize) -> Option<Arc<WorkerDirectory>> {
+        if now < self.directory_time + 4 * self.get_batch_interval() {
             return None;
         }
         self.directory_time = now;
-        let is_weight_due = now >= self.weight_time + WEIGHT_INTERVAL.max(PACES_PER_WEIGHT_CHANGE * self.get_pace());
+        let is_weight_due = now
+            >= self.weight_time + WEIGHT_INTERVAL.max(BATCH_INTERVALS_PER_WEIGHT_CHANGE * self.get_batch_interval());
         if is_weight_due {
             self.weight_time = now;
         }
@@ -153,7 +160,7 @@ impl Membership {
             };
             Member { id, info: worker.info.clone(), weight, has_space: worker.load.has_space }
         };
-        let directory = Directory { members: self.workers.iter().map(get_member).collect() };
+        let directory = WorkerDirectory { members: self.workers.iter().map(get_member).collect() };
         (directory != *self.directory).then(|| {
             self.directory = Arc::new(directory);
             self.directory.clone()

@@ -7,16 +7,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
+use duet_ledger::{BlobId, Chain, MultisetHash};
 use duet_protocol::Round;
 
 use super::membership::{Membership, Worker};
 use super::storage::Storage;
-use crate::{AccumulatorReport, Assignment, BlobId, Chain, Order, Tally, WorkerId};
+use crate::{AccumulatorReport, Assignment, WorkerCommand, WorkerId};
 
 /// One full pass over the accumulator. A worker with less than this of an open round is idle, so it must have room to
 /// steal: otherwise a sealed batch without a holder could wait indefinitely.
 const PASS_UPLOADS: u32 = duet_dpf::UPDATE_BATCH_SIZE as u32;
-/// A queue also covers this much work beyond the round trip of a report and an order.
+/// A queue also covers this much work beyond the round trip of a report and a command.
 const QUEUE_SLACK: Duration = Duration::from_millis(50);
 /// In an open round, a batch waits this long for a worker that stores it.
 const STEAL_DELAY: Duration = Duration::from_secs(2);
@@ -39,12 +40,12 @@ struct RoundWork {
     local_batches: BTreeMap<WorkerId, BTreeSet<u32>>,
     evaluated_count: usize,
     /// The result of [`Evaluation::list_members`], until a batch changes state.
-    members: Option<BTreeMap<WorkerId, Tally>>,
+    members: Option<BTreeMap<WorkerId, MultisetHash>>,
 }
 
 struct BatchWork {
     assignment: Assignment,
-    tally: Tally,
+    multiset_hash: MultisetHash,
     state: BatchState,
 }
 
@@ -67,8 +68,8 @@ impl Evaluation {
             let work = self.rounds.entry(round).or_default();
             for (batch_index, batch) in (0..).zip(batches).skip(work.batches.len()) {
                 let assignment = Assignment { round, batch_index, segment: batch.segment, mask: batch.mask };
-                let tally = batch.uploads.iter().map(|(id, _)| *id).collect();
-                work.batches.push(BatchWork { assignment, tally, state: BatchState::Unassigned(now) });
+                let multiset_hash = batch.uploads.iter().map(|(id, _)| *id).collect();
+                work.batches.push(BatchWork { assignment, multiset_hash, state: BatchState::Unassigned(now) });
                 work.unassigned.insert(batch_index);
                 work.unindexed.insert(batch_index);
             }
@@ -118,13 +119,13 @@ impl Evaluation {
         }
     }
 
-    /// Returns the workers whose accumulators hold `round`, each with its tally, once every batch is evaluated.
-    pub(super) fn list_members(&mut self, round: Round) -> Option<&BTreeMap<WorkerId, Tally>> {
+    /// Returns the workers whose accumulators hold `round`, each with its multiset hash, once every batch is evaluated.
+    pub(super) fn list_members(&mut self, round: Round) -> Option<&BTreeMap<WorkerId, MultisetHash>> {
         let work = self.rounds.get_mut(&round).filter(|work| work.evaluated_count == work.batches.len())?;
         if work.members.is_none() {
-            let mut members = BTreeMap::<WorkerId, Tally>::new();
+            let mut members = BTreeMap::<WorkerId, MultisetHash>::new();
             for batch in &work.batches {
-                *members.entry(batch.get_worker()?).or_default() += batch.tally;
+                *members.entry(batch.get_worker()?).or_default() += batch.multiset_hash;
             }
             work.members = Some(members);
         }
@@ -151,7 +152,8 @@ impl Evaluation {
         membership: &mut Membership,
         copy_count: usize,
     ) {
-        let queues = Queues { median_rate: membership.get_median_rate(), round_trip: 2 * membership.get_pace() };
+        let queues =
+            Queues { median_rate: membership.get_median_rate(), round_trip: 2 * membership.get_batch_interval() };
         for (&round, work) in self.rounds.iter_mut().filter(|(_, work)| !work.unassigned.is_empty()) {
             let is_sealed = round < chain.get_open_round();
             work.index_batches(now, storage, copy_count);
@@ -280,7 +282,7 @@ impl Queues {
     ) {
         let get_key = |id: WorkerId, worker: &Worker| {
             let finish_microseconds = (f64::from(worker.queued_upload_count + 1) / self.get_rate(worker) * 1e6) as u64;
-            self.has_room(worker, is_stealing).then_some(Reverse((finish_microseconds, id)))
+            self.has_capacity(worker, is_stealing).then_some(Reverse((finish_microseconds, id)))
         };
         let workers = membership.workers.iter().filter(|(id, _)| !membership.directory.is_inactive(**id));
         let mut available: BinaryHeap<_> = workers.filter_map(|(id, worker)| get_key(*id, worker)).collect();
@@ -289,12 +291,12 @@ impl Queues {
         {
             let Some(index) = find_batch(work, id) else { continue };
             work.set_state(index, BatchState::Assigned(id), membership);
-            let order = Order::Evaluate(work.batches[index as usize].assignment);
+            let command = WorkerCommand::Evaluate(work.batches[index as usize].assignment);
             let worker = membership.workers.get_mut(&id).expect("an available worker is registered");
             if is_sealed {
-                worker.send_now(order);
+                worker.send_now(command);
             } else {
-                worker.send_later(order);
+                worker.send_later(command);
             }
             available.extend(get_key(id, worker));
         }
@@ -302,7 +304,7 @@ impl Queues {
 
     /// A queue has one pass in progress and one waiting. A slow worker's is shorter, because a publication waits for it to
     /// empty. Stealing costs a download, so it only tops up a queue that is about to run empty.
-    fn has_room(&self, worker: &Worker, is_stealing: bool) -> bool {
+    fn has_capacity(&self, worker: &Worker, is_stealing: bool) -> bool {
         let rate = self.get_rate(worker);
         let waiting_count = f64::from(PASS_UPLOADS) * (rate / f64::from(self.median_rate)).min(1.0).powi(2);
         let length = PASS_UPLOADS + (waiting_count + rate * (self.round_trip + QUEUE_SLACK).as_secs_f64()) as u32;

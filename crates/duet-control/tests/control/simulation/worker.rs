@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_ledger::{
-    AccumulatorReport, Admission, BlobId, Directory, Event, Order, Plan, Registration, Session, Status, Tally,
-    WorkerId, WorkerInfo, WorkerLoad,
+use duet_control::{
+    AccumulatorReport, Admission, Event, ReducePlan, Registration, RoundStatus, Session, WorkerCommand,
+    WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad,
 };
+use duet_ledger::{BlobId, MultisetHash};
 use duet_protocol::{Party, Round, Version};
 use rand::RngExt;
 
@@ -34,10 +35,10 @@ pub struct Worker {
 #[derive(Default)]
 pub struct Memory {
     pub events: Vec<Event>,
-    pub status: Option<Arc<Status>>,
-    pub directory: Arc<Directory>,
-    pub peer_directory: Arc<Directory>,
-    pub plan: Option<Arc<Plan>>,
+    pub status: Option<Arc<RoundStatus>>,
+    pub directory: Arc<WorkerDirectory>,
+    pub peer_directory: Arc<WorkerDirectory>,
+    pub plan: Option<Arc<ReducePlan>>,
     pub accumulators: BTreeMap<Round, Accumulator>,
     /// The shards of the two latest versions.
     pub models: BTreeMap<Version, Vec<u64>>,
@@ -52,7 +53,7 @@ pub struct Memory {
 #[derive(Default)]
 pub struct Accumulator {
     pub evaluated: Vec<u32>,
-    pub tally: Tally,
+    pub multiset_hash: MultisetHash,
     pub sum: u64,
 }
 
@@ -130,12 +131,12 @@ impl World {
                 memory.discard_rounds(|round| discarded_rounds.contains(&round));
                 discarded_rounds.iter().for_each(|_| self.record_occurrence("discarded accumulator"));
             }
-            Message::Orders(session, orders) if memory.is_awaiting(session) => {
+            Message::Commands(session, commands) if memory.is_awaiting(session) => {
                 memory.call_deadline = None;
-                memory.session = memory.session.filter(|_| orders.is_some());
-                orders.into_iter().flatten().for_each(|order| self.execute_order(index, order));
+                memory.session = memory.session.filter(|_| commands.is_some());
+                commands.into_iter().flatten().for_each(|command| self.execute_command(index, command));
             }
-            Message::Admit(..) | Message::Orders(..) => {}
+            Message::Admit(..) | Message::Commands(..) => {}
             Message::Upload(attempt) => memory.received_attempts.push(attempt),
             Message::Submitted(segment, result) => self.handle_submission_result(index, segment, result),
             message => unreachable!("{message:?} from {source:?} is not for a worker"),
@@ -252,27 +253,29 @@ impl World {
         self.network.send(Node::Worker(index), primary, message);
     }
 
-    fn execute_order(&mut self, index: WorkerIndex, order: Order) {
+    fn execute_command(&mut self, index: WorkerIndex, command: WorkerCommand) {
         let Worker { memory, disk, .. } = self.get_worker(index);
-        match order {
-            Order::SetStatus(status) => {
+        match command {
+            WorkerCommand::SetStatus(status) => {
                 memory.discard_rounds(|round| round.get_output_version() < status.next_version);
                 memory.status = Some(status);
             }
-            Order::SetDirectory(directory) => memory.directory = directory,
-            Order::SetPeerDirectory(directory) => memory.peer_directory = directory,
-            Order::SetPlan(plan) => memory.plan = Some(plan),
-            Order::LoadModel(order) => {
+            WorkerCommand::SetDirectory(directory) => memory.directory = directory,
+            WorkerCommand::SetPeerDirectory(directory) => memory.peer_directory = directory,
+            WorkerCommand::SetPlan(plan) => memory.plan = Some(plan),
+            WorkerCommand::LoadModel(command) => {
                 memory.jobs.retain(|job| !matches!(job, Job::Load(_)));
-                memory.jobs.push(Job::Load(order));
+                memory.jobs.push(Job::Load(command));
             }
-            Order::Evaluate(assignment) => {
+            WorkerCommand::Evaluate(assignment) => {
                 memory.accumulators.entry(assignment.round).or_default();
                 memory.jobs.push(Job::Evaluate(assignment));
             }
-            Order::VerifyAccumulator(round, tally) => assert_eq!(memory.accumulators[&round].tally, tally),
-            Order::Run(task) => memory.jobs.push(Job::Run(task)),
-            Order::Delete(blob) => {
+            WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
+                assert_eq!(memory.accumulators[&round].multiset_hash, multiset_hash)
+            }
+            WorkerCommand::Run(task) => memory.jobs.push(Job::Run(task)),
+            WorkerCommand::Delete(blob) => {
                 disk.remove(&blob);
                 self.checker.observe_deletion(blob);
             }

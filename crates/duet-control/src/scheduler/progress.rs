@@ -1,11 +1,12 @@
 //! What the scheduler shows to administrators and to monitoring.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::Chain;
 use serde::Serialize;
 
 use super::Scheduler;
 use super::membership::Worker;
-use crate::{Chain, WorkerId, WorkerInfo, WorkerLoad};
+use crate::{WorkerId, WorkerInfo, WorkerLoad};
 
 /// One worker, as an administrator sees it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use duet_ledger::{Change, Command, Event};
+use duet_control::Event;
+use duet_ledger::{Change, Command};
 use duet_protocol::Party;
 use rand::RngExt;
 
