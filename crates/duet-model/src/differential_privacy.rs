@@ -8,16 +8,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::linear::clip_norm;
-use crate::row::SCALE;
+use crate::row::{COUNT_LANE, SCALE};
 use crate::rule::Contribution;
 use crate::settings::require;
 use crate::{DIMENSION, Error, MAX_RATING_COUNT};
 
 /// The largest norm, in lane units, of an update's embedding lanes, of its bias lanes and of its count lanes.
-const SENSITIVITIES: [f32; 3] = [10.0 * SCALE, 4.0 * SCALE, COUNT_SENSITIVITY];
+pub(crate) const SENSITIVITIES: [f32; 3] = [10.0 * SCALE, 4.0 * SCALE, COUNT_SENSITIVITY];
 /// An update adds at most 1 to the count of each of its rows.
 const COUNT_SENSITIVITY: f32 = 17.33;
 const _: () = assert!(COUNT_SENSITIVITY * COUNT_SENSITIVITY >= MAX_RATING_COUNT as f32);
+/// The number of lanes, from the first, that phones write and that get noise.
+pub(crate) const NOISY_LANE_COUNT: usize = COUNT_LANE + 1;
+/// Bounds the statistical distance between one sample and the discrete Gaussian, plus the probability that a shifted
+/// sample leaves the sampler's range. It is 2^-105.
+pub(crate) const MAX_STATISTICAL_DISTANCE: f64 = 1.0 / (1_u128 << 105) as f64;
+/// No value in the sampler's range is less likely than in the discrete Gaussian by more than this fraction, 2^-88.
+pub(crate) const MAX_RELATIVE_DEFICIT: f64 = 1.0 / (1_u128 << 88) as f64;
 /// After a whole run, noise alone gives a decoded embedding component, or a bias, this standard deviation.
 const DECODED_EMBEDDING_NOISE: f32 = 0.04;
 const DECODED_BIAS_NOISE: f32 = 0.2;
@@ -36,12 +43,15 @@ impl NoiseSettings {
     /// Returns the epsilon, at `delta`, of everything that the published versions reveal about one listener's
     /// ratings, compared with that listener having none. It counts the noise of one operator only.
     ///
-    /// This is the conversion from Rényi divergence that is minimized over a grid of orders.
+    /// This is the conversion from Rényi divergence that is minimized over a grid of orders. It includes the
+    /// sampler's error in every lane that the listener can change, and is infinite if that error alone exceeds `delta`.
     pub fn compute_epsilon(&self, delta: f64) -> f64 {
+        let sample_count = f64::from(self.max_session_count) * (MAX_RATING_COUNT * NOISY_LANE_COUNT) as f64;
+        let delta = (delta - sample_count * MAX_STATISTICAL_DISTANCE).max(0.0);
         let rho = f64::from(self.max_session_count) / (2.0 * self.noise_multiplier.powi(2));
         let orders = (-800..=1_200).map(|exponent| 1.0 + 1.01_f64.powi(exponent));
         let epsilons = orders.map(|order| order * rho + (-1.0 / order).ln_1p() - (delta * order).ln() / (order - 1.0));
-        epsilons.fold(f64::INFINITY, f64::min).max(0.0)
+        epsilons.fold(f64::INFINITY, f64::min).max(0.0) + sample_count * MAX_RELATIVE_DEFICIT
     }
 
     pub(crate) fn validate(&self) -> Result<(), Error> {
@@ -91,5 +101,14 @@ mod tests {
         let one_session = NoiseSettings { noise_multiplier: 1.0, max_session_count: 1 }.compute_epsilon(1e-6);
         assert!((4.887..5.3).contains(&one_session), "{one_session}");
         assert_eq!(NoiseSettings { noise_multiplier: 2.0, max_session_count: 4 }.compute_epsilon(1e-6), one_session);
+    }
+
+    /// The sampler's error over the 198,000 lanes of 10 sessions is 4.9e-27.
+    #[test]
+    fn epsilon_accounts_for_the_sampler_error() {
+        let settings = NoiseSettings { noise_multiplier: 5.0, max_session_count: 10 };
+        assert!((3.6..3.8).contains(&settings.compute_epsilon(1e-8)));
+        assert!(settings.compute_epsilon(5e-27).is_finite());
+        assert_eq!(settings.compute_epsilon(4.8e-27), f64::INFINITY);
     }
 }

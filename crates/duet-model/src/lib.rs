@@ -22,7 +22,7 @@ pub use differential_privacy::NoiseSettings;
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;
 #[cfg(feature = "noise")]
-pub use noise::add_noise;
+pub use noise::{NoiseSampler, add_noise};
 pub use participation::{Participation, PendingUpdate};
 pub use row::{DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track, generate_initial_rows};
 pub use rule::{MAX_RATING_COUNT, Rating, SessionInput, Update, select_ratings, train};
