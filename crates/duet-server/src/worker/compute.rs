@@ -8,8 +8,6 @@ use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
-use super::Worker;
-
 /// The name and the niceness of each [`Priority`]'s threads. A deferred thread gets a seventh of a contended core. A
 /// thread cannot raise its priority again without privileges, so each level has its own.
 const POOLS: [(&str, i32); 5] =
@@ -17,26 +15,27 @@ const POOLS: [(&str, i32); 5] =
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
-pub(super) enum Priority {
+pub(crate) enum Priority {
     /// Short jobs on the path of an ack.
     Check,
     /// Scans of the model for waiting phones.
     Fetch,
-    /// Scans while [`Worker::is_evaluation_first`] holds.
+    /// Scans while evaluation runs first.
     DeferredFetch,
     /// Work that a publication waits for.
     Evaluation,
-    /// Passes of the open round unless [`Worker::is_evaluation_first`] holds.
+    /// Passes of the open round unless evaluation runs first.
     DeferredEvaluation,
 }
 
-pub(super) struct Compute {
+pub(crate) struct Compute {
+    /// Empty if jobs run on the caller's thread.
     pools: Vec<ThreadPool>,
-    pub(super) thread_count: usize,
+    pub(crate) thread_count: usize,
 }
 
 impl Compute {
-    pub(super) fn new(thread_count: usize) -> Result<Self> {
+    pub(crate) fn new(thread_count: usize) -> Result<Self> {
         let thread_count = thread_count.max(1);
         let create_pool = |(name, niceness): (&'static str, i32)| {
             ThreadPoolBuilder::new()
@@ -47,23 +46,32 @@ impl Compute {
         };
         Ok(Self { pools: POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?, thread_count })
     }
-}
 
-impl Worker {
     /// Runs `job` in a pool, where it may use parallel iterators. It is skipped if the caller gives up before it starts.
-    pub(super) async fn compute<T: Send + 'static>(
-        self: &Arc<Self>,
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
         priority: Priority,
-        job: impl FnOnce(&Self) -> T + Send + 'static,
+        job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let Some(pool) = self.pools.get(priority as usize) else { return job() };
         let (sender, receiver) = oneshot::channel();
-        let worker = self.clone();
-        self.compute.pools[priority as usize].spawn_fifo(move || {
+        pool.spawn_fifo(move || {
             if !sender.is_closed() {
-                let _ = sender.send(job(&worker));
+                let _ = sender.send(job());
             }
         });
         receiver.await.expect("a job that panics aborts the process")
+    }
+
+    /// Like [`Self::run`], for a job that borrows `component`.
+    pub(crate) async fn run_with<C: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        component: &Arc<C>,
+        priority: Priority,
+        job: impl FnOnce(&C) -> T + Send + 'static,
+    ) -> T {
+        let component = component.clone();
+        self.run(priority, move || job(&component)).await
     }
 }
 

@@ -19,24 +19,61 @@ use duet_transport::Side;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use super::Worker;
+use super::admission::AdmissionControl;
+use super::fetch::Fetcher;
+use super::fetch::model::Models;
+use super::ingest::Ingest;
+use super::storage::Storage;
+use super::view::View;
+use super::{Identity, Shared};
 use crate::Failure;
-use crate::monitor::get_code_name;
+use crate::monitor::{WorkerMetrics, get_code_name};
 
 /// Enough for a phone to fail over, and for the weights to spread the load.
 const ENDPOINT_SAMPLE_SIZE: usize = 32;
 /// A drained worker or a rotated key goes out of use within this time.
 const SERVICE_MAX_AGE_SECONDS: u32 = 10;
 
-type WorkerState = State<Arc<Worker>>;
+type ApiState = State<Arc<PhoneApi>>;
 
-impl Worker {
-    pub(super) fn create_https_router(self: &Arc<Self>) -> Router {
+/// Serves the HTTP API.
+pub(crate) struct PhoneApi {
+    identity: Arc<Identity>,
+    view: Arc<View>,
+    metrics: Arc<WorkerMetrics>,
+    admission: Arc<AdmissionControl>,
+    storage: Arc<Storage>,
+    models: Arc<Models>,
+    ingest: Arc<Ingest>,
+    fetcher: Arc<Fetcher>,
+}
+
+impl PhoneApi {
+    pub(crate) fn new(
+        shared: &Shared,
+        storage: Arc<Storage>,
+        models: Arc<Models>,
+        ingest: Arc<Ingest>,
+        fetcher: Arc<Fetcher>,
+    ) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            view: shared.view.clone(),
+            metrics: shared.metrics.clone(),
+            admission: shared.admission.clone(),
+            storage,
+            models,
+            ingest,
+            fetcher,
+        }
+    }
+
+    pub(super) fn create_router(self: &Arc<Self>) -> Router {
         let mut router = Router::new()
             .route(SERVICE_PATH, get(get_service))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(get_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list));
-        if self.party == Party::Leader {
+        if self.identity.party == Party::Leader {
             router = router
                 .route(FETCH_PATH, post(|state, headers, body| post_request(state, RequestKind::Fetch, headers, body)))
                 .route(
@@ -50,42 +87,41 @@ impl Worker {
 }
 
 async fn post_request(
-    State(worker): WorkerState,
+    State(api): ApiState,
     kind: RequestKind,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Failure> {
     let result = async {
-        let max_bytes = Request::get_length(worker.deployment.get_catalog(), kind);
-        let (bytes, _memory) = worker.admission.read_body(body, max_bytes).await?;
+        let max_bytes = Request::get_length(api.identity.deployment.get_catalog(), kind);
+        let (bytes, _memory) = api.admission.read_body(body, max_bytes).await?;
         let start_time = Instant::now();
         let token = get_bearer_token(&headers)?;
-        let request = Request::decode(&worker.deployment, kind, bytes)?;
+        let request = Request::decode(&api.identity.deployment, kind, bytes)?;
         let response = match kind {
-            RequestKind::Fetch => worker.handle_fetch(request, token).await?,
-            RequestKind::Upload => worker.handle_upload(request, token).await?,
+            RequestKind::Fetch => api.fetcher.handle_fetch(request, token).await?,
+            RequestKind::Upload => api.ingest.handle_upload(request, token).await?,
         };
         Ok::<_, Failure>((response, start_time.elapsed()))
     }
     .await;
     let kind_name = if kind == RequestKind::Fetch { "fetch" } else { "upload" };
-    worker
-        .metrics
+    api.metrics
         .record_request(kind_name, result.as_ref().map(|(_, duration)| *duration).map_err(|failure| failure.code));
     result.map(|(response, _)| response)
 }
 
-async fn get_service(State(worker): WorkerState) -> Result<Json<ServiceInfo>, Failure> {
-    if worker.view.is_excluded.load(Ordering::Relaxed) {
+async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure> {
+    if api.view.is_excluded.load(Ordering::Relaxed) {
         return Err(Failure::new(
             ErrorCode::Unavailable,
             "this worker is excluded, and has no current list of workers",
         ));
     }
-    let sealing_keys = worker.view.get_status()?.sealing_keys.clone();
+    let sealing_keys = api.view.get_status()?.sealing_keys.clone();
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;
-    let directory = worker.view.get_directory(Side::Own);
+    let directory = api.view.get_directory(Side::Own);
     let mut members = directory.list_active();
     // A worker with a full disk refuses uploads, but is better than none for fetches.
     if members.iter().any(|member| member.has_space) {
@@ -94,35 +130,35 @@ async fn get_service(State(worker): WorkerState) -> Result<Json<ServiceInfo>, Fa
     let sample = members.sample(&mut rand::rng(), ENDPOINT_SAMPLE_SIZE);
     let endpoints = sample.map(|member| Endpoint { url: member.info.url.clone(), weight: member.weight }).collect();
     Ok(Json(ServiceInfo {
-        deployment_id: worker.deployment.get_id(),
+        deployment_id: api.identity.deployment.get_id(),
         sealing_keys,
         endpoints,
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
     }))
 }
 
-async fn get_version(State(worker): WorkerState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {
+async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {
     if version == "latest" {
-        let latest = worker.models.get_announced_version();
+        let latest = api.models.get_announced_version();
         return latest.map(Json).ok_or_else(|| Failure::new(ErrorCode::UnknownVersion, "no version is published yet"));
     }
-    let _permit = worker.admission.admit_public_read().await?;
-    find_version(&worker, Version(parse_number(&version)?)).await.map(Json)
+    let _permit = api.admission.admit_public_read().await?;
+    find_version(&api, Version(parse_number(&version)?)).await.map(Json)
 }
 
-async fn get_list(State(worker): WorkerState, Path(round): Path<String>) -> Result<Bytes, Failure> {
-    let _permit = worker.admission.admit_public_read().await?;
+async fn get_list(State(api): ApiState, Path(round): Path<String>) -> Result<Bytes, Failure> {
+    let _permit = api.admission.admit_public_read().await?;
     let round = Round(parse_number(&round)?);
-    let hash = find_version(&worker, round.get_output_version()).await?.record.list.hash;
-    let list = worker.load_blob(BlobId::List { round, hash }, &[]).await;
+    let hash = find_version(&api, round.get_output_version()).await?.record.list.hash;
+    let list = api.storage.load_blob(BlobId::List { round, hash }, &[]).await;
     let list = list.map_err(|error| Failure::from_outage("no copy of the list is reachable", error))?;
-    worker.admission.admit_response(list.0)
+    api.admission.admit_response(list.0)
 }
 
-async fn find_version(worker: &Worker, version: Version) -> Result<SignedVersion, Failure> {
+async fn find_version(api: &PhoneApi, version: Version) -> Result<SignedVersion, Failure> {
     let not_found =
         || Failure::new(ErrorCode::NotFound, format!("version {version} is not published, or is past its retention"));
-    worker.get_signed_version(version).await?.ok_or_else(not_found)
+    api.ingest.get_signed_version(version).await?.ok_or_else(not_found)
 }
 
 /// Rounds and versions are far below 2^63, so adding 1 cannot overflow.

@@ -1,34 +1,29 @@
 //! A worker. All workers of an operator are interchangeable.
 //!
-//! An upload passes through `https`, `upload` and `ack` on the leader and `relay` on the helper, and later through
-//! `evaluation`, `reduce` and `build` on both. A fetch passes through `https` and `fetch`, and reads `model`. Both
-//! operators authenticate every request in `keys`. The primary's commands arrive in `session`.
+//! A worker is a set of components, each of which owns its state and holds the components that it uses:
+//!
+//! | Component | Job |
+//! |---|---|
+//! | `ingest` | Takes an upload to the ledger |
+//! | `fetch` | Keeps the published versions in memory, and answers fetches |
+//! | `aggregation` | Turns the stored uploads of a round into the next version |
+//! | `storage` | Writes and reads blobs, here and on other workers |
+//! | `network` | Calls other workers |
+//!
+//! Phones' requests arrive in `https`, and the primary's commands in `session`.
 
-mod accumulators;
-mod ack;
 mod admission;
+mod aggregation;
 mod batching;
-mod blobs;
-mod build;
 mod compute;
-mod evaluation;
 mod events;
 mod fetch;
 mod https;
-mod keys;
-mod model;
-mod peers;
-mod probes;
-mod reachability;
-mod reduce;
-mod relay;
+mod ingest;
+mod keyring;
+mod network;
 mod session;
-mod sparsity;
-mod store;
-mod table;
-mod tasks;
-mod throughput;
-mod upload;
+mod storage;
 mod view;
 
 use std::sync::Arc;
@@ -40,7 +35,21 @@ use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
 
+use self::admission::AdmissionControl;
+use self::aggregation::Aggregator;
+use self::aggregation::accumulators::Accumulators;
+use self::compute::Compute;
 pub use self::events::EventQueue;
+use self::fetch::Fetcher;
+use self::fetch::model::Models;
+use self::https::PhoneApi;
+use self::ingest::Ingest;
+use self::keyring::Keyring;
+use self::network::Network;
+use self::session::PrimarySession;
+use self::storage::Storage;
+use self::storage::store::{BlobStore, DiskLimits};
+use self::view::View;
 use crate::api::{Forward, Ping};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
@@ -53,130 +62,123 @@ const MAX_PHONE_CONNECTIONS: usize = 16_384;
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
-    let client = Client::new(tls.clone(), source_address);
-    let metrics = WorkerMetrics::new(&monitor);
-    let events = Arc::new(EventQueue::default());
-    let limits = store::DiskLimits {
+    let info = WorkerInfo { address, url: options.url, zone: options.zone };
+    let limits = DiskLimits {
         max_bytes: options.max_disk_bytes,
         model_bytes: u64::from(deployment.get_parameters().catalog_rows) * ROW_BYTES as u64,
     };
-    let store = store::BlobStore::open(
-        &data_directory,
-        deployment.get_id(),
-        limits,
-        events.clone(),
-        metrics.corrupt_blobs.clone(),
-    )?;
-    let info = WorkerInfo { address, url: options.url, zone: options.zone };
-    let (upload_queue, uploads) = batching::create_queue();
-    let (fetch_queue, fetches) = batching::create_queue();
-    let backend = Backend::detect();
-    tracing::info!(?party, address = info.address, %backend, "starting a worker");
-    let coordinators = deployment.get_profile(party).coordinators.clone();
-    let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));
-    let worker = Arc::new(Worker {
-        party,
-        id: info.get_id(),
-        uplink: Uplink::new(primary.clone(), client.clone(), info.get_id()),
-        forwarder: Arc::new(Forwarder::new(primary)),
-        info,
-        client,
-        evaluator: Evaluator::new(deployment.get_catalog().clone(), backend),
-        deployment,
-        compute: compute::Compute::new(options.thread_count)?,
-        store: Arc::new(store),
-        events,
-        view: view::View::default(),
-        keys: keys::KeyCache::default(),
-        challenges: sparsity::ChallengeCache::default(),
-        peers: peers::Peers::default(),
-        reachability: reachability::Reachability::default(),
-        admission: admission::AdmissionControl::default(),
-        tables: table::TablePool::default(),
-        accumulators: accumulators::Accumulators::default(),
-        totals: reduce::Totals::default(),
-        models: model::Models::default(),
-        task_limits: tasks::TaskLimits::default(),
-        upload_queue,
-        fetch_queue,
-        metrics,
-        monitor,
-    });
-    let mut loops = JoinSet::new();
-    loops.spawn(serve_rpc(rpc_listener, tls.clone(), worker.create_rpc_router()));
-    loops.spawn(serve_https(https_listener, tls, worker.create_https_router(), MAX_PHONE_CONNECTIONS));
-    loops.spawn(worker.clone().run_sessions());
-    loops.spawn(worker.clone().run_gateway_loops());
-    loops.spawn(worker.clone().run_probes());
-    loops.spawn(worker.clone().run_uploads(uploads));
-    loops.spawn(worker.clone().run_fetches(fetches));
-    loops.spawn(worker.clone().run_evaluation());
-    loops.spawn(worker.clone().run_model_loader());
-    loops.spawn(worker.store.clone().run_scrubber());
+    let identity = Identity { party, id: info.get_id(), info, deployment };
+    let client = Client::new(tls.clone(), source_address);
+    let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, monitor);
+    let (deployment_id, corrupt_blobs) = (shared.identity.deployment.get_id(), shared.metrics.corrupt_blobs.clone());
+    let store = BlobStore::open(&data_directory, deployment_id, limits, shared.events.clone(), corrupt_blobs)?;
+    let Worker { rpc_router, https_router, mut loops } = Worker::start(&shared, store);
+    loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
+    loops.spawn(serve_https(https_listener, tls, https_router, MAX_PHONE_CONNECTIONS));
     loops.join_next().await.expect("the set has tasks")?
 }
 
-struct Worker {
+/// What does not change while a worker runs.
+pub(crate) struct Identity {
     party: Party,
     id: WorkerId,
     info: WorkerInfo,
     deployment: Deployment,
-    client: Client,
-    uplink: Uplink,
-    forwarder: Arc<Forwarder>,
-    evaluator: Evaluator,
-    compute: compute::Compute,
-    store: Arc<store::BlobStore>,
+}
+
+/// The small components, from which each large one takes those that it uses when it is constructed.
+pub(crate) struct Shared {
+    identity: Arc<Identity>,
+    evaluator: Arc<Evaluator>,
+    compute: Arc<Compute>,
+    keyring: Arc<Keyring>,
+    view: Arc<View>,
     events: Arc<EventQueue>,
-    view: view::View,
-    keys: keys::KeyCache,
-    challenges: sparsity::ChallengeCache,
-    peers: peers::Peers,
-    reachability: reachability::Reachability,
-    admission: admission::AdmissionControl,
-    tables: table::TablePool,
-    accumulators: accumulators::Accumulators,
-    totals: reduce::Totals,
-    models: model::Models,
-    task_limits: tasks::TaskLimits,
-    upload_queue: batching::Queue,
-    fetch_queue: batching::Queue,
-    metrics: WorkerMetrics,
+    admission: Arc<AdmissionControl>,
+    uplink: Arc<Uplink>,
+    client: Client,
+    metrics: Arc<WorkerMetrics>,
     monitor: Monitor,
 }
 
-impl Worker {
-    /// Runs both sides of the gateway protocol. Any worker may be chosen as a gateway.
-    async fn run_gateway_loops(self: Arc<Self>) -> Result<()> {
-        let get_interval = || get_batch_interval(&self.view.get_directory(Side::Own));
-        tokio::join!(self.forwarder.run(get_interval), self.uplink.run_pings());
-        Ok(())
-    }
+/// A running worker without its listeners. Dropping `loops` stops it.
+struct Worker {
+    rpc_router: Router,
+    https_router: axum::Router,
+    loops: JoinSet<Result<()>>,
+}
 
-    fn create_rpc_router(self: &Arc<Self>) -> Router {
-        let router = self
-            .route(Self::handle_get_total)
-            .merge(self.route(|worker, Forward { call }| async move { Ok(worker.forwarder.forward(call).await) }))
-            .merge(self.route(|_, Ping {}| std::future::ready(Ok(()))))
-            .merge(self.route(Self::handle_check_link))
-            .merge(self.route(Self::handle_sum_accumulators))
-            .merge(self.route(Self::handle_store_blob))
-            .merge(self.route(Self::handle_read_blob))
-            .merge(self.route(Self::handle_read_model_shard))
-            .merge(self.route(Self::handle_search_list));
-        match self.party {
-            Party::Leader => router,
-            Party::Helper => {
-                router.merge(self.route(Self::handle_relay_segment)).merge(self.route(Self::handle_relay_fetches))
-            }
+impl Shared {
+    fn new(identity: Identity, client: Client, compute: Compute, monitor: Monitor) -> Self {
+        let (identity, compute, backend) = (Arc::new(identity), Arc::new(compute), Backend::detect());
+        tracing::info!(party = ?identity.party, address = identity.info.address, %backend, "starting a worker");
+        let coordinators = identity.deployment.get_profile(identity.party).coordinators.clone();
+        let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));
+        let uplink = Arc::new(Uplink::new(primary, client.clone(), identity.id));
+        Self {
+            evaluator: Arc::new(Evaluator::new(identity.deployment.get_catalog().clone(), backend)),
+            keyring: Arc::new(Keyring::new(identity.clone(), compute.clone(), uplink.clone())),
+            view: Arc::default(),
+            events: Arc::default(),
+            admission: Arc::default(),
+            metrics: Arc::new(WorkerMetrics::new(&monitor)),
+            identity,
+            compute,
+            uplink,
+            client,
+            monitor,
         }
     }
+}
 
-    fn route<M: Method, F>(self: &Arc<Self>, handler: fn(Arc<Self>, M) -> F) -> Router
-    where
-        F: Future<Output = Result<M::Response>> + Send + 'static,
-    {
-        let worker = self.clone();
-        Router::new().route(move |request| handler(worker.clone(), request))
+impl Worker {
+    /// Constructs the components and starts their loops.
+    fn start(shared: &Shared, store: BlobStore) -> Self {
+        let network = Arc::new(Network::new(shared));
+        let storage = Arc::new(Storage::new(shared, network.clone(), store));
+        let accumulators = Arc::new(Accumulators::default());
+        let models = Arc::new(Models::new(shared, network.clone(), storage.clone(), accumulators.clone()));
+        let aggregator =
+            Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), models.clone(), accumulators));
+        let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone()));
+        let fetcher = Arc::new(Fetcher::new(shared, network.clone(), models.clone(), aggregator.clone()));
+        let session = PrimarySession::new(shared, network.clone(), storage.clone(), models.clone(), aggregator.clone());
+        let api = PhoneApi::new(shared, storage.clone(), models.clone(), ingest.clone(), fetcher.clone());
+        let forwarder = Arc::new(Forwarder::new(shared.uplink.direct.clone()));
+        let rpc_router =
+            route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
+                .route(|Ping {}| std::future::ready(Ok(())))
+                .merge(network.create_router())
+                .merge(storage.create_router())
+                .merge(models.create_router())
+                .merge(aggregator.create_router())
+                .merge(ingest.create_router())
+                .merge(fetcher.create_router());
+
+        let mut loops = JoinSet::new();
+        loops.spawn(Arc::new(session).run_sessions());
+        loops.spawn(run_gateway_loops(forwarder, shared.uplink.clone(), shared.view.clone()));
+        loops.spawn(network.run_probes());
+        loops.spawn(ingest.run_uploads());
+        loops.spawn(fetcher.run_fetches());
+        loops.spawn(aggregator.run_evaluation());
+        loops.spawn(models.run_model_loader());
+        loops.spawn(storage.store.clone().run_scrubber());
+        Self { rpc_router, https_router: Arc::new(api).create_router(), loops }
     }
+}
+
+/// Runs both sides of the gateway protocol. Any worker may be chosen as a gateway.
+async fn run_gateway_loops(forwarder: Arc<Forwarder>, uplink: Arc<Uplink>, view: Arc<View>) -> Result<()> {
+    tokio::join!(forwarder.run(|| get_batch_interval(&view.get_directory(Side::Own))), uplink.run_pings());
+    Ok(())
+}
+
+/// Returns a router that passes the method `M` to `handler` of `component`.
+fn route<C: Send + Sync + 'static, M: Method, F>(component: &Arc<C>, handler: fn(Arc<C>, M) -> F) -> Router
+where
+    F: Future<Output = Result<M::Response>> + Send + 'static,
+{
+    let component = component.clone();
+    Router::new().route(move |request| handler(component.clone(), request))
 }

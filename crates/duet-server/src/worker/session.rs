@@ -6,13 +6,23 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Registration, RoundStatus, Session, WorkerCommand, WorkerLoad};
+use duet_control::{Event, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerLoad};
 use duet_protocol::Party;
 use duet_transport::{RpcError, Side};
 use tokio::time::{Instant, sleep};
 
-use super::Worker;
+use super::aggregation::Aggregator;
+use super::events::EventQueue;
+use super::fetch::model::Models;
+use super::keyring::Keyring;
+use super::network::Network;
+use super::storage::Storage;
+use super::view::View;
+use super::{Identity, Shared};
+use crate::Monitor;
 use crate::api::{PollCommands, Register, Report};
+use crate::gateway::Uplink;
+use crate::monitor::WorkerMetrics;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the primary holds the call.
@@ -22,13 +32,50 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Uploads are refused after this long without an answered report. It outlasts most elections.
 const OUTAGE_DELAY: Duration = Duration::from_millis(3500);
 
-impl Worker {
+/// Reports the components' state, and passes each command to its component.
+pub(crate) struct PrimarySession {
+    identity: Arc<Identity>,
+    keyring: Arc<Keyring>,
+    view: Arc<View>,
+    events: Arc<EventQueue>,
+    metrics: Arc<WorkerMetrics>,
+    uplink: Arc<Uplink>,
+    network: Arc<Network>,
+    storage: Arc<Storage>,
+    models: Arc<Models>,
+    aggregator: Arc<Aggregator>,
+    monitor: Monitor,
+}
+
+impl PrimarySession {
+    pub(crate) fn new(
+        shared: &Shared,
+        network: Arc<Network>,
+        storage: Arc<Storage>,
+        models: Arc<Models>,
+        aggregator: Arc<Aggregator>,
+    ) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            keyring: shared.keyring.clone(),
+            view: shared.view.clone(),
+            events: shared.events.clone(),
+            metrics: shared.metrics.clone(),
+            uplink: shared.uplink.clone(),
+            network,
+            storage,
+            models,
+            aggregator,
+            monitor: shared.monitor.clone(),
+        }
+    }
+
     /// Registers, and registers again after any failed call.
     pub(super) async fn run_sessions(self: Arc<Self>) -> Result<()> {
         let mut contact_time = Instant::now();
         let mut logged_error = String::new();
         loop {
-            let session = Session { worker: self.id, nonce: rand::random() };
+            let session = Session { worker: self.identity.id, nonce: rand::random() };
             let refuse_after_delay = async {
                 tokio::time::sleep_until(contact_time + OUTAGE_DELAY + 4 * self.view.get_batch_interval()).await;
                 self.view.set_disconnected();
@@ -66,24 +113,24 @@ impl Worker {
         self.events.take();
         let registration = Registration {
             session,
-            info: self.info.clone(),
+            info: self.identity.info.clone(),
             load: self.measure_load(),
-            blobs: self.store.list_blobs(),
-            accumulators: self.accumulators.take_reports(&self.events),
+            blobs: self.storage.store.list_blobs(),
+            accumulators: self.aggregator.accumulators.take_reports(&self.events),
         };
         let result = self.uplink.call(Register { registration }, REGISTER_TIMEOUT).await;
         // Exclusion is the only reason for which a primary refuses a registration.
         if let Err(RpcError::Failed(_)) = result {
             self.view.is_excluded.store(true, Ordering::Relaxed);
             // This worker would otherwise return with reports of the healthy ones already due.
-            self.reachability.postpone_reports();
+            self.network.reachability.postpone_reports();
         }
         let (admission, secrets) = result?;
         self.view.is_excluded.store(false, Ordering::Relaxed);
-        self.keys.set_secrets(secrets);
+        self.keyring.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");
-            self.accumulators.discard_rounds(|other| other == round);
+            self.aggregator.accumulators.discard_rounds(|other| other == round);
             self.events.discard_round(round);
         }
         Ok(())
@@ -112,9 +159,9 @@ impl Worker {
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     WorkerCommand::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
                     WorkerCommand::LoadModel(command) => self.models.announce_version(command),
-                    WorkerCommand::Evaluate(assignment) => self.start_evaluation(assignment),
+                    WorkerCommand::Evaluate(assignment) => self.aggregator.start_evaluation(assignment),
                     WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
-                        if !self.accumulators.verify_or_discard(round, multiset_hash) {
+                        if !self.aggregator.accumulators.verify_or_discard(round, multiset_hash) {
                             return Err(RpcError::Failed(format!(
                                 "the accumulator of round {round} has another multiset hash"
                             )));
@@ -125,32 +172,42 @@ impl Worker {
                 }
             }
             if !garbage.is_empty() {
-                self.store.start_deletion(garbage);
+                self.storage.store.start_deletion(garbage);
             }
             self.update_readiness();
         }
     }
 
+    async fn run_task(self: Arc<Self>, task: Task) {
+        let result = match task {
+            Task::Restore(id) => self.storage.restore_blob(id).await,
+            Task::Build { version, index, base_hash } => self.aggregator.run_build(version, index, base_hash).await,
+        };
+        if let Err(error) = result {
+            tracing::warn!(?task, error = format!("{error:#}"), "a task failed");
+        }
+        self.events.push(Event::TaskEnded(task), true);
+    }
+
     fn set_status(&self, status: Arc<RoundStatus>) {
         let is_published = |round: duet_protocol::Round| round.get_output_version() < status.next_version;
-        self.accumulators.discard_rounds(is_published);
-        self.totals.discard_rounds(is_published);
+        self.aggregator.discard_rounds(is_published);
         let previous = self.view.status.send_replace(Some(status.clone()));
         if previous.is_none_or(|previous| previous.open_round != status.open_round) {
-            self.accumulators.wake_evaluator();
+            self.aggregator.accumulators.wake_evaluator();
             self.events.flush();
         }
     }
 
     fn measure_load(&self) -> WorkerLoad {
         let load = WorkerLoad {
-            has_space: self.store.has_space(),
-            uploads_per_second: self.accumulators.get_rate(),
+            has_space: self.storage.store.has_space(),
+            uploads_per_second: self.aggregator.accumulators.get_rate(),
             loaded_version: self.models.get_loaded_version(),
         };
         self.metrics.has_space.set(load.has_space.into());
         self.metrics.loaded_version.set(load.loaded_version.map_or(-1, |version| version.0 as i64));
-        self.metrics.stored_bytes.set(self.store.get_stored_bytes() as i64);
+        self.metrics.stored_bytes.set(self.storage.store.get_stored_bytes() as i64);
         load
     }
 
@@ -159,7 +216,7 @@ impl Worker {
         let Ok(status) = self.view.get_status() else { return };
         let count_members = |side| self.view.get_directory(side).members.len();
         let has_peers = count_members(Side::Own) >= status.copy_count as usize
-            && (self.party == Party::Helper || count_members(Side::Peer) > 0);
+            && (self.identity.party == Party::Helper || count_members(Side::Peer) > 0);
         if has_peers && status.sealing_keys.is_some() && self.models.get_loaded_version().is_some() {
             self.monitor.set_ready(true);
         }

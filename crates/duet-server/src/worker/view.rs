@@ -15,29 +15,29 @@ use crate::Failure;
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct View {
-    pub(super) status: watch::Sender<Option<Arc<RoundStatus>>>,
-    pub(super) directory: watch::Sender<Arc<WorkerDirectory>>,
-    pub(super) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
-    pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
+pub(crate) struct View {
+    pub(crate) status: watch::Sender<Option<Arc<RoundStatus>>>,
+    pub(crate) directory: watch::Sender<Arc<WorkerDirectory>>,
+    pub(crate) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
+    pub(crate) plan: watch::Sender<Option<Arc<ReducePlan>>>,
     /// Whether the primary refuses this worker a session. The other fields are then out of date.
-    pub(super) is_excluded: AtomicBool,
+    pub(crate) is_excluded: AtomicBool,
 }
 
 impl View {
-    pub(super) fn get_status(&self) -> Result<Arc<RoundStatus>, Failure> {
+    pub(crate) fn get_status(&self) -> Result<Arc<RoundStatus>, Failure> {
         self.status.borrow().clone().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the worker is starting"))
     }
 
-    pub(super) fn get_batch_interval(&self) -> Duration {
+    pub(crate) fn get_batch_interval(&self) -> Duration {
         self.get_status().map_or(Duration::ZERO, |status| status.get_batch_interval())
     }
 
-    pub(super) fn get_directory(&self, side: Side) -> Arc<WorkerDirectory> {
+    pub(crate) fn get_directory(&self, side: Side) -> Arc<WorkerDirectory> {
         self.select_directory(side).borrow().clone()
     }
 
-    pub(super) fn select_directory(&self, side: Side) -> &watch::Sender<Arc<WorkerDirectory>> {
+    pub(crate) fn select_directory(&self, side: Side) -> &watch::Sender<Arc<WorkerDirectory>> {
         match side {
             Side::Own => &self.directory,
             Side::Peer => &self.peer_directory,
@@ -45,7 +45,7 @@ impl View {
     }
 
     /// Refuses uploads until the primary sends a status again.
-    pub(super) fn set_disconnected(&self) {
+    pub(crate) fn set_disconnected(&self) {
         self.status.send_modify(|status| {
             if let Some(status) = status {
                 Arc::make_mut(status).refusal = Some((ErrorCode::Unavailable, "the ledger is unreachable".into()));
@@ -54,7 +54,7 @@ impl View {
     }
 
     /// Returns why uploads are refused. If the cause is overload, it first waits a little for that to end.
-    pub(super) async fn find_refusal(&self) -> Option<Failure> {
+    pub(crate) async fn find_refusal(&self) -> Option<Failure> {
         let is_overloaded = |status: &RoundStatus| matches!(status.refusal, Some((ErrorCode::Overloaded, _)));
         if self.get_status().is_ok_and(|status| is_overloaded(&status)) {
             let _ = tokio::time::timeout(OVERLOAD_TIMEOUT, self.wait_for_status(|status| !is_overloaded(status))).await;
@@ -64,17 +64,17 @@ impl View {
     }
 
     /// Returns whether a part of either operator is known to be unreachable.
-    pub(super) fn has_outage(&self) -> bool {
+    pub(crate) fn has_outage(&self) -> bool {
         self.get_status().is_ok_and(|status| is_unavailable(&status))
     }
 
     /// Resolves when a part of either operator is known to be unreachable.
-    pub(super) async fn wait_for_outage(&self) -> Failure {
+    pub(crate) async fn wait_for_outage(&self) -> Failure {
         let status = self.wait_for_status(is_unavailable).await;
         Failure::new(ErrorCode::Unavailable, status.refusal.clone().map(|(_, detail)| detail).unwrap_or_default())
     }
 
-    pub(super) async fn wait_for_status(&self, predicate: impl Fn(&RoundStatus) -> bool) -> Arc<RoundStatus> {
+    pub(crate) async fn wait_for_status(&self, predicate: impl Fn(&RoundStatus) -> bool) -> Arc<RoundStatus> {
         wait_for_value(&self.status, |status| status.clone().filter(|status| predicate(status))).await
     }
 }
@@ -84,7 +84,7 @@ fn is_unavailable(status: &RoundStatus) -> bool {
 }
 
 /// Waits until `select` returns something for the value in `channel`.
-pub(super) async fn wait_for_value<T, U>(channel: &watch::Sender<T>, select: impl Fn(&T) -> Option<U>) -> U {
+pub(crate) async fn wait_for_value<T, U>(channel: &watch::Sender<T>, select: impl Fn(&T) -> Option<U>) -> U {
     let mut receiver = channel.subscribe();
     loop {
         if let Some(value) = select(&receiver.borrow_and_update()) {

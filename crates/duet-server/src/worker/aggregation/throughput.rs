@@ -17,7 +17,7 @@ const ASSIGNMENT_BATCH_INTERVAL_COUNT: u32 = 4;
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Throughput {
+pub(crate) struct Throughput {
     /// The uploads per second during a pass, and the time of the last measurement.
     rate: Option<(f64, Instant)>,
     /// How late the latest assignment was, if it was, and when it arrived.
@@ -26,23 +26,23 @@ pub(super) struct Throughput {
 
 impl Throughput {
     /// Returns the uploads per second, or 0 if they are unknown.
-    pub(super) fn get_rate(&self) -> u32 {
+    pub(crate) fn get_rate(&self) -> u32 {
         self.get_current_rate().map_or(0, |rate| rate.round().max(1.0) as u32)
     }
 
     /// Returns whether the latest batch had to wait for room in a queue.
-    pub(super) fn is_assignment_late(&self) -> bool {
+    pub(crate) fn is_assignment_late(&self) -> bool {
         self.late_assignment.is_some()
     }
 
     /// Returns how long the next batch of fetches should wait. The pause grows with the backlog, until sessions start
     /// only as fast as their uploads are evaluated.
-    pub(super) fn get_fetch_pause(&self) -> Duration {
+    pub(crate) fn get_fetch_pause(&self) -> Duration {
         self.late_assignment.map_or(Duration::ZERO, |(lateness, time)| lateness.saturating_sub(time.elapsed()))
     }
 
     /// Ignores a small pass, whose time is mostly the fixed cost of reading and writing the table.
-    pub(super) fn record_pass(&mut self, key_count: usize, duration: Duration) {
+    pub(crate) fn record_pass(&mut self, key_count: usize, duration: Duration) {
         if key_count < UPDATE_BATCH_SIZE / 2 {
             return;
         }
@@ -52,7 +52,7 @@ impl Throughput {
     }
 
     /// Records that a batch was assigned `segment_age` after this worker stored its segment.
-    pub(super) fn record_assignment(&mut self, segment_age: Duration, batch_interval: Duration) {
+    pub(crate) fn record_assignment(&mut self, segment_age: Duration, batch_interval: Duration) {
         let lateness =
             segment_age.checked_sub(LATE_ASSIGNMENT_DELAY + ASSIGNMENT_BATCH_INTERVAL_COUNT * batch_interval);
         self.late_assignment = lateness.map(|lateness| (lateness.min(MAX_LATENESS), Instant::now()));

@@ -10,38 +10,38 @@ use duet_protocol::{Request, RequestKind};
 use rayon::prelude::*;
 use tokio::time::Instant;
 
-use super::Worker;
+use super::Aggregator;
 use super::accumulators::{LoadedBatch, Sum};
-use super::compute::Priority;
 use crate::Segment;
+use crate::worker::compute::Priority;
 
 /// A pass over fewer rows delays a fetch by little, and deferring it would leave more to evaluate after the seal.
 const MIN_DEFERRED_ROWS: u32 = 1_000_000;
 
-impl Worker {
+impl Aggregator {
     /// Loads the keys of `assignment` in the background, for the next pass.
-    pub(super) fn start_evaluation(self: &Arc<Self>, assignment: Assignment) {
+    pub(crate) fn start_evaluation(self: &Arc<Self>, assignment: Assignment) {
         let Assignment { round, batch_index, segment, .. } = assignment;
-        if let Some(age) = self.store.get_age(&BlobId::Segment(segment)) {
+        if let Some(age) = self.storage.store.get_age(&BlobId::Segment(segment)) {
             self.accumulators.throughput.lock().record_assignment(age, self.view.get_batch_interval());
         }
         let sum = self.accumulators.add_pending_batch(round, batch_index);
-        let worker = self.clone();
+        let aggregator = self.clone();
         tokio::spawn(async move {
-            let result = worker.load_batch(assignment).await;
-            worker.accumulators.update_round(round, &sum, |state| match result {
+            let result = aggregator.load_batch(assignment).await;
+            aggregator.accumulators.update_round(round, &sum, |state| match result {
                 Ok(batch) => state.loaded.push(batch),
                 Err(error) => {
                     tracing::warn!(%round, batch_index, error = format!("{error:#}"), "cannot load a batch");
                     state.pending.remove(&batch_index);
-                    worker.events.push(Event::EvaluationFailed(round, batch_index), true);
+                    aggregator.events.push(Event::EvaluationFailed(round, batch_index), true);
                 }
             });
-            worker.accumulators.wake_evaluator();
+            aggregator.accumulators.wake_evaluator();
         });
     }
 
-    pub(super) async fn run_evaluation(self: Arc<Self>) -> Result<()> {
+    pub(crate) async fn run_evaluation(self: Arc<Self>) -> Result<()> {
         let get_open_round = || self.view.get_status().map(|status| status.open_round).unwrap_or_default();
         loop {
             let Some((round, sum, batches)) = self.accumulators.take_pass(get_open_round()) else {
@@ -52,7 +52,9 @@ impl Worker {
             let pass_sum = sum.clone();
             let is_urgent = round < get_open_round() || self.is_evaluation_first();
             let priority = if is_urgent { Priority::Evaluation } else { Priority::DeferredEvaluation };
-            self.compute(priority, move |worker| worker.run_pass(&mut pass_sum.write(), batches)).await?;
+            self.compute
+                .run_with(&self, priority, move |aggregator| aggregator.run_pass(&mut pass_sum.write(), batches))
+                .await?;
             let is_sealed = round < get_open_round();
             self.accumulators.update_round(round, &sum, |state| {
                 for index in indices {
@@ -65,14 +67,14 @@ impl Worker {
     }
 
     /// Returns whether fetches yield to evaluation, rather than the reverse.
-    pub(super) fn is_evaluation_first(&self) -> bool {
-        self.deployment.get_parameters().catalog_rows < MIN_DEFERRED_ROWS || self.accumulators.has_backlog()
+    pub(crate) fn is_evaluation_first(&self) -> bool {
+        self.identity.deployment.get_parameters().catalog_rows < MIN_DEFERRED_ROWS || self.accumulators.has_backlog()
     }
 
     fn run_pass(&self, sum: &mut Sum, batches: Vec<LoadedBatch>) -> Result<()> {
         let table = match &mut sum.table {
             Some(table) => table,
-            None => sum.table.insert(self.take_table()?),
+            None => sum.table.insert(self.models.take_table()?),
         };
         batches.iter().for_each(|batch| sum.multiset_hash += batch.multiset_hash);
         let keys: Vec<UpdateKey> = batches.into_iter().flat_map(|batch| batch.keys).collect();
@@ -90,29 +92,32 @@ impl Worker {
     /// Opens the uploads that the ledger included. The segment's hash shows that they are the bytes that were checked.
     async fn load_batch(self: &Arc<Self>, assignment: Assignment) -> Result<LoadedBatch> {
         let Assignment { batch_index, segment: id, mask, .. } = assignment;
-        let segment = Segment { id, bytes: self.load_blob(BlobId::Segment(id), &[]).await? };
-        let decode = move |worker: &Self| -> Result<Vec<Request>> {
-            let uploads = segment.split_uploads(&worker.deployment)?.into_iter().enumerate();
+        let segment = Segment { id, bytes: self.storage.load_blob(BlobId::Segment(id), &[]).await? };
+        let decode = move |aggregator: &Self| -> Result<Vec<Request>> {
+            let uploads = segment.split_uploads(&aggregator.identity.deployment)?.into_iter().enumerate();
             let included = uploads.filter(|(position, _)| mask >> position & 1 == 1);
-            included.map(|(_, bytes)| Ok(Request::decode(&worker.deployment, RequestKind::Upload, bytes)?)).collect()
+            included
+                .map(|(_, bytes)| Ok(Request::decode(&aggregator.identity.deployment, RequestKind::Upload, bytes)?))
+                .collect()
         };
         let mut keyed = Vec::new();
-        for request in self.compute(Priority::Check, decode).await? {
-            keyed.push((self.get_opening_key(&request).await?, request));
+        for request in self.compute.run_with(self, Priority::Check, decode).await? {
+            keyed.push((self.keyring.get_opening_key(&request).await?, request));
         }
-        self.compute(Priority::Check, move |worker| {
-            let catalog = worker.deployment.get_catalog();
-            let keys = keyed
-                .iter()
-                .map(|(key, request)| request.open_update(catalog, worker.party, key))
-                .collect::<Result<_, _>>()?;
-            Ok(LoadedBatch {
-                index: batch_index,
-                keys,
-                multiset_hash: keyed.iter().map(|(_, request)| request.get_upload_id()).collect(),
+        self.compute
+            .run_with(self, Priority::Check, move |aggregator| {
+                let catalog = aggregator.identity.deployment.get_catalog();
+                let keys = keyed
+                    .iter()
+                    .map(|(key, request)| request.open_update(catalog, aggregator.identity.party, key))
+                    .collect::<Result<_, _>>()?;
+                Ok(LoadedBatch {
+                    index: batch_index,
+                    keys,
+                    multiset_hash: keyed.iter().map(|(_, request)| request.get_upload_id()).collect(),
+                })
             })
-        })
-        .await
+            .await
     }
 }
 

@@ -9,8 +9,6 @@ use memmap2::MmapMut;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::Worker;
-
 /// Two versions and two accumulators. Further tables are unmapped as soon as they are dropped.
 const MAX_RETAINED_TABLES: usize = 4;
 /// Each thread clears whole huge pages.
@@ -18,7 +16,7 @@ const CLEAR_CHUNK_BYTES: usize = 4 << 20;
 
 /// Reuses dropped tables, because faulting in new pages took up to 4 s for each GiB in a virtual machine.
 #[derive(Clone, Default)]
-pub(super) struct TablePool(Arc<Mutex<PoolState>>);
+pub(crate) struct TablePool(Arc<Mutex<PoolState>>);
 
 #[derive(Default)]
 struct PoolState {
@@ -27,7 +25,7 @@ struct PoolState {
 }
 
 /// Rows on huge pages where the system has them, which makes evaluation about 10% faster.
-pub(super) struct Table {
+pub(crate) struct Table {
     /// `None` only while the table is dropped.
     memory: Option<MmapMut>,
     /// The size of the rows. `memory` may be longer, to fill its last huge page.
@@ -35,21 +33,9 @@ pub(super) struct Table {
     pool: TablePool,
 }
 
-impl Worker {
-    /// Returns a table of zeros. A version that fetches no longer use gives up its table before another is allocated.
-    pub(super) fn take_table(&self) -> Result<Table> {
-        if !self.tables.has_spare()
-            && let Some(serving_version) = self.view.get_status().ok().and_then(|status| status.serving_version)
-        {
-            self.models.release_before(serving_version);
-        }
-        self.tables.take(self.deployment.get_parameters().catalog_rows as usize)
-    }
-}
-
 impl TablePool {
     /// Returns `row_count` rows of zeros. `row_count` must be the same in every call.
-    pub(super) fn take(&self, row_count: usize) -> Result<Table> {
+    pub(crate) fn take(&self, row_count: usize) -> Result<Table> {
         let size_bytes = row_count * ROW_BYTES;
         let mut memory = {
             let mut state = self.0.lock();
@@ -63,14 +49,14 @@ impl TablePool {
         Ok(Table { memory: Some(memory), size_bytes, pool: self.clone() })
     }
 
-    fn has_spare(&self) -> bool {
+    pub(crate) fn has_spare(&self) -> bool {
         !self.0.lock().spare_memory.is_empty()
     }
 }
 
 impl Table {
     /// Returns the encoding of the rows `rows`.
-    pub(super) fn get_bytes(&self, rows: std::ops::Range<u32>) -> &[u8] {
+    pub(crate) fn get_bytes(&self, rows: std::ops::Range<u32>) -> &[u8] {
         bytemuck::cast_slice(&self[rows.start as usize..rows.end as usize])
     }
 }

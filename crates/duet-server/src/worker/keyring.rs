@@ -15,36 +15,15 @@ use rayon::prelude::*;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::Worker;
-use super::compute::Priority;
+use super::Identity;
+use super::compute::{Compute, Priority};
 use crate::Failure;
 use crate::api::GetOpeningSeed;
+use crate::gateway::Uplink;
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(3);
 /// Far more HPKE keys than are in use at once.
 const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(64).unwrap();
-
-pub(super) struct KeyCache {
-    secrets: OnceLock<WorkerSecrets>,
-    opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
-}
-
-impl Default for KeyCache {
-    fn default() -> Self {
-        Self { secrets: OnceLock::new(), opening_keys: Mutex::new(LruCache::new(MAX_OPENING_KEYS)) }
-    }
-}
-
-impl KeyCache {
-    /// The secrets are the same in every session.
-    pub(super) fn set_secrets(&self, secrets: WorkerSecrets) {
-        let _ = self.secrets.set(secrets);
-    }
-
-    pub(super) fn get_secrets(&self) -> Result<&WorkerSecrets, Failure> {
-        self.secrets.get().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))
-    }
-}
 
 /// An upload that has been authenticated and opened.
 pub(super) struct OpenedUpload {
@@ -54,32 +33,55 @@ pub(super) struct OpenedUpload {
     pub(super) key: UpdateKey,
 }
 
-impl Worker {
+pub(crate) struct Keyring {
+    identity: Arc<Identity>,
+    compute: Arc<Compute>,
+    uplink: Arc<Uplink>,
+    secrets: OnceLock<WorkerSecrets>,
+    opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
+}
+
+impl Keyring {
+    pub(super) fn new(identity: Arc<Identity>, compute: Arc<Compute>, uplink: Arc<Uplink>) -> Self {
+        let opening_keys = Mutex::new(LruCache::new(MAX_OPENING_KEYS));
+        Self { identity, compute, uplink, secrets: OnceLock::new(), opening_keys }
+    }
+
+    /// The secrets are the same in every session.
+    pub(super) fn set_secrets(&self, secrets: WorkerSecrets) {
+        let _ = self.secrets.set(secrets);
+    }
+
+    pub(super) fn get_secrets(&self) -> Result<&WorkerSecrets, Failure> {
+        self.secrets.get().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))
+    }
+
     /// Helper: decodes the requests that the leader has relayed, each with its token.
     pub(super) async fn decode_requests(
         self: &Arc<Self>,
         kind: RequestKind,
         requests: Vec<(Bytes, String)>,
     ) -> Vec<Result<(Request, String), Failure>> {
-        self.compute(Priority::Check, move |worker| {
-            requests
-                .into_iter()
-                .map(|(bytes, token)| Ok((Request::decode(&worker.deployment, kind, bytes)?, token)))
-                .collect()
-        })
-        .await
+        self.compute
+            .run_with(self, Priority::Check, move |keyring| {
+                requests
+                    .into_iter()
+                    .map(|(bytes, token)| Ok((Request::decode(&keyring.identity.deployment, kind, bytes)?, token)))
+                    .collect()
+            })
+            .await
     }
 
     /// Checks each request's token and signature, and applies `open` to those that pass.
     pub(super) async fn open_requests<T: Send + 'static>(
         self: &Arc<Self>,
         requests: Vec<Result<(Request, String), Failure>>,
-        open: fn(&Self, &Request, DeviceId, &OpeningKey) -> Result<T, duet_protocol::Error>,
+        open: fn(&Identity, &Request, DeviceId, &OpeningKey) -> Result<T, duet_protocol::Error>,
     ) -> Vec<Result<T, Failure>> {
-        let authenticate = move |worker: &Self| -> Vec<_> {
+        let authenticate = move |keyring: &Self| -> Vec<_> {
             requests
                 .into_par_iter()
-                .map(|request| request.and_then(|(request, token)| worker.authenticate_request(request, &token)))
+                .map(|request| request.and_then(|(request, token)| keyring.authenticate_request(request, &token)))
                 .collect()
         };
         // Keys are requested only now, so that unauthenticated requests cannot make the worker call its primary.
@@ -88,20 +90,22 @@ impl Worker {
             self.get_opening_key(&request).await.map(|key| (request, device, key))
         };
         // Concurrent requests cost a batch one timeout while the primary is unreachable, instead of one for each.
-        let keyed: Vec<_> = self.compute(Priority::Check, authenticate).await.into_iter().map(add_key).collect();
+        let keyed: Vec<_> =
+            self.compute.run_with(self, Priority::Check, authenticate).await.into_iter().map(add_key).collect();
         let keyed = futures::future::join_all(keyed).await;
-        self.compute(Priority::Check, move |worker| {
-            let open_one = |(request, device, key): (Request, DeviceId, Arc<OpeningKey>)| {
-                Ok(open(worker, &request, device, &key)?)
-            };
-            keyed.into_par_iter().map(|result| result.and_then(open_one)).collect()
-        })
-        .await
+        self.compute
+            .run_with(self, Priority::Check, move |keyring| {
+                let open_one = |(request, device, key): (Request, DeviceId, Arc<OpeningKey>)| {
+                    Ok(open(&keyring.identity, &request, device, &key)?)
+                };
+                keyed.into_par_iter().map(|result| result.and_then(open_one)).collect()
+            })
+            .await
     }
 
     /// The `open` of [`Self::open_requests`] for uploads.
     pub(super) fn open_upload(
-        &self,
+        identity: &Identity,
         request: &Request,
         device: DeviceId,
         key: &OpeningKey,
@@ -110,15 +114,15 @@ impl Worker {
             id: request.get_upload_id(),
             device,
             base_version: request.get_header().version,
-            key: request.open_update(self.deployment.get_catalog(), self.party, key)?,
+            key: request.open_update(identity.deployment.get_catalog(), identity.party, key)?,
         })
     }
 
     pub(super) async fn get_opening_key(&self, request: &Request) -> Result<Arc<OpeningKey>, Failure> {
-        let id = request.get_key_id(self.party);
+        let id = request.get_key_id(self.identity.party);
         // All requests share one call. When load first arrives at hundreds of workers, one call for each request is
         // enough to cost the primary its quorum.
-        let cell = self.keys.opening_keys.lock().get_or_insert(id, Arc::default).clone();
+        let cell = self.opening_keys.lock().get_or_insert(id, Arc::default).clone();
         let load = async || {
             let seed = self.uplink.call_with_retry(GetOpeningSeed { id }, SEED_TIMEOUT).await?;
             anyhow::Ok(Arc::new(OpeningKey::from_seed(id, &seed)))
@@ -128,7 +132,7 @@ impl Worker {
     }
 
     fn authenticate_request(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
-        let issuers = &self.deployment.get_profile(self.party).token_issuers;
+        let issuers = &self.identity.deployment.get_profile(self.identity.party).token_issuers;
         let device = verify_token(issuers, token, &request.get_header().device_key)?;
         request.verify_signature()?;
         Ok((request, device))

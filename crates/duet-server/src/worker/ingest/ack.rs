@@ -9,15 +9,15 @@ use duet_protocol::http::ErrorCode;
 use duet_protocol::{Ack, InclusionProof, Request, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
 use duet_transport::Side;
 
-use super::Worker;
-use super::compute::Priority;
+use super::Ingest;
 use crate::Failure;
 use crate::api::{GetVersion, SearchList};
+use crate::worker::compute::Priority;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Worker {
-    pub(super) async fn create_ack(
+impl Ingest {
+    pub(crate) async fn create_ack(
         &self,
         request: &Request,
         verdict: Verdict,
@@ -25,7 +25,7 @@ impl Worker {
     ) -> Result<Ack, Failure> {
         let (upload_id, base_version) = (request.get_upload_id(), request.get_header().version);
         let expired = || {
-            let max_staleness = self.deployment.get_parameters().max_staleness;
+            let max_staleness = self.identity.deployment.get_parameters().max_staleness;
             let detail =
                 format!("the upload is in no round, and version {base_version} is past max_staleness={max_staleness}");
             Failure::new(ErrorCode::Expired, detail)
@@ -50,19 +50,23 @@ impl Worker {
         }
     }
 
-    pub(super) async fn get_signed_version(&self, version: Version) -> Result<Option<SignedVersion>, Failure> {
+    pub(crate) async fn get_signed_version(&self, version: Version) -> Result<Option<SignedVersion>, Failure> {
         let result = self.uplink.call_with_retry(GetVersion { version }, QUERY_TIMEOUT).await;
         result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))
     }
 
-    pub(super) async fn handle_search_list(self: Arc<Self>, request: SearchList) -> Result<Option<InclusionProof>> {
+    pub(crate) async fn handle_search_list(self: Arc<Self>, request: SearchList) -> Result<Option<InclusionProof>> {
         let SearchList { round, list_hash, upload_id } = request;
-        let bytes = self.load_blob(BlobId::List { round, hash: list_hash }, &[]).await?;
-        self.compute(Priority::Fetch, move |_| {
-            let list = decode_list(&bytes)?;
-            Ok(list.contains(&upload_id).then(|| UploadTree::from_list(round, &list).find_proof(upload_id)).flatten())
-        })
-        .await
+        let bytes = self.storage.load_blob(BlobId::List { round, hash: list_hash }, &[]).await?;
+        self.compute
+            .run(Priority::Fetch, move || {
+                let list = decode_list(&bytes)?;
+                Ok(list
+                    .contains(&upload_id)
+                    .then(|| UploadTree::from_list(round, &list).find_proof(upload_id))
+                    .flatten())
+            })
+            .await
     }
 
     /// Searches the published lists from the round of `base_version` up to `end`, exclusive.
@@ -80,10 +84,15 @@ impl Worker {
                 continue;
             };
             let search = async {
-                let holders = self.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
+                let holders = self.storage.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
                 let request = SearchList { round, list_hash: record.list.hash, upload_id };
-                let holder = holders.into_iter().find(|holder| !self.reachability.is_broken((Side::Own, *holder)));
-                anyhow::Ok(self.call_worker(Side::Own, holder.unwrap_or(self.id), request, QUERY_TIMEOUT).await?)
+                let holder =
+                    holders.into_iter().find(|holder| !self.network.reachability.is_broken((Side::Own, *holder)));
+                anyhow::Ok(
+                    self.network
+                        .call_worker(Side::Own, holder.unwrap_or(self.identity.id), request, QUERY_TIMEOUT)
+                        .await?,
+                )
             };
             if let Some(proof) =
                 search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?
@@ -100,6 +109,6 @@ impl Worker {
     }
 }
 
-pub(super) fn create_unknown_version_failure(base_version: Version) -> Failure {
+pub(crate) fn create_unknown_version_failure(base_version: Version) -> Failure {
     Failure::new(ErrorCode::UnknownVersion, format!("version {base_version} is not published"))
 }

@@ -9,15 +9,15 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A link is broken once connections have failed for this long. By then the primary has timed out a dead worker.
-pub(super) const BROKEN_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const BROKEN_DELAY: Duration = Duration::from_secs(5);
 /// A failure that has lasted this long is reported.
-pub(super) const REPORT_DELAY: Duration = Duration::from_secs(10);
+pub(crate) const REPORT_DELAY: Duration = Duration::from_secs(10);
 
 /// Names the connection from this worker to another.
-pub(super) type Link = (Side, WorkerId);
+pub(crate) type Link = (Side, WorkerId);
 
 #[derive(Default)]
-pub(super) struct Reachability {
+pub(crate) struct Reachability {
     /// The links whose last call was not answered.
     failures: Mutex<HashMap<Link, LinkFailure>>,
     /// When a worker of this operator last answered a call.
@@ -38,7 +38,7 @@ struct LinkFailure {
 
 impl Reachability {
     /// Records the end of a call over `link` that began at `start_time`.
-    pub(super) fn record_result(&self, link: Link, start_time: Instant, error: Option<&RpcError>) {
+    pub(crate) fn record_result(&self, link: Link, start_time: Instant, error: Option<&RpcError>) {
         let now = Instant::now();
         let create_failure = |start_time| LinkFailure { start_time, duration: Duration::ZERO, proxy: None };
         let mut failures = self.failures.lock();
@@ -58,50 +58,50 @@ impl Reachability {
         }
     }
 
-    pub(super) fn is_broken(&self, link: Link) -> bool {
+    pub(crate) fn is_broken(&self, link: Link) -> bool {
         self.has_failed_for(link, BROKEN_DELAY)
     }
 
-    pub(super) fn has_broken_link(&self, side: Side) -> bool {
+    pub(crate) fn has_broken_link(&self, side: Side) -> bool {
         self.failures.lock().iter().any(|(link, failure)| link.0 == side && failure.duration >= BROKEN_DELAY)
     }
 
-    pub(super) fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
+    pub(crate) fn has_failed_for(&self, link: Link, duration: Duration) -> bool {
         self.failures.lock().get(&link).is_some_and(|failure| failure.duration >= duration)
     }
 
-    pub(super) fn get_proxy(&self, target: WorkerId) -> Option<WorkerId> {
+    pub(crate) fn get_proxy(&self, target: WorkerId) -> Option<WorkerId> {
         self.failures.lock().get(&(Side::Own, target))?.proxy
     }
 
-    pub(super) fn set_proxy(&self, target: WorkerId, proxy: Option<WorkerId>) {
+    pub(crate) fn set_proxy(&self, target: WorkerId, proxy: Option<WorkerId>) {
         self.failures.lock().entry((Side::Own, target)).and_modify(|failure| failure.proxy = proxy);
     }
 
-    pub(super) fn record_proxy_request(&self) {
+    pub(crate) fn record_proxy_request(&self) {
         *self.proxy_request_time.lock() = Some(Instant::now());
     }
 
     /// Returns whether this worker or a neighbor has a broken link within this operator.
-    pub(super) fn is_network_faulty(&self) -> bool {
+    pub(crate) fn is_network_faulty(&self) -> bool {
         self.proxy_request_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)
             || self.has_broken_link(Side::Own)
     }
 
     /// Returns the links whose last call was not answered, and forgets those that do not satisfy `is_current`.
-    pub(super) fn retain_failures(&self, is_current: impl Fn(Link) -> bool) -> HashSet<Link> {
+    pub(crate) fn retain_failures(&self, is_current: impl Fn(Link) -> bool) -> HashSet<Link> {
         let mut failures = self.failures.lock();
         failures.retain(|link, _| is_current(*link));
         failures.keys().copied().collect()
     }
 
     /// Reports no worker of this operator for twice [`REPORT_DELAY`], in which the others can report this one.
-    pub(super) fn postpone_reports(&self) {
+    pub(crate) fn postpone_reports(&self) {
         *self.postponement_time.lock() = Some(Instant::now());
     }
 
     /// A worker that reaches no other worker of its operator reports none, because the fault is then its own.
-    pub(super) fn is_reportable(&self, id: WorkerId) -> bool {
+    pub(crate) fn is_reportable(&self, id: WorkerId) -> bool {
         self.has_failed_for((Side::Own, id), REPORT_DELAY)
             && self.get_proxy(id).is_none()
             && self.answer_time.lock().is_some_and(|time| time.elapsed() < REPORT_DELAY)

@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
-use super::Worker;
-use super::compute::Priority;
-use super::view::wait_for_value;
+use super::Aggregator;
 use crate::api::{GetTotal, PartialSum, SumAccumulators};
+use crate::worker::compute::Priority;
+use crate::worker::view::wait_for_value;
 
 /// Up to this many workers all call each other directly.
 const MAX_SINGLE_GROUP_SIZE: usize = 12;
@@ -30,12 +30,12 @@ const FAN_IN: usize = 8;
 /// The accumulator bytes that a worker has requested and not yet received. More would only queue in the network, for
 /// seconds at 2,000,000 rows, ahead of the calls that keep sessions alive.
 const READ_BUDGET_BYTES: usize = 12 << 20;
-pub(super) const SUM_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const SUM_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request for a total waits for the plan.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The totals of the shards that this worker was asked for, which both operators need.
-pub(super) struct Totals {
+pub(crate) struct Totals {
     cells: Mutex<BTreeMap<(Round, u32), TotalCell>>,
     read_budget: Semaphore,
 }
@@ -49,17 +49,17 @@ impl Default for Totals {
 type TotalCell = Arc<OnceCell<Payload>>;
 
 impl Totals {
-    pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
+    pub(crate) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
         self.cells.lock().retain(|(round, _), _| !predicate(*round));
     }
 }
 
-pub(super) fn get_group_size(worker_count: usize) -> usize {
+pub(crate) fn get_group_size(worker_count: usize) -> usize {
     if worker_count <= MAX_SINGLE_GROUP_SIZE { worker_count.max(1) } else { (worker_count - 1).isqrt() + 1 }
 }
 
 /// Combines two arrays of little-endian `i32` lane by lane.
-pub(super) fn combine_lanes(target: &mut [u8], source: &[u8], operation: impl Fn(i32, i32) -> i32) -> Result<()> {
+pub(crate) fn combine_lanes(target: &mut [u8], source: &[u8], operation: impl Fn(i32, i32) -> i32) -> Result<()> {
     ensure!(target.len() == source.len(), "a shard has {} bytes, expected {}", source.len(), target.len());
     for (target, source) in target.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
         *target = operation(i32::from_le_bytes(*target), i32::from_le_bytes(*source)).to_le_bytes();
@@ -67,18 +67,18 @@ pub(super) fn combine_lanes(target: &mut [u8], source: &[u8], operation: impl Fn
     Ok(())
 }
 
-impl Worker {
+impl Aggregator {
     /// The only call that releases a sum to the other operator.
-    pub(super) async fn handle_get_total(
+    pub(crate) async fn handle_get_total(
         self: Arc<Self>,
         GetTotal { round, shard_index }: GetTotal,
     ) -> Result<Option<Payload>> {
-        let shard_count = self.deployment.get_parameters().get_shard_count();
+        let shard_count = self.identity.deployment.get_parameters().get_shard_count();
         ensure!(shard_index < shard_count, "shard_index={shard_index} must be below {shard_count}");
         self.get_total(round, shard_index).await
     }
 
-    pub(super) async fn handle_sum_accumulators(self: Arc<Self>, request: SumAccumulators) -> Result<PartialSum> {
+    pub(crate) async fn handle_sum_accumulators(self: Arc<Self>, request: SumAccumulators) -> Result<PartialSum> {
         let SumAccumulators { round, shard_index, members } = request;
         match members[..] {
             // The request may itself be a proxy, and a second one could lead in a circle.
@@ -89,13 +89,13 @@ impl Worker {
 
     /// Returns this operator's total for one shard, or `None` while the primary has sent no plan for `round`. It sends
     /// one only for a round whose seal both operators have signed.
-    pub(super) async fn get_total(self: &Arc<Self>, round: Round, shard_index: u32) -> Result<Option<Payload>> {
+    pub(crate) async fn get_total(self: &Arc<Self>, round: Round, shard_index: u32) -> Result<Option<Payload>> {
         let select = |plan: &Option<Arc<ReducePlan>>| plan.clone().filter(|plan| plan.round == round);
         let Ok(plan) = timeout(PLAN_TIMEOUT, wait_for_value(&self.view.plan, select)).await else { return Ok(None) };
         let cell = self.totals.cells.lock().entry((round, shard_index)).or_default().clone();
         // The noise can take longer than a call's timeout, so the task outlives its caller and a retry finds the result.
-        let worker = self.clone();
-        let task = async move { cell.get_or_try_init(|| worker.compute_total(&plan, shard_index)).await.cloned() };
+        let aggregator = self.clone();
+        let task = async move { cell.get_or_try_init(|| aggregator.compute_total(&plan, shard_index)).await.cloned() };
         tokio::spawn(task).await?.map(Some)
     }
 
@@ -111,12 +111,12 @@ impl Worker {
 
     async fn sum_members(&self, plan: &ReducePlan, shard_index: u32) -> Result<Payload> {
         let round = plan.round;
-        let groups = list_groups(&self.view.get_directory(Side::Own), &plan.members, self.id, shard_index);
+        let groups = list_groups(&self.view.get_directory(Side::Own), &plan.members, self.identity.id, shard_index);
         let sum_group = async |(relay, members): (WorkerId, Vec<WorkerId>)| {
-            if relay == self.id {
+            if relay == self.identity.id {
                 return self.sum_group(round, shard_index, &members).await;
             }
-            self.request_sum(self.find_proxy(relay).unwrap_or(relay), round, shard_index, members).await
+            self.request_sum(self.network.find_proxy(relay).unwrap_or(relay), round, shard_index, members).await
         };
         let total = add_sums(groups.into_iter().map(sum_group).collect()).await?;
         ensure!(
@@ -129,7 +129,7 @@ impl Worker {
     }
 
     async fn sum_group(&self, round: Round, shard_index: u32, members: &[WorkerId]) -> Result<PartialSum> {
-        let read_member = async |member: WorkerId| match self.find_proxy(member) {
+        let read_member = async |member: WorkerId| match self.network.find_proxy(member) {
             // Only the last hop takes from a read budget, so two workers never wait for each other's.
             Some(proxy) => self.request_sum(proxy, round, shard_index, vec![member]).await,
             None => self.read_accumulator(round, shard_index, member).await,
@@ -138,8 +138,8 @@ impl Worker {
     }
 
     async fn read_accumulator(&self, round: Round, shard_index: u32, member: WorkerId) -> Result<PartialSum> {
-        let rows = self.deployment.get_parameters().get_shard_rows(shard_index);
-        if member == self.id {
+        let rows = self.identity.deployment.get_parameters().get_shard_rows(shard_index);
+        if member == self.identity.id {
             return self.accumulators.read_rows(round, rows);
         }
         let byte_count = READ_BUDGET_BYTES.min(rows.len() * size_of::<Row>());
@@ -154,19 +154,22 @@ impl Worker {
         shard_index: u32,
         members: Vec<WorkerId>,
     ) -> Result<PartialSum> {
-        Ok(self.call_worker(Side::Own, callee, SumAccumulators { round, shard_index, members }, SUM_TIMEOUT).await?)
+        Ok(self
+            .network
+            .call_worker(Side::Own, callee, SumAccumulators { round, shard_index, members }, SUM_TIMEOUT)
+            .await?)
     }
 
     /// In the differential-privacy mode, adds noise that depends only on the operator's secret, the round and the shard.
     async fn add_noise(self: &Arc<Self>, round: Round, shard_index: u32, total: Payload) -> Result<Payload> {
-        let Some(settings) = self.deployment.get_parameters().learning.noise.clone() else { return Ok(total) };
-        let seed = self.keys.get_secrets()?.derive_noise_seed(&self.deployment, round, shard_index);
-        let add = move |_: &Self| {
+        let Some(settings) = self.identity.deployment.get_parameters().learning.noise.clone() else { return Ok(total) };
+        let seed = self.keyring.get_secrets()?.derive_noise_seed(&self.identity.deployment, round, shard_index);
+        let add = move || {
             let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&total);
             duet_model::add_noise(&settings, seed.0, &mut rows);
             bytemuck::cast_slice(&rows).to_vec().into()
         };
-        Ok(self.compute(Priority::Evaluation, add).await)
+        Ok(self.compute.run(Priority::Evaluation, add).await)
     }
 }
 

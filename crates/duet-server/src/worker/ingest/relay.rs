@@ -6,13 +6,14 @@ use anyhow::{Result, ensure};
 use duet_ledger::{BlobId, CheckedUpload, Receipt};
 use duet_protocol::{Request, RequestKind, Signed};
 
-use super::Worker;
-use super::compute::Priority;
+use super::Ingest;
 use crate::api::{CheckOpening, RelayReply, RelaySegment};
+use crate::worker::compute::Priority;
+use crate::worker::keyring::Keyring;
 use crate::{Failure, Segment};
 
-impl Worker {
-    pub(super) async fn handle_relay_segment(
+impl Ingest {
+    pub(crate) async fn handle_relay_segment(
         self: Arc<Self>,
         request: RelaySegment,
     ) -> Result<Result<RelayReply, Failure>> {
@@ -21,8 +22,8 @@ impl Worker {
             Err(failure) => return Ok(Err(failure)),
         };
         let RelaySegment { segment, tokens, openings } = request;
-        let segment = self.compute(Priority::Check, |_| Segment::from_bytes(segment)).await?;
-        let uploads = segment.split_uploads(&self.deployment)?;
+        let segment = self.compute.run(Priority::Check, || Segment::from_bytes(segment)).await?;
+        let uploads = segment.split_uploads(&self.identity.deployment)?;
         ensure!(
             tokens.len() == uploads.len() && openings.len() == uploads.len(),
             "the segment has {} uploads, {} tokens and {} openings",
@@ -30,16 +31,21 @@ impl Worker {
             tokens.len(),
             openings.len()
         );
-        let requests = self.decode_requests(RequestKind::Upload, uploads.into_iter().zip(tokens).collect()).await;
+        let requests =
+            self.keyring.decode_requests(RequestKind::Upload, uploads.into_iter().zip(tokens).collect()).await;
         let result = tokio::try_join!(
             self.check_uploads(requests, openings),
-            self.store_copies(BlobId::Segment(segment.id), segment.bytes.clone())
+            self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone())
         );
         Ok(result.and_then(|(checked, ())| {
             let uploads = checked.iter().map(|result| result.as_ref().ok().map(|(upload, _)| upload.clone())).collect();
-            let receipt_key = self.keys.get_secrets()?.derive_receipt_key();
+            let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
             Ok(RelayReply {
-                receipt: Signed::new(&receipt_key, self.deployment.get_id(), Receipt { segment: segment.id, uploads }),
+                receipt: Signed::new(
+                    &receipt_key,
+                    self.identity.deployment.get_id(),
+                    Receipt { segment: segment.id, uploads },
+                ),
                 openings: checked.into_iter().map(|result| result.map(|(_, opening)| opening)).collect(),
             })
         }))
@@ -53,7 +59,7 @@ impl Worker {
     ) -> Result<Vec<Result<(CheckedUpload, CheckOpening), Failure>>, Failure> {
         let mut keys = Vec::new();
         let mut uploads = Vec::new();
-        for opened in self.open_requests(requests, Self::open_upload).await {
+        for opened in self.keyring.open_requests(requests, Keyring::open_upload).await {
             uploads.push(opened.map(|upload| {
                 keys.push((upload.base_version, upload.key));
                 (upload.id, upload.device, upload.base_version)

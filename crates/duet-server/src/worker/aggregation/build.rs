@@ -11,11 +11,11 @@ use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
 use duet_transport::{RpcError, Side};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Worker;
-use super::compute::Priority;
+use super::Aggregator;
 use super::reduce::{SUM_TIMEOUT, combine_lanes};
 use crate::Failure;
 use crate::api::GetTotal;
+use crate::worker::compute::Priority;
 
 /// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,9 +24,9 @@ const SUM_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
 
-impl Worker {
+impl Aggregator {
     /// Computes the shard `index` of `version` and stores `copy_count` copies. Only version 0 has no `base_hash`.
-    pub(super) async fn build_shard(
+    pub(crate) async fn build_shard(
         self: &Arc<Self>,
         version: Version,
         index: u32,
@@ -34,13 +34,17 @@ impl Worker {
     ) -> Result<()> {
         let shard = match version.get_source_round().zip(base_hash) {
             Some((round, base_hash)) => self.add_round(round, index, base_hash).await?,
-            None => self.compute(Priority::Evaluation, move |worker| worker.generate_shard(index)).await,
+            None => {
+                self.compute
+                    .run_with(self, Priority::Evaluation, move |aggregator| aggregator.generate_shard(index))
+                    .await
+            }
         };
-        Ok(self.store_copies(BlobId::Shard { version, index, hash: hash_bytes(&shard) }, shard.into()).await?)
+        Ok(self.storage.store_copies(BlobId::Shard { version, index, hash: hash_bytes(&shard) }, shard.into()).await?)
     }
 
     fn generate_shard(&self, index: u32) -> Vec<u8> {
-        let parameters = self.deployment.get_parameters();
+        let parameters = self.identity.deployment.get_parameters();
         let range = parameters.get_shard_rows(index);
         let mut rows: Vec<Row> = bytemuck::zeroed_vec(range.len());
         duet_model::generate_initial_rows(parameters.seed, range.start, &mut rows);
@@ -57,13 +61,13 @@ impl Worker {
         let version = round.get_input_version();
         let load_base = async {
             match self.models.get_exact(version) {
-                Ok(model) => Ok(model.copy_rows(self.deployment.get_parameters().get_shard_rows(index))),
-                Err(_) => self.load_blob(BlobId::Shard { version, index, hash: base_hash }, &[]).await,
+                Ok(model) => Ok(model.copy_rows(self.identity.deployment.get_parameters().get_shard_rows(index))),
+                Err(_) => self.storage.load_blob(BlobId::Shard { version, index, hash: base_hash }, &[]).await,
             }
         };
         let (base, own_total, peer_total) =
             tokio::try_join!(load_base, self.get_own_total(round, index), self.request_peer_total(round, index))?;
-        let (leader_total, helper_total) = match self.party {
+        let (leader_total, helper_total) = match self.identity.party {
             Party::Leader => (own_total, peer_total),
             Party::Helper => (peer_total, own_total),
         };
@@ -101,7 +105,7 @@ impl Worker {
             let result = match self.find_peer_owner(shard_index, attempt) {
                 Some((owner_attempt, owner)) => {
                     attempt = owner_attempt;
-                    self.call_worker(Side::Peer, owner, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
+                    self.network.call_worker(Side::Peer, owner, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
                 }
                 None => Err(RpcError::NotSent("the other operator has no reachable workers".into())),
             };
@@ -122,7 +126,7 @@ impl Worker {
 
     /// Fails if this worker cannot reach the other operator while its primary can, so that another gets the shard.
     fn check_peer_access(&self) -> Result<(), Failure> {
-        if self.view.has_outage() { Ok(()) } else { self.check_peer_links() }
+        if self.view.has_outage() { Ok(()) } else { self.network.check_peer_links() }
     }
 
     /// Returns the first attempt, from `first_attempt` on, whose owner in the other operator has no broken link.
@@ -130,6 +134,6 @@ impl Worker {
         let directory = self.view.get_directory(Side::Peer);
         let get_owner = |attempt| Some((attempt, directory.get_shard_owner(shard_index, attempt)?.id));
         let mut owners = (first_attempt..).take(directory.members.len()).filter_map(get_owner);
-        owners.find(|(_, owner)| !self.reachability.is_broken((Side::Peer, *owner)))
+        owners.find(|(_, owner)| !self.network.reachability.is_broken((Side::Peer, *owner)))
     }
 }

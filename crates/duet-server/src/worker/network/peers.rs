@@ -11,10 +11,10 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::Worker;
+use super::Network;
 use super::reachability::Link;
-use super::view::wait_for_value;
 use crate::Failure;
+use crate::worker::view::wait_for_value;
 
 /// The number of workers of each operator that this one sends uploads to. It bounds the connections, and makes the
 /// recovery from this worker's loss parallel.
@@ -30,7 +30,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Peers {
+pub(crate) struct Peers {
     states: Mutex<HashMap<Link, PeerState>>,
     /// The moving average of each method's latency.
     latencies: Mutex<HashMap<&'static str, Duration>>,
@@ -70,15 +70,15 @@ impl Peers {
     }
 }
 
-impl Worker {
+impl Network {
     /// Returns this worker's neighbors in the operator `side` that satisfy `filter`, best first. Within its own
     /// operator these are other workers, in other zones where possible.
-    pub(super) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
+    pub(crate) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
         let (own_directory, directory) = (self.view.get_directory(Side::Own), self.view.get_directory(side));
-        let first_index =
-            own_directory.locate_member(self.id) * directory.members.len() / own_directory.members.len().max(1);
-        let shares_zone = |member: &Member| side == Side::Own && member.info.shares_zone(&self.info);
-        let is_self = |member: &Member| side == Side::Own && member.id == self.id;
+        let first_index = own_directory.locate_member(self.identity.id) * directory.members.len()
+            / own_directory.members.len().max(1);
+        let shares_zone = |member: &Member| side == Side::Own && member.info.shares_zone(&self.identity.info);
+        let is_self = |member: &Member| side == Side::Own && member.id == self.identity.id;
         let mut neighbors: Vec<&Member> = directory
             .rotate_members(first_index)
             .filter(|member| member.weight > 0 && !is_self(member) && filter(member))
@@ -93,7 +93,7 @@ impl Worker {
     }
 
     /// Calls the worker `id`. It fails at once if the link is broken, and as soon as its primary has timed it out.
-    pub(super) async fn call_worker<M: Method>(
+    pub(crate) async fn call_worker<M: Method>(
         &self,
         side: Side,
         id: WorkerId,
@@ -107,7 +107,7 @@ impl Worker {
     }
 
     /// Like [`Self::call_worker`], but also over a broken link.
-    pub(super) async fn attempt_call<M: Method>(
+    pub(crate) async fn attempt_call<M: Method>(
         &self,
         side: Side,
         id: WorkerId,
@@ -132,7 +132,7 @@ impl Worker {
 
     /// Sends an idempotent `request` to the first of `candidates`, and to the next whenever one fails or is slow.
     /// Returns the first success and the worker that it came from.
-    pub(super) async fn call_hedged<M, T>(
+    pub(crate) async fn call_hedged<M, T>(
         &self,
         side: Side,
         candidates: &[WorkerInfo],

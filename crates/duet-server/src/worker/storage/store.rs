@@ -19,7 +19,7 @@ use prometheus_client::metrics::counter::Counter;
 use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 
-use super::events::EventQueue;
+use crate::worker::events::EventQueue;
 
 /// The name of the directory that holds the blobs of one deployment starts with this. The number is the format version.
 const DIRECTORY_PREFIX: &str = "blobs-v1-";
@@ -29,12 +29,12 @@ const RESERVE_BYTES: u64 = 64 << 20;
 const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
 
 /// When the disk counts as full.
-pub(super) struct DiskLimits {
-    pub(super) max_bytes: Option<u64>,
-    pub(super) model_bytes: u64,
+pub(crate) struct DiskLimits {
+    pub(crate) max_bytes: Option<u64>,
+    pub(crate) model_bytes: u64,
 }
 
-pub(super) struct BlobStore {
+pub(crate) struct BlobStore {
     path: PathBuf,
     /// Holds the lock on `path`, and syncs its entries.
     directory: File,
@@ -56,7 +56,7 @@ struct Entry {
 }
 
 impl BlobStore {
-    pub(super) fn open(
+    pub(crate) fn open(
         data_directory: &Path,
         deployment_id: Digest,
         limits: DiskLimits,
@@ -69,51 +69,51 @@ impl BlobStore {
         Ok(Self { path, directory, limits, inventory: Mutex::new(inventory), events, corrupt_blobs })
     }
 
-    pub(super) fn list_blobs(&self) -> Vec<BlobId> {
+    pub(crate) fn list_blobs(&self) -> Vec<BlobId> {
         self.inventory.lock().entries.keys().copied().collect()
     }
 
-    pub(super) fn contains(&self, id: &BlobId) -> bool {
+    pub(crate) fn contains(&self, id: &BlobId) -> bool {
         self.inventory.lock().entries.contains_key(id)
     }
 
     /// Returns the time since this process wrote the blob or found it on the disk.
-    pub(super) fn get_age(&self, id: &BlobId) -> Option<Duration> {
+    pub(crate) fn get_age(&self, id: &BlobId) -> Option<Duration> {
         self.inventory.lock().entries.get(id).map(|entry| entry.insertion_time.elapsed())
     }
 
-    pub(super) fn get_stored_bytes(&self) -> u64 {
+    pub(crate) fn get_stored_bytes(&self) -> u64 {
         self.inventory.lock().total_bytes
     }
 
     /// Returns whether the disk has room for more uploads.
-    pub(super) fn has_space(&self) -> bool {
+    pub(crate) fn has_space(&self) -> bool {
         let free_bytes = rustix::fs::fstatvfs(&self.directory).map_or(0, |status| status.f_bavail * status.f_frsize);
         free_bytes > RESERVE_BYTES + self.limits.model_bytes
             && self.limits.max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
     }
 
     /// Returns once `bytes`, which must have the hash in `id`, would survive a loss of power.
-    pub(super) async fn write(self: &Arc<Self>, id: BlobId, bytes: Payload) -> io::Result<()> {
+    pub(crate) async fn write(self: &Arc<Self>, id: BlobId, bytes: Payload) -> io::Result<()> {
         let store = self.clone();
         spawn_blocking(move || store.write_file(id, &bytes)).await?
     }
 
     /// Returns a verified blob. A copy that fails verification is deleted and reported, so that it is restored.
-    pub(super) async fn read(self: &Arc<Self>, id: BlobId) -> Result<Payload> {
+    pub(crate) async fn read(self: &Arc<Self>, id: BlobId) -> Result<Payload> {
         ensure!(self.contains(&id), "this worker does not store {id:?}");
         let store = self.clone();
         spawn_blocking(move || store.read_file(id)).await?
     }
 
     /// Deletes garbage in the background. A deletion that a crash undoes is ordered again.
-    pub(super) fn start_deletion(self: &Arc<Self>, ids: Vec<BlobId>) {
+    pub(crate) fn start_deletion(self: &Arc<Self>, ids: Vec<BlobId>) {
         let store = self.clone();
         spawn_blocking(move || ids.into_iter().for_each(|id| _ = store.remove_file(id)));
     }
 
     /// Reads all blobs in turn, so that corruption is found while another copy exists.
-    pub(super) async fn run_scrubber(self: Arc<Self>) -> Result<()> {
+    pub(crate) async fn run_scrubber(self: Arc<Self>) -> Result<()> {
         loop {
             tokio::time::sleep(SCRUB_INTERVAL).await;
             for id in self.list_blobs() {

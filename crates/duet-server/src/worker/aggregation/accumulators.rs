@@ -14,42 +14,42 @@ use duet_protocol::Round;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::events::EventQueue;
 use super::table::Table;
 use super::throughput::Throughput;
 use crate::api::PartialSum;
+use crate::worker::events::EventQueue;
 
 /// One pass may be waiting at any load.
 const BACKLOG_KEY_COUNT: usize = 2 * UPDATE_BATCH_SIZE;
 
 #[derive(Default)]
-pub(super) struct Accumulators {
+pub(crate) struct Accumulators {
     rounds: Mutex<BTreeMap<Round, RoundState>>,
-    pub(super) evaluator_signal: Notify,
-    pub(super) throughput: Mutex<Throughput>,
+    pub(crate) evaluator_signal: Notify,
+    pub(crate) throughput: Mutex<Throughput>,
 }
 
 #[derive(Default)]
-pub(super) struct RoundState {
+pub(crate) struct RoundState {
     /// Locked for writing during a pass. Its address tells this accumulator from a discarded one of the same round.
     sum: Arc<RwLock<Sum>>,
-    pub(super) evaluated: Vec<u32>,
-    pub(super) pending: BTreeSet<u32>,
+    pub(crate) evaluated: Vec<u32>,
+    pub(crate) pending: BTreeSet<u32>,
     /// The pending batches whose keys are in memory.
-    pub(super) loaded: Vec<LoadedBatch>,
+    pub(crate) loaded: Vec<LoadedBatch>,
 }
 
 #[derive(Default)]
-pub(super) struct Sum {
+pub(crate) struct Sum {
     /// Set by the first pass.
-    pub(super) table: Option<Table>,
-    pub(super) multiset_hash: MultisetHash,
+    pub(crate) table: Option<Table>,
+    pub(crate) multiset_hash: MultisetHash,
 }
 
-pub(super) struct LoadedBatch {
-    pub(super) index: u32,
-    pub(super) keys: Vec<UpdateKey>,
-    pub(super) multiset_hash: MultisetHash,
+pub(crate) struct LoadedBatch {
+    pub(crate) index: u32,
+    pub(crate) keys: Vec<UpdateKey>,
+    pub(crate) multiset_hash: MultisetHash,
 }
 
 impl RoundState {
@@ -78,7 +78,7 @@ impl RoundState {
 impl Accumulators {
     /// Returns the state of each accumulator, and under the same lock drops the `events` that this state covers. A stale
     /// failure could otherwise free a batch that the new session has assigned again, which would then be added twice.
-    pub(super) fn take_reports(&self, events: &EventQueue) -> Vec<AccumulatorReport> {
+    pub(crate) fn take_reports(&self, events: &EventQueue) -> Vec<AccumulatorReport> {
         let get_report = |(&round, state): (&Round, &RoundState)| AccumulatorReport {
             round,
             evaluated: state.evaluated.clone(),
@@ -89,19 +89,19 @@ impl Accumulators {
         rounds.iter().map(get_report).collect()
     }
 
-    pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
+    pub(crate) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
         self.rounds.lock().retain(|round, _| !predicate(*round));
     }
 
     /// Returns whether the accumulator of `round` holds exactly the uploads of `expected`, and discards it otherwise.
-    pub(super) fn verify_or_discard(&self, round: Round, expected: MultisetHash) -> bool {
+    pub(crate) fn verify_or_discard(&self, round: Round, expected: MultisetHash) -> bool {
         let is_valid = self.read_rows(round, 0..0).is_ok_and(|sum| sum.multiset_hash == expected);
         self.discard_rounds(|other| !is_valid && other == round);
         is_valid
     }
 
     /// Returns the rows `rows` of the accumulator of `round`.
-    pub(super) fn read_rows(&self, round: Round, rows: std::ops::Range<u32>) -> Result<PartialSum> {
+    pub(crate) fn read_rows(&self, round: Round, rows: std::ops::Range<u32>) -> Result<PartialSum> {
         let sum = self.rounds.lock().get(&round).map(|state| state.sum.clone());
         let sum = sum.with_context(|| format!("this worker has no accumulator for round {round}"))?;
         let sum = sum.try_read().with_context(|| format!("this worker is still evaluating round {round}"))?;
@@ -110,27 +110,27 @@ impl Accumulators {
     }
 
     /// Returns whether batches wait for evaluation, in the primary's queue or in this worker's.
-    pub(super) fn has_backlog(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         let loaded_key_count: usize = self.rounds.lock().values().map(RoundState::count_loaded_keys).sum();
         loaded_key_count >= BACKLOG_KEY_COUNT || self.throughput.lock().is_assignment_late()
     }
 
     /// See [`Throughput::get_fetch_pause`].
-    pub(super) fn get_fetch_pause(&self) -> Duration {
+    pub(crate) fn get_fetch_pause(&self) -> Duration {
         self.throughput.lock().get_fetch_pause()
     }
 
     /// See [`Throughput::get_rate`].
-    pub(super) fn get_rate(&self) -> u32 {
+    pub(crate) fn get_rate(&self) -> u32 {
         self.throughput.lock().get_rate()
     }
 
-    pub(super) fn wake_evaluator(&self) {
+    pub(crate) fn wake_evaluator(&self) {
         self.evaluator_signal.notify_one();
     }
 
     /// Marks the batch `index` of `round` as pending, and returns the accumulator that it will be added to.
-    pub(super) fn add_pending_batch(&self, round: Round, index: u32) -> Arc<RwLock<Sum>> {
+    pub(crate) fn add_pending_batch(&self, round: Round, index: u32) -> Arc<RwLock<Sum>> {
         let mut rounds = self.rounds.lock();
         let state = rounds.entry(round).or_default();
         state.pending.insert(index);
@@ -138,12 +138,12 @@ impl Accumulators {
     }
 
     /// Calls `update` unless the accumulator `sum` has been discarded.
-    pub(super) fn update_round(&self, round: Round, sum: &Arc<RwLock<Sum>>, update: impl FnOnce(&mut RoundState)) {
+    pub(crate) fn update_round(&self, round: Round, sum: &Arc<RwLock<Sum>>, update: impl FnOnce(&mut RoundState)) {
         self.rounds.lock().get_mut(&round).filter(|state| Arc::ptr_eq(&state.sum, sum)).map(update);
     }
 
     /// Takes the next pass of the oldest round that has one.
-    pub(super) fn take_pass(&self, open_round: Round) -> Option<(Round, Arc<RwLock<Sum>>, Vec<LoadedBatch>)> {
+    pub(crate) fn take_pass(&self, open_round: Round) -> Option<(Round, Arc<RwLock<Sum>>, Vec<LoadedBatch>)> {
         self.rounds.lock().iter_mut().find_map(|(&round, state)| {
             state.take_pass(round < open_round).map(|pass| (round, state.sum.clone(), pass))
         })
@@ -157,7 +157,7 @@ mod tests {
 
     use super::*;
     use crate::fixture::create_deployment;
-    use crate::worker::table::TablePool;
+    use crate::worker::aggregation::table::TablePool;
 
     const ROUND: Round = Round(3);
 

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
-use super::Worker;
+use super::Network;
 use super::reachability::{BROKEN_DELAY, Link, REPORT_DELAY};
 use crate::Failure;
 use crate::api::{CheckLink, ReadBlob};
@@ -36,10 +36,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 const PROBE: ReadBlob =
     ReadBlob { id: BlobId::List { round: Round(u64::MAX), hash: Digest([0; 32]) }, searches_operator: false };
 
-impl Worker {
+impl Network {
     /// Calls a few other workers periodically. Without this, an operator that gets no uploads makes too few calls to find
     /// an isolated worker, and no call would show that a broken link has been repaired.
-    pub(super) async fn run_probes(self: Arc<Self>) -> Result<()> {
+    pub(crate) async fn run_probes(self: Arc<Self>) -> Result<()> {
         let mut logged_ids = Vec::new();
         loop {
             sleep(PROBE_INTERVAL).await;
@@ -51,7 +51,7 @@ impl Worker {
 
             ids.retain(|id| self.reachability.is_reportable(*id));
             if !self.view.has_outage() && self.have_peer_links_failed_for(REPORT_DELAY) {
-                ids.push(self.id);
+                ids.push(self.identity.id);
             }
             for &id in &ids {
                 if !logged_ids.contains(&id) {
@@ -63,14 +63,14 @@ impl Worker {
         }
     }
 
-    pub(super) async fn handle_check_link(self: Arc<Self>, CheckLink { target }: CheckLink) -> Result<bool> {
+    pub(crate) async fn handle_check_link(self: Arc<Self>, CheckLink { target }: CheckLink) -> Result<bool> {
         self.reachability.record_proxy_request();
         Ok(matches!(self.call_worker(Side::Own, target, PROBE, PROBE_TIMEOUT).await, Ok(_) | Err(RpcError::Failed(_))))
     }
 
     /// Returns the worker to ask instead of `target`, if the link to `target` is broken. Until a probe has confirmed a
     /// proxy, it is any neighbor.
-    pub(super) fn find_proxy(&self, target: WorkerId) -> Option<WorkerId> {
+    pub(crate) fn find_proxy(&self, target: WorkerId) -> Option<WorkerId> {
         if !self.reachability.is_broken((Side::Own, target)) {
             return None;
         }
@@ -80,7 +80,7 @@ impl Worker {
     }
 
     /// Refuses a request at once if it could only wait for a connection to the other operator.
-    pub(super) fn check_peer_links(&self) -> Result<(), Failure> {
+    pub(crate) fn check_peer_links(&self) -> Result<(), Failure> {
         // This runs for every request, so the neighbors are ranked only if a link is broken.
         if self.reachability.has_broken_link(Side::Peer) && self.have_peer_links_failed_for(BROKEN_DELAY) {
             return Err(Failure::new(ErrorCode::Unavailable, "this worker cannot connect to the other operator"));
@@ -102,8 +102,9 @@ impl Worker {
         let (mut links, peer_failures): (HashSet<Link>, HashSet<Link>) =
             failures.into_iter().partition(|(side, _)| *side == Side::Own);
         let directory = self.view.get_directory(Side::Own);
-        let successors =
-            directory.rotate_members(directory.locate_member(self.id)).filter(|member| member.id != self.id);
+        let successors = directory
+            .rotate_members(directory.locate_member(self.identity.id))
+            .filter(|member| member.id != self.identity.id);
         let mut own_links = successors.map(|member| (Side::Own, member.id));
         links.extend(own_links.by_ref().take(PROBED_WORKER_COUNT));
         if self.reachability.is_network_faulty() {
@@ -132,7 +133,7 @@ impl Worker {
     }
 
     fn log_report(&self, id: WorkerId) {
-        if id == self.id {
+        if id == self.identity.id {
             tracing::warn!("reporting that the other operator is unreachable from this worker");
         } else {
             tracing::warn!(address = self.get_worker_address(id), "reporting an unreachable worker");

@@ -8,16 +8,16 @@ use duet_protocol::{Version, WorkerSecrets};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::Worker;
-use super::compute::Priority;
+use super::Ingest;
 use crate::Failure;
+use crate::worker::compute::Priority;
 
 /// The current verify key and the one before it. Each table has 8 bytes a row.
 const MAX_CHALLENGES: usize = 2;
 
 /// The challenge of each recent verify key, by the key's index.
 #[derive(Default)]
-pub(super) struct ChallengeCache(Mutex<BTreeMap<u64, Arc<OnceLock<Challenge>>>>);
+pub(crate) struct ChallengeCache(Mutex<BTreeMap<u64, Arc<OnceLock<Challenge>>>>);
 
 impl ChallengeCache {
     /// Returns the cell for the challenge of `base_version`. Only the newest are kept, so that uploads with old base
@@ -32,24 +32,26 @@ impl ChallengeCache {
     }
 }
 
-impl Worker {
+impl Ingest {
     /// Runs this operator's half of the sparsity check on each key, given with its base version.
-    pub(super) async fn start_checks(
+    pub(crate) async fn start_checks(
         self: &Arc<Self>,
         keys: Vec<(Version, UpdateKey)>,
     ) -> Result<Vec<CheckState>, Failure> {
-        let secrets = self.keys.get_secrets()?.clone();
-        let check = move |worker: &Self| {
+        let secrets = self.keyring.get_secrets()?.clone();
+        let check = move |ingest: &Self| {
             let check_one = |(version, key): &(Version, UpdateKey)| {
-                let cell = worker.challenges.get_cell(*version);
+                let cell = ingest.challenges.get_cell(*version);
                 let challenge = cell.get_or_init(|| {
-                    worker.evaluator.prepare_challenge(&secrets.derive_verify_key(&worker.deployment, *version).0)
+                    ingest
+                        .evaluator
+                        .prepare_challenge(&secrets.derive_verify_key(&ingest.identity.deployment, *version).0)
                 });
-                worker.evaluator.start_checks(challenge, std::slice::from_ref(key))
+                ingest.evaluator.start_checks(challenge, std::slice::from_ref(key))
             };
             keys.par_iter().flat_map_iter(check_one).collect()
         };
-        Ok(self.compute(Priority::Check, check).await)
+        Ok(self.compute.run_with(self, Priority::Check, check).await)
     }
 }
 

@@ -12,12 +12,13 @@ use duet_transport::{RpcError, Side};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
-use super::Worker;
+use super::Ingest;
 use super::ack::create_unknown_version_failure;
-use super::batching::{Batches, Job, respond_to_failures};
-use super::blobs::create_disk_full_failure;
-use super::compute::Priority;
 use crate::api::{RelayReply, RelaySegment, Submit};
+use crate::worker::batching::{Job, respond_to_failures};
+use crate::worker::compute::Priority;
+use crate::worker::keyring::Keyring;
+use crate::worker::storage::create_disk_full_failure;
 use crate::{Failure, Segment};
 
 /// Segments of about 6 MB keep the latency of one stage to tens of milliseconds.
@@ -35,9 +36,9 @@ struct StoredSegment {
     helper_failures: Vec<Option<Failure>>,
 }
 
-impl Worker {
+impl Ingest {
     /// Returns the encoded ack of `request`.
-    pub(super) async fn handle_upload(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    pub(crate) async fn handle_upload(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
         if let Some(refusal) = self.view.find_refusal().await {
             return Err(refusal);
         }
@@ -47,12 +48,13 @@ impl Worker {
         if base_version > self.view.get_status()?.next_version {
             return Err(create_unknown_version_failure(base_version));
         }
-        self.check_space()?;
-        self.check_peer_links()?;
-        self.upload_queue.process_request(request, token).await
+        self.storage.check_space()?;
+        self.network.check_peer_links()?;
+        self.queue.process_request(request, token).await
     }
 
-    pub(super) async fn run_uploads(self: Arc<Self>, mut batches: Batches) -> Result<()> {
+    pub(crate) async fn run_uploads(self: Arc<Self>) -> Result<()> {
+        let mut batches = self.batches.lock().await;
         let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
         loop {
             let (jobs, slot) =
@@ -63,7 +65,7 @@ impl Worker {
 
     async fn process_uploads(self: Arc<Self>, jobs: Vec<Job>, slot: OwnedSemaphorePermit) {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
-        let opened = self.open_requests(requests, Self::open_upload).await;
+        let opened = self.keyring.open_requests(requests, Keyring::open_upload).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
         if jobs.is_empty() {
             return;
@@ -95,14 +97,14 @@ impl Worker {
 
     /// Stores the uploads on this operator while they are checked, relayed and stored on the other.
     async fn store_segment(self: &Arc<Self>, jobs: &[Job], keys: Vec<UpdateKey>) -> Result<StoredSegment, Failure> {
-        let helpers = self.list_neighbors(Side::Peer, |member| member.has_space);
-        if helpers.is_empty() && !self.list_neighbors(Side::Peer, |_| true).is_empty() {
+        let helpers = self.network.list_neighbors(Side::Peer, |member| member.has_space);
+        if helpers.is_empty() && !self.network.list_neighbors(Side::Peer, |_| true).is_empty() {
             return Err(create_disk_full_failure());
         }
         let epoch = self.view.get_status()?.epoch;
         let requests: Vec<Request> = jobs.iter().map(|job| job.request.clone()).collect();
         let keys = requests.iter().map(|request| request.get_header().version).zip(keys).collect();
-        let segment = self.compute(Priority::Check, move |_| Segment::new(epoch, &requests)).await;
+        let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let check_and_relay = async {
             let checks = self.start_checks(keys).await?;
             let request = RelaySegment {
@@ -110,7 +112,7 @@ impl Worker {
                 tokens: jobs.iter().map(|job| job.token.clone()).collect(),
                 openings: checks.iter().map(|check| check.opening()).collect(),
             };
-            let (_, RelayReply { receipt, openings }) = self.call_hedged(Side::Peer, &helpers, request).await?;
+            let (_, RelayReply { receipt, openings }) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
             if receipt.value.segment != segment.id || openings.len() != checks.len() {
                 return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another segment"));
             }
@@ -121,8 +123,10 @@ impl Worker {
             let helper_failures = openings.into_iter().map(Result::err).collect();
             Ok(StoredSegment { submission: Submission { receipt, leader_shares }, helper_failures })
         };
-        let (stored, ()) =
-            tokio::try_join!(check_and_relay, self.store_copies(BlobId::Segment(segment.id), segment.bytes.clone()))?;
+        let (stored, ()) = tokio::try_join!(
+            check_and_relay,
+            self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone())
+        )?;
         Ok(stored)
     }
 

@@ -1,5 +1,7 @@
 //! Writes a blob to several workers, and reads it from whichever node has it.
 
+pub(crate) mod store;
+
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,29 +11,60 @@ use duet_control::{WorkerId, WorkerInfo};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, hash_bytes};
-use duet_transport::Side;
+use duet_transport::{Router, Side};
 use rand::seq::SliceRandom;
+use tokio::sync::Semaphore;
 
-use super::Worker;
+use self::store::BlobStore;
 use crate::Failure;
 use crate::api::{LocateBlob, ReadBlob, ReadList, StoreBlob};
+use crate::gateway::Uplink;
+use crate::worker::network::Network;
+use crate::worker::view::View;
+use crate::worker::{Shared, route};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RESTORES: usize = 4;
 
-impl Worker {
+/// The blobs of both operators, as this worker reaches them.
+pub(crate) struct Storage {
+    pub(crate) store: Arc<BlobStore>,
+    view: Arc<View>,
+    uplink: Arc<Uplink>,
+    network: Arc<Network>,
+    restores: Semaphore,
+}
+
+impl Storage {
+    pub(crate) fn new(shared: &Shared, network: Arc<Network>, store: BlobStore) -> Self {
+        let (view, uplink) = (shared.view.clone(), shared.uplink.clone());
+        Self { store: Arc::new(store), view, uplink, network, restores: Semaphore::new(MAX_RESTORES) }
+    }
+
+    pub(crate) fn create_router(self: &Arc<Self>) -> Router {
+        route(self, Self::handle_store_blob).merge(route(self, Self::handle_read_blob))
+    }
+
+    /// Copies the blob `id` to this worker's disk.
+    pub(crate) async fn restore_blob(&self, id: BlobId) -> Result<()> {
+        let _permit = self.restores.acquire().await?;
+        Ok(self.store.write(id, self.load_blob(id, &[]).await?).await?)
+    }
+
     /// Returns once this worker and `copy_count - 1` others have stored the blob durably.
-    pub(super) async fn store_copies(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
+    pub(crate) async fn store_copies(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
         let copy_count = self.view.get_status()?.copy_count as usize;
         let needs_space = matches!(id, BlobId::Segment(_));
-        let mut candidates = self.list_neighbors(Side::Own, |member| member.has_space || !needs_space);
-        if candidates.len() + 1 < copy_count && self.list_neighbors(Side::Own, |_| true).len() + 1 >= copy_count {
+        let mut candidates = self.network.list_neighbors(Side::Own, |member| member.has_space || !needs_space);
+        if candidates.len() + 1 < copy_count && self.network.list_neighbors(Side::Own, |_| true).len() + 1 >= copy_count
+        {
             return Err(create_disk_full_failure());
         }
         let store_replicas = async {
             for _ in 1..copy_count {
                 let (holder, ()) =
-                    self.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?;
+                    self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?;
                 candidates.retain(|candidate| candidate.get_id() != holder);
             }
             Ok(())
@@ -39,14 +72,14 @@ impl Worker {
         tokio::try_join!(self.store_locally(id, bytes.clone()), store_replicas).map(|_| ())
     }
 
-    pub(super) async fn handle_store_blob(
+    pub(crate) async fn handle_store_blob(
         self: Arc<Self>,
         StoreBlob { id, bytes }: StoreBlob,
     ) -> Result<Result<(), Failure>> {
         Ok(self.store_locally(id, check_hash(id, bytes)?).await)
     }
 
-    pub(super) async fn handle_read_blob(
+    pub(crate) async fn handle_read_blob(
         self: Arc<Self>,
         ReadBlob { id, searches_operator }: ReadBlob,
     ) -> Result<Payload> {
@@ -54,18 +87,19 @@ impl Worker {
     }
 
     /// Returns a verified blob from this disk, from `likely_holders`, from this operator or from the other.
-    pub(super) async fn load_blob(&self, id: BlobId, likely_holders: &[WorkerId]) -> Result<Payload> {
+    pub(crate) async fn load_blob(&self, id: BlobId, likely_holders: &[WorkerId]) -> Result<Payload> {
         let own_error = match self.search_operator(id, likely_holders).await {
             Ok(bytes) => return Ok(bytes),
             Err(error) => error,
         };
-        let peer = self.list_neighbors(Side::Peer, |_| true).first().map(WorkerInfo::get_id);
+        let peer = self.network.list_neighbors(Side::Peer, |_| true).first().map(WorkerInfo::get_id);
         let peer = peer.with_context(|| format!("{own_error:#}; the other operator has no workers"))?;
-        let bytes = self.call_worker(Side::Peer, peer, ReadBlob { id, searches_operator: true }, READ_TIMEOUT).await;
+        let bytes =
+            self.network.call_worker(Side::Peer, peer, ReadBlob { id, searches_operator: true }, READ_TIMEOUT).await;
         check_hash(id, bytes.with_context(|| format!("{own_error:#}; from the other operator"))?)
     }
 
-    pub(super) async fn locate_blob(&self, id: BlobId) -> Result<Vec<WorkerId>> {
+    pub(crate) async fn locate_blob(&self, id: BlobId) -> Result<Vec<WorkerId>> {
         Ok(self
             .uplink
             .call_with_retry(LocateBlob { id }, LOCATE_TIMEOUT)
@@ -86,7 +120,7 @@ impl Worker {
         })
     }
 
-    pub(super) fn check_space(&self) -> Result<(), Failure> {
+    pub(crate) fn check_space(&self) -> Result<(), Failure> {
         if self.store.has_space() { Ok(()) } else { Err(create_disk_full_failure()) }
     }
 
@@ -108,11 +142,13 @@ impl Worker {
     }
 
     async fn read_from_any(&self, id: BlobId, mut holders: Vec<WorkerId>) -> Option<Payload> {
-        holders.retain(|holder| !self.reachability.is_broken((Side::Own, *holder)));
+        holders.retain(|holder| !self.network.reachability.is_broken((Side::Own, *holder)));
         holders.shuffle(&mut rand::rng());
         for holder in holders {
-            let result =
-                self.call_worker(Side::Own, holder, ReadBlob { id, searches_operator: false }, READ_TIMEOUT).await;
+            let result = self
+                .network
+                .call_worker(Side::Own, holder, ReadBlob { id, searches_operator: false }, READ_TIMEOUT)
+                .await;
             match result.map_err(Into::into).and_then(|bytes| check_hash(id, bytes)) {
                 Ok(bytes) => return Some(bytes),
                 Err(error) => tracing::info!(?id, %error, "cannot read a copy"),
@@ -122,11 +158,11 @@ impl Worker {
     }
 }
 
-pub(super) fn check_hash(id: BlobId, bytes: Payload) -> Result<Payload> {
+pub(crate) fn check_hash(id: BlobId, bytes: Payload) -> Result<Payload> {
     ensure!(hash_bytes(&bytes) == id.get_hash(), "the received bytes are not {id:?}");
     Ok(bytes)
 }
 
-pub(super) fn create_disk_full_failure() -> Failure {
+pub(crate) fn create_disk_full_failure() -> Failure {
     Failure::new(ErrorCode::DiskFull, "an operator is short of disk space until the next publication")
 }

@@ -1,0 +1,69 @@
+//! The path of an upload: `upload` and `ack` on the leader, `relay` on the helper, and `sparsity` on both.
+
+mod ack;
+mod relay;
+mod sparsity;
+mod upload;
+
+use std::sync::Arc;
+
+use duet_dpf::Evaluator;
+use duet_protocol::Party;
+use duet_transport::Router;
+use tokio::sync::Mutex;
+
+use self::sparsity::ChallengeCache;
+use crate::gateway::Uplink;
+use crate::worker::admission::AdmissionControl;
+use crate::worker::batching::{Batches, Queue, create_queue};
+use crate::worker::compute::Compute;
+use crate::worker::keyring::Keyring;
+use crate::worker::network::Network;
+use crate::worker::storage::Storage;
+use crate::worker::view::View;
+use crate::worker::{Identity, Shared, route};
+
+/// Takes uploads from phones to the ledger.
+pub(crate) struct Ingest {
+    identity: Arc<Identity>,
+    evaluator: Arc<Evaluator>,
+    compute: Arc<Compute>,
+    keyring: Arc<Keyring>,
+    view: Arc<View>,
+    uplink: Arc<Uplink>,
+    admission: Arc<AdmissionControl>,
+    network: Arc<Network>,
+    storage: Arc<Storage>,
+    challenges: ChallengeCache,
+    queue: Queue,
+    /// Locked by the loop that takes them.
+    batches: Mutex<Batches>,
+}
+
+impl Ingest {
+    pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>) -> Self {
+        let (queue, batches) = create_queue();
+        Self {
+            identity: shared.identity.clone(),
+            evaluator: shared.evaluator.clone(),
+            compute: shared.compute.clone(),
+            keyring: shared.keyring.clone(),
+            view: shared.view.clone(),
+            uplink: shared.uplink.clone(),
+            admission: shared.admission.clone(),
+            network,
+            storage,
+            challenges: ChallengeCache::default(),
+            queue,
+            batches: Mutex::new(batches),
+        }
+    }
+
+    pub(crate) fn create_router(self: &Arc<Self>) -> Router {
+        let router = route(self, Self::handle_search_list);
+        match self.identity.party {
+            Party::Leader => router,
+            Party::Helper => router.merge(route(self, Self::handle_relay_segment)),
+        }
+    }
+}
