@@ -11,6 +11,8 @@ use crate::slots::{SLOT_COUNT, TABLE_COUNT};
 use crate::tree::{Tree, generate_tree, plan_key};
 use crate::{Catalog, Error, KeyShares, Party, ROW_BYTES, Row};
 
+/// The first byte of the public share.
+const FORMAT_VERSION: u8 = 1;
 /// Bits of a leaf's selection block that belong to one row.
 pub(crate) const BITS_PER_ROW: usize = TABLE_COUNT.next_power_of_two();
 pub(crate) const ROWS_PER_LEAF: usize = Block::BITS as usize / BITS_PER_ROW;
@@ -28,7 +30,7 @@ pub fn generate_fetch(
 fn build_fetch(catalog: &Catalog, rows: &[u32], rng: &mut dyn CryptoRng) -> Result<(KeyShares, FetchDecoder), Error> {
     let plan = plan_key(catalog, catalog.fetch_shape(), ROWS_PER_LEAF, rows, rng)?;
     let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
-    let mut public_share = encode_header(&nonce, catalog.fetch_public_bytes());
+    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.fetch_public_bytes());
     let states = generate_tree(catalog.fetch_shape(), &plan, &nonce, &roots, rng, &mut public_share);
 
     let expansions = Cipher::derive(context::LEAF_KEY, &nonce).expand_states(states.as_flattened(), 1);
@@ -80,7 +82,7 @@ pub struct FetchKey {
 impl FetchKey {
     /// Decodes the shares that `party` received, and rejects every encoding that is not canonical.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
-        let (nonce, body) = decode_header(public_share, catalog.fetch_public_bytes())?;
+        let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.fetch_public_bytes())?;
         let (root, _) = decode_root(secret_share, catalog.fetch_secret_bytes())?;
         let (tree, word_bytes) = Tree::decode(catalog.fetch_shape(), party, nonce, root, body)?;
         Ok(Self { tree, selection_words: bytemuck::pod_collect_to_vec(word_bytes) })

@@ -5,8 +5,6 @@ use std::fmt;
 use crate::error::{Error, check_length};
 use crate::prg::{Nonce, Seed};
 
-/// The first byte of every public share.
-const FORMAT_VERSION: u8 = 1;
 /// The format version and the nonce.
 pub(crate) const HEADER_BYTES: usize = 1 + size_of::<Nonce>();
 
@@ -47,17 +45,17 @@ impl fmt::Debug for KeyShares {
 }
 
 /// Starts a public share that will have `total_bytes` bytes.
-pub(crate) fn encode_header(nonce: &Nonce, total_bytes: usize) -> Vec<u8> {
+pub(crate) fn encode_header(version: u8, nonce: &Nonce, total_bytes: usize) -> Vec<u8> {
     let mut public_share = Vec::with_capacity(total_bytes);
-    public_share.push(FORMAT_VERSION);
+    public_share.push(version);
     public_share.extend_from_slice(nonce);
     public_share
 }
 
 /// Checks the version and the size of `public_share`, and returns its nonce and the bytes that follow.
-pub(crate) fn decode_header(public_share: &[u8], expected_bytes: usize) -> Result<(&Nonce, &[u8]), Error> {
-    if let Some(&actual) = public_share.first().filter(|&&version| version != FORMAT_VERSION) {
-        return Err(Error::UnsupportedVersion { expected: FORMAT_VERSION, actual });
+pub(crate) fn decode_header(version: u8, public_share: &[u8], expected_bytes: usize) -> Result<(&Nonce, &[u8]), Error> {
+    if let Some(&actual) = public_share.first().filter(|&&actual| actual != version) {
+        return Err(Error::UnsupportedVersion { expected: version, actual });
     }
     check_length("public share", public_share, expected_bytes)?;
     Ok(public_share[1..].split_first_chunk().expect("expected_bytes includes the header"))

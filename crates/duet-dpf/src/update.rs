@@ -13,6 +13,9 @@ use crate::slots::SLOT_COUNT;
 use crate::tree::{Tree, generate_tree, plan_key};
 use crate::{Catalog, Error, KeyShares, LANE_COUNT, Party, Row};
 
+/// The first byte of the public share.
+const FORMAT_VERSION: u8 = 1;
+
 /// Generates the key that adds each value in `rows` to its row, with its sparsity proof.
 ///
 /// Also returns the rows that the key omits because they have no slot assignment, which happens to fewer than
@@ -38,7 +41,7 @@ fn build_update(
         return Err(Error::DuplicateRow);
     }
     let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
-    let mut public_share = encode_header(&nonce, catalog.update_public_bytes());
+    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.update_public_bytes());
     let states = generate_tree(catalog.update_shape(), &plan, &nonce, &roots, rng, &mut public_share);
 
     let expansions = Cipher::derive(context::LEAF_KEY, &nonce).expand_states(states.as_flattened(), ROW_BLOCKS);
@@ -91,7 +94,7 @@ pub struct UpdateKey {
 impl UpdateKey {
     /// Decodes the shares that `party` received, and rejects every encoding that is not canonical.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
-        let (nonce, body) = decode_header(public_share, catalog.update_public_bytes())?;
+        let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.update_public_bytes())?;
         let (root, proof_bytes) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
         let (tree, payload_bytes) = Tree::decode(catalog.update_shape(), party, nonce, root, body)?;
         let proof = match party {

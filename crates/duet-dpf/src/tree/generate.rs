@@ -2,7 +2,7 @@
 
 use rand::{CryptoRng, RngExt};
 
-use super::{Arity, LevelWords, Plan, Shape, expand_root};
+use super::{Arity, LevelWords, Shape, TreePlan, expand_root};
 use crate::prg::{Block, CONTROL_MASK, Cipher, Nonce, Seed, context, get_control_bit};
 use crate::slots::{Placement, TABLE_COUNT};
 
@@ -12,7 +12,7 @@ pub(crate) type StatePair = [Block; 2];
 /// Appends the encoded tree to `output`, and returns the parties' states at the leaves of `plan`.
 pub(crate) fn generate_tree(
     shape: &Shape,
-    plan: &Plan,
+    plan: &TreePlan,
     nonce: &Nonce,
     roots: &[Seed; 2],
     rng: &mut dyn CryptoRng,

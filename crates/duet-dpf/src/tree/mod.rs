@@ -10,7 +10,7 @@ mod generate;
 mod plan;
 
 pub(crate) use generate::generate_tree;
-pub(crate) use plan::{Plan, plan_key};
+pub(crate) use plan::{TreePlan, plan_key};
 
 use crate::blocks::AlignedBlocks;
 use crate::prg::{

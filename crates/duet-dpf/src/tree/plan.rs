@@ -9,14 +9,14 @@ use crate::slots::{Placement, assign_slots};
 use crate::{Catalog, Error, MAX_ROWS};
 
 /// The slots of a key. Each list is sorted by index.
-pub(crate) struct Plan {
+pub(crate) struct TreePlan {
     /// The requested rows that were not dropped, and the padding.
     pub(crate) rows: Vec<Placement>,
     /// For each level, the nodes on the paths to `rows`.
     pub(crate) levels: Vec<Vec<Placement>>,
 }
 
-impl Plan {
+impl TreePlan {
     /// Returns the position of `row` in `self.rows`, or `None` if it was dropped.
     pub(crate) fn find_row(&self, row: u32) -> Option<usize> {
         self.rows.binary_search_by_key(&row, |placement| placement.index).ok()
@@ -33,7 +33,7 @@ pub(crate) fn plan_key(
     rows_per_leaf: usize,
     requested_rows: &[u32],
     rng: &mut dyn CryptoRng,
-) -> Result<Plan, Error> {
+) -> Result<TreePlan, Error> {
     let row_count = catalog.row_count();
     if requested_rows.len() > MAX_ROWS {
         return Err(Error::TooManyRows(requested_rows.len()));
@@ -58,7 +58,7 @@ pub(crate) fn plan_key(
                     1 => Ok(row_placements.clone()),
                     rows_per_node => assign_level(rows_per_node),
                 });
-            Ok(Plan { levels: levels.collect::<Result<_, _>>()?, rows: row_placements })
+            Ok(TreePlan { levels: levels.collect::<Result<_, _>>()?, rows: row_placements })
         });
         match plan {
             Ok(plan) => return Ok(plan),
