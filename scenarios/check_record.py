@@ -61,7 +61,7 @@ def is_outage(fault):
     def names_all(key, operator, role):
         return not {operator, f"{operator}.{role}.all"}.isdisjoint(fault[key].split(","))
 
-    return any(
+    return fault["action"] not in ("slow", "flip_bit") and any(
         names_all("target", operator, role) and ("peers" not in fault or names_all("peers", other, role))
         for operator, other in (OPERATORS, OPERATORS[::-1])
         for role in ("worker", "coordinator")

@@ -1,5 +1,7 @@
 //! Starts, watches and stops the nodes of a local cluster.
 
+use std::collections::HashMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
@@ -31,6 +33,8 @@ const LOG_TAIL_LINES: usize = 15;
 /// Both operators on one machine. Dropping it kills the nodes, as does any end of this process.
 pub struct LocalCluster {
     processes: Mutex<ProcessGroup>,
+    /// The variables that each node gets in addition to those of this process.
+    environments: Mutex<HashMap<NodeId, Vec<(&'static str, OsString)>>>,
     options: LocalOptions,
     setup: Setup,
 }
@@ -38,7 +42,8 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Generates the keys and the configuration in `options.directory`, or reopens it. Starts no node.
     pub fn create(options: LocalOptions) -> Result<Self> {
-        Ok(Self { setup: Setup::open(&options)?, processes: Mutex::new(ProcessGroup::new()?), options })
+        let setup = Setup::open(&options)?;
+        Ok(Self { setup, processes: Mutex::new(ProcessGroup::new()?), environments: Mutex::default(), options })
     }
 
     /// Returns what phones and auditors trust.
@@ -94,6 +99,11 @@ impl LocalCluster {
     /// Returns the process ID of a node that is running or paused.
     pub fn get_process_id(&self, id: NodeId) -> Option<u32> {
         self.processes.lock().get_process_id(id)
+    }
+
+    /// Sets environment variables for every later start of a node.
+    pub fn extend_environment(&self, id: NodeId, variables: impl IntoIterator<Item = (&'static str, OsString)>) {
+        self.environments.lock().entry(id).or_default().extend(variables);
     }
 
     /// Starts every node that is not running.
@@ -159,11 +169,16 @@ impl LocalCluster {
         Ok(self.processes.lock().collect_exits()?.to_vec())
     }
 
+    /// Makes [`Self::check_nodes`] accept that the current process of a node exits with an error code.
+    pub fn allow_error_exit(&self, id: NodeId) {
+        self.processes.lock().allow_error_exit(id);
+    }
+
     /// Fails with the end of its log if a node has ended by itself.
     pub fn check_nodes(&self) -> Result<()> {
-        match self.find_exited_nodes()?.first() {
+        match self.processes.lock().find_unexpected_exit()? {
             None => Ok(()),
-            Some(&(id, status)) => bail!("{id} ended with {status}; {}", describe_log(self.get_node(id)?)),
+            Some((id, status)) => bail!("{id} ended with {status}; {}", describe_log(self.get_node(id)?)),
         }
     }
 
@@ -192,6 +207,7 @@ impl LocalCluster {
             command.arg(format!("--threads={}", self.options.get_worker_thread_count()));
             command.args(self.options.max_disk_bytes.map(|bytes| format!("--max-disk-bytes={bytes}")));
         }
+        command.envs(self.environments.lock().get(&node.id).cloned().unwrap_or_default());
         let log = File::options().create(true).append(true).open(&node.log_file)?;
         // As its standard input, each node holds the directory's lock until it has ended.
         command.stdin(self.setup.lock.try_clone()?).stdout(log.try_clone()?).stderr(log);

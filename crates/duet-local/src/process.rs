@@ -1,6 +1,6 @@
 //! Child processes that cannot outlive their launcher.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -22,6 +22,8 @@ pub(crate) struct ProcessGroup {
     children: HashMap<NodeId, Child>,
     /// The nodes that ended without a request and have not been started again.
     exits: Vec<(NodeId, ExitStatus)>,
+    /// The nodes whose latest process may exit with an error code.
+    allowed_exits: HashSet<NodeId>,
     /// Counts the CPU time of reaped processes only.
     usage: Usage,
 }
@@ -36,13 +38,15 @@ impl ProcessGroup {
             .process_group(0)
             .spawn()
             .context("cannot start the watchdog, which needs /bin/sh")?;
-        Ok(Self { watchdog, children: HashMap::new(), exits: Vec::new(), usage: Usage::default() })
+        let (children, allowed_exits) = Default::default();
+        Ok(Self { watchdog, children, exits: Vec::new(), allowed_exits, usage: Usage::default() })
     }
 
     pub(crate) fn spawn(&mut self, id: NodeId, command: &mut Command) -> Result<()> {
         ensure!(!self.children.contains_key(&id), "it is already running");
         self.children.insert(id, command.process_group(self.watchdog.id() as i32).spawn()?);
         self.exits.retain(|(exited_id, _)| *exited_id != id);
+        self.allowed_exits.remove(&id);
         Ok(())
     }
 
@@ -82,6 +86,17 @@ impl ProcessGroup {
             }
         }
         Ok(&self.exits)
+    }
+
+    pub(crate) fn allow_error_exit(&mut self, id: NodeId) {
+        self.allowed_exits.insert(id);
+    }
+
+    /// A crash, which ends a process with a signal, is never allowed.
+    pub(crate) fn find_unexpected_exit(&mut self) -> Result<Option<(NodeId, ExitStatus)>> {
+        self.collect_exits()?;
+        let is_allowed = |id, status: ExitStatus| self.allowed_exits.contains(&id) && status.code() > Some(0);
+        Ok(self.exits.iter().copied().find(|&(id, status)| !is_allowed(id, status)))
     }
 
     pub(crate) fn get_usage(&mut self) -> Usage {
@@ -157,6 +172,17 @@ mod tests {
         group.stop(&[WORKER], Signal::TERM).unwrap();
         assert_eq!(group.get_process_id(WORKER), None);
         assert!(group.collect_exits().unwrap().is_empty());
+    }
+
+    #[test]
+    fn only_an_error_code_is_an_allowed_exit() {
+        for (script, is_allowed) in [("exit 1", true), ("exit 0", false), ("kill -s KILL $$", false)] {
+            let (mut group, process_id) = spawn_script(script);
+            wait_for_change(process_id, WaitIdOptions::empty()).unwrap();
+            assert!(group.find_unexpected_exit().unwrap().is_some());
+            group.allow_error_exit(WORKER);
+            assert_eq!(group.find_unexpected_exit().unwrap().is_none(), is_allowed, "{script}");
+        }
     }
 
     #[test]

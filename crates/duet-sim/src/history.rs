@@ -152,6 +152,22 @@ impl History {
         })
     }
 
+    /// Returns, for each upload, when its first ack arrived.
+    pub fn list_first_acks_us(&self) -> Vec<Option<u64>> {
+        let mut acks_us = vec![None; self.uploads.len()];
+        for (attempt, _) in self.list_acks() {
+            let ack_us = acks_us[attempt.upload_index].get_or_insert(u64::MAX);
+            *ack_us = attempt.interval.end_us.min(*ack_us);
+        }
+        acks_us
+    }
+
+    /// Returns, for each upload that was acked, the interval from its first attempt to its first ack.
+    pub fn list_upload_intervals(&self) -> Vec<Option<Interval>> {
+        let bounds = self.list_upload_starts_us().into_iter().zip(self.list_first_acks_us());
+        bounds.map(|(start_us, ack_us)| Some(Interval { start_us, end_us: ack_us? })).collect()
+    }
+
     /// Returns, for each upload, the time at which its first attempt started.
     pub fn list_upload_starts_us(&self) -> Vec<u64> {
         let mut starts_us = vec![u64::MAX; self.uploads.len()];

@@ -6,6 +6,7 @@
 
 mod check;
 mod checksum;
+mod disk;
 mod distributed;
 mod download;
 mod faults;

@@ -9,7 +9,7 @@ use duet_protocol::Round;
 use itertools::Itertools;
 use serde::Serialize;
 
-use crate::check::{Evidence, Violation};
+use crate::check::{Evidence, Violation, estimate_seals_us};
 use crate::history::{History, Interval};
 
 /// The contents of `report.json`.
@@ -96,10 +96,10 @@ impl Report {
         let history = &evidence.history;
         let start_us = history.fetches.iter().map(|fetch| fetch.interval.start_us).min().unwrap_or(0);
         let to_seconds = |time_us: u64| time_us.saturating_sub(start_us) as f64 / 1e6;
-        let (starts_us, acks_us) = (history.list_upload_starts_us(), list_first_acks_us(history));
-        let get_upload_us = |index: usize| Some(acks_us[index]? - starts_us[index]);
+        let upload_intervals = history.list_upload_intervals();
+        let get_upload_us = |index: usize| upload_intervals[index].map(Interval::get_duration_us);
         let indices = evidence.index_uploads();
-        let seals_us = estimate_seals_us(evidence, |id| acks_us[*indices.get(id)?]);
+        let seals_us = estimate_seals_us(evidence);
         let mut fetches_us = vec![Vec::new(); seals_us.len() + 1];
         for fetch in &history.fetches {
             let index = seals_us.partition_point(|&seal_us| seal_us < fetch.interval.end_us);
@@ -131,7 +131,7 @@ impl Report {
             fetch_ms: Percentiles::new(fetches_us.into_iter().flatten()),
             upload_ms: Percentiles::new((0..history.uploads.len()).filter_map(get_upload_us)),
             seal_to_publish_ms: Percentiles::new(seal_to_publish_us),
-            peak_session_count: count_peak_overlap(list_sessions(history, &acks_us)),
+            peak_session_count: count_peak_overlap(list_sessions(history)),
             phone_sent_bytes: history.traffic.sent_bytes,
             phone_received_bytes: history.traffic.received_bytes,
             attempts: count_attempts(history),
@@ -215,20 +215,10 @@ impl Percentiles {
     }
 }
 
-/// Returns, for each upload, when its first ack arrived.
-fn list_first_acks_us(history: &History) -> Vec<Option<u64>> {
-    let mut acks_us = vec![None; history.uploads.len()];
-    for (attempt, _) in history.list_acks() {
-        let ack_us = acks_us[attempt.upload_index].get_or_insert(u64::MAX);
-        *ack_us = attempt.interval.end_us.min(*ack_us);
-    }
-    acks_us
-}
-
 /// Returns, for each acked upload, the interval from the end of its phone's preceding fetch to its first ack.
-fn list_sessions(history: &History, acks_us: &[Option<u64>]) -> impl Iterator<Item = Interval> {
+fn list_sessions(history: &History) -> impl Iterator<Item = Interval> {
     let fetches: BTreeSet<_> = history.fetches.iter().map(|fetch| (fetch.phone, fetch.interval.end_us)).collect();
-    history.uploads.iter().zip(acks_us).filter_map(move |(upload, &ack_us)| {
+    history.uploads.iter().zip(history.list_first_acks_us()).filter_map(move |(upload, ack_us)| {
         let end_us = ack_us?;
         let &(_, start_us) = fetches.range((upload.phone, 0)..(upload.phone, end_us)).next_back()?;
         Some(Interval { start_us, end_us })
@@ -242,30 +232,6 @@ fn count_peak_overlap(intervals: impl Iterator<Item = Interval>) -> usize {
         Some(*count)
     });
     counts.max().unwrap_or(0).unsigned_abs()
-}
-
-/// Returns, for each round, the earliest time at which it was known to be sealed. The block that seals a full round
-/// also acks its last upload. A lost ack is bounded by the first ack of a later round, and by the publication.
-/// A load that timed out may have seen none of these. The round's last ack then counts, or else the preceding seal.
-fn estimate_seals_us(evidence: &Evidence, get_ack_us: impl Fn(&duet_protocol::UploadId) -> Option<u64>) -> Vec<u64> {
-    let history = &evidence.history;
-    let mut first_acks_us = HashMap::new();
-    for (attempt, round) in history.list_acks() {
-        let ack_us = first_acks_us.entry(round).or_insert(u64::MAX);
-        *ack_us = attempt.interval.end_us.min(*ack_us);
-    }
-    let estimate = |previous_us: &mut u64, source: &crate::check::SourceRound| {
-        let seal_us =
-            history.requested_seals_us.get(&source.round).copied().or_else(|| get_ack_us(source.list.last()?));
-        let next_ack_us = first_acks_us.get(&Round(source.round.0 + 1)).copied();
-        let publication_us = history.publications_us.get(&source.round.get_output_version()).copied();
-        let observed_us = [seal_us, next_ack_us, publication_us].into_iter().flatten().min();
-        let estimate_us = observed_us.or_else(|| source.list.iter().filter_map(&get_ack_us).max());
-        // Rounds are sealed in order, whatever the clocks of the load machines say.
-        *previous_us = estimate_us.unwrap_or(0).max(*previous_us);
-        Some(*previous_us)
-    };
-    evidence.list_rounds().scan(0, estimate).collect()
 }
 
 fn count_attempts(history: &History) -> BTreeMap<String, usize> {

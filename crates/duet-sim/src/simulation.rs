@@ -12,8 +12,9 @@ use duet_protocol::{Parameters, Round, Version};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
+use crate::disk::Disks;
 use crate::download::{Scope, collect_evidence};
-use crate::faults::{Injector, NodeController};
+use crate::faults::{Injector, NodeController, supervise_nodes};
 use crate::load::{Load, LoadTarget, OneSidedSender, Shard};
 use crate::network::Network;
 use crate::operators::{Operators, PROGRESS_TIMEOUT};
@@ -90,9 +91,26 @@ async fn run_cluster(
 ) -> Result<Report> {
     let round_trip = Duration::from_secs_f64(scenario.cluster.operator_round_trip_ms / 1e3);
     let (network, _proxies) = Network::start(cluster.list_nodes(), round_trip)?;
+    let disks = Disks::attach(scenario, cluster, directory)?;
     cluster.start_all()?;
     cluster.wait_until_ready().await?;
+    disks.ensure_interposed()?;
+    let controller = Arc::new(NodeController::new(cluster.clone(), network, disks, options.program.clone()));
+    let report = tokio::select! {
+        report = run_scenario(scenario, options, cluster, controller.clone(), directory) => report?,
+        error = supervise_nodes(&controller) => return Err(error),
+    };
+    cluster.check_nodes()?;
+    Ok(report)
+}
 
+async fn run_scenario(
+    scenario: &Scenario,
+    options: &SimulationOptions,
+    cluster: &LocalCluster,
+    controller: Arc<NodeController>,
+    directory: &Path,
+) -> Result<Report> {
     let [leader, helper] = PARTIES.map(|party| cluster.get_operator(party));
     let operators = Operators::connect(leader, helper)?;
     let target = LoadTarget {
@@ -104,7 +122,6 @@ async fn run_cluster(
     let record_directory = options.is_recorded.then_some(&*options.output_directory);
     let recorder = Arc::new(Recorder::new(scenario, record_directory.map(HistoryWriter::create).transpose()?));
     let load = Load::new(scenario, Shard::WHOLE, target, recorder.clone())?;
-    let controller = NodeController::new(cluster.clone(), network, options.program.clone());
     let injector = Injector::new(scenario, cluster, controller, directory, &operators, &recorder);
 
     let run_rounds = async {
@@ -117,7 +134,7 @@ async fn run_cluster(
     let run_rounds = async {
         tokio::select! {
             usage = run_rounds => usage,
-            error = watch_progress(scenario, cluster, &recorder) => Err(error),
+            error = watch_progress(scenario, &recorder) => Err(error),
         }
     };
     let result = tokio::select! {
@@ -128,21 +145,17 @@ async fn run_cluster(
     let ((), usage) = result?;
 
     let evidence = collect_evidence(&operators, scenario, history, Scope::ALL, record_directory).await?;
-    cluster.check_nodes()?;
     let usage =
         ServerUsage { server_cpu_seconds: usage.cpu_seconds, peak_worker_rss_bytes: usage.peak_worker_rss_bytes };
     Ok(Report::new(scenario, &evidence, Some(usage)))
 }
 
-/// Prints each publication, and returns when a node has ended by itself or nothing is acked or published for too long.
-async fn watch_progress(scenario: &Scenario, cluster: &LocalCluster, recorder: &Recorder) -> Error {
+/// Prints each publication, and returns when nothing is acked or published for too long.
+async fn watch_progress(scenario: &Scenario, recorder: &Recorder) -> Error {
     let limit = PROGRESS_TIMEOUT + scenario.phones.get_training_time();
     let (mut progress, mut progressed_at) = ((0, Version(0)), Instant::now());
     loop {
         sleep(WATCH_INTERVAL).await;
-        if let Err(error) = cluster.check_nodes() {
-            return error;
-        }
         let (acked_count, version) = (*recorder.acked_count.borrow(), *recorder.published_version.borrow());
         let describe = || format!("version {version}, {acked_count} uploads acked");
         if version > progress.1 {

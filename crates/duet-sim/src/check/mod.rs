@@ -1,5 +1,6 @@
 //! The checkers. Each compares the history with what the operators published, and does no I/O.
 
+mod delays;
 mod fetches;
 mod outages;
 #[cfg(test)]
@@ -13,6 +14,7 @@ use duet_protocol::{Digest, Round, UploadId, Version, VersionRecord};
 use rayon::prelude::*;
 use serde::Serialize;
 
+pub(crate) use self::delays::estimate_seals_us;
 use crate::fingerprint::Fingerprint;
 use crate::history::History;
 use crate::scenario::Expectations;
@@ -66,7 +68,7 @@ pub struct Violation {
 /// Describes every case in which a property does not hold.
 type Checker = fn(&Evidence) -> Vec<String>;
 
-const CHECKERS: [(&str, Checker); 15] = [
+const CHECKERS: [(&str, Checker); 18] = [
     ("p1_acked_uploads_are_listed", uploads::check_acks),
     ("p1_no_upload_is_listed_twice", uploads::check_uniqueness),
     ("p1_only_valid_uploads_are_listed", uploads::check_validity),
@@ -81,6 +83,9 @@ const CHECKERS: [(&str, Checker); 15] = [
     ("p4_no_ack_in_an_outage", outages::check_acks),
     ("p4_rounds_pause_in_an_outage", outages::check_publications),
     ("expect_max_refusal_seconds", outages::check_refusals),
+    ("expect_max_publish_seconds", delays::check_publications),
+    ("expect_max_phone_seconds", delays::check_phones),
+    ("expect_max_ack_gap_seconds", delays::check_ack_gaps),
     ("expect_error_codes", uploads::check_error_codes),
 ];
 

@@ -279,3 +279,29 @@ fn a_missing_error_code_is_found() {
         evidence.expectations.error_codes = vec![ErrorCode::DiskFull]
     });
 }
+
+#[test]
+fn a_delay_is_found_only_beyond_its_limit() {
+    type Change = fn(&mut History);
+    let cases: [(&[&str], Change); 5] = [
+        (&["expect_max_publish_seconds"], |history| _ = history.publications_us.insert(Version(1), 5_001_000)),
+        (&["expect_max_phone_seconds"], |history| history.fetches[0].interval.end_us = 5_000_000),
+        // Another upload is acked in the middle of this one's wait.
+        (&["expect_max_phone_seconds"], |history| {
+            history.attempts[2].interval = Interval { start_us: ROUND_US - 2_500_000, end_us: ROUND_US + 2_500_000 }
+        }),
+        (&["expect_max_phone_seconds", "expect_max_ack_gap_seconds"], |history| {
+            history.attempts[2].interval.start_us -= 4_999_000
+        }),
+        (&[], |_| {}),
+    ];
+    for ((expected, change), seconds) in itertools::iproduct!(cases, [4.9, 5.0]) {
+        assert_violations(if seconds < 5.0 { expected } else { &[] }, |evidence| {
+            let expectations = &mut evidence.expectations;
+            expectations.max_publish_seconds = Some(seconds);
+            expectations.max_phone_seconds = Some(seconds);
+            expectations.max_ack_gap_seconds = Some(seconds);
+            change(&mut evidence.history);
+        });
+    }
+}

@@ -1,9 +1,9 @@
 //! Fires the faults of a scenario at their moments, and records when each was in force.
 
-mod disk;
 mod nodes;
 mod random;
 mod selection;
+mod supervisor;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -23,6 +23,7 @@ use tokio::time::sleep;
 
 pub(crate) use self::nodes::NodeController;
 use self::selection::FaultNodes;
+pub(crate) use self::supervisor::supervise_nodes;
 use crate::history::{FaultInterval, FaultPeers};
 use crate::operators::{Operators, retry_request};
 use crate::random::{Stream, create_rng};
@@ -51,12 +52,11 @@ impl<'a> Injector<'a> {
     pub fn new(
         scenario: &'a Scenario,
         cluster: &'a LocalCluster,
-        controller: NodeController,
+        controller: Arc<NodeController>,
         directory: &'a Path,
         operators: &'a Operators,
         recorder: &'a Recorder,
     ) -> Self {
-        let controller = Arc::new(controller);
         let unfired_count = watch::Sender::new(scenario.faults.iter().filter(|fault| fault.at_phase.is_none()).count());
         let has_series = !scenario.fault_series.is_empty() || scenario.random_faults.is_some();
         recorder.is_series_running.store(has_series, Ordering::Relaxed);
@@ -237,7 +237,7 @@ impl<'a> Injector<'a> {
             peers: nodes.peers.clone().map(|nodes| FaultPeers { target: fault.list_peers().join(","), nodes }),
             start_us: self.recorder.get_time_us(),
             end_us: None,
-            is_outage: nodes.is_outage(&self.scenario.cluster),
+            is_outage: fault.action.is_disabling() && nodes.is_outage(&self.scenario.cluster),
             is_leader_reachable: nodes.is_leader_reachable(),
         };
         eprintln!("{interval}");

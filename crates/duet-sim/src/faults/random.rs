@@ -11,8 +11,7 @@ use crate::scenario::{Action, Cluster, Direction, Fault, Phase, RandomFaults, Se
 const SECOND_TARGET_PROBABILITY: f64 = 0.25;
 
 pub(super) fn draw_fault(settings: &RandomFaults, cluster: &Cluster, rng: &mut impl Rng) -> Fault {
-    use Action::*;
-    let action = choose_value(&[Kill, Kill, Pause, Pause, Partition, Partition, Wipe, Restore, Corrupt], rng);
+    let action = choose_value(&settings.actions, rng);
     let mut parties = PARTIES;
     parties.shuffle(rng);
     let [target, second_target] = parties.map(|party| Target { party, selector: draw_selector(action, cluster, rng) });
@@ -29,7 +28,7 @@ pub(super) fn draw_fault(settings: &RandomFaults, cluster: &Cluster, rng: &mut i
         target,
         other_targets: has_second_target.then_some(second_target).into_iter().collect(),
         peers: None,
-        direction: if action == Partition { choose_value(&directions, rng) } else { Direction::Both },
+        direction: if action == Action::Partition { choose_value(&directions, rng) } else { Direction::Both },
         duration_seconds: Some(rng.random_range(0.0..=settings.max_duration_seconds)),
     }
 }
@@ -38,7 +37,7 @@ fn draw_selector(action: Action, cluster: &Cluster, rng: &mut impl Rng) -> Selec
     let [worker, coordinator] = [NodeRole::Worker, NodeRole::Coordinator]
         .map(|role| Selector::Index(role, rng.random_range(0..cluster.get_node_count(role))));
     let mut selectors = vec![worker; 3];
-    let keeps_disk = matches!(action, Action::Kill | Action::Pause | Action::Partition);
+    let keeps_disk = !matches!(action, Action::Wipe | Action::Restore | Action::Corrupt);
     if keeps_disk || (action != Action::Corrupt && cluster.coordinators_per_operator >= 3) {
         selectors.extend([Selector::Primary, Selector::Primary, coordinator]);
     }

@@ -1,15 +1,10 @@
 //! The description of a fault.
 
-use std::fmt;
-use std::str::FromStr;
-
-use anyhow::{Error, Result, bail, ensure};
-use duet_config::{PARTIES, get_party_name};
-use duet_local::{NodeId, NodeRole};
-use duet_protocol::Party;
+use anyhow::{Result, ensure};
+use duet_local::NodeRole;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, MAX_SECONDS, check_range};
+use super::{Cluster, MAX_SECONDS, Target, check_range};
 
 /// One listed fault.
 #[derive(Clone, Debug, Deserialize)]
@@ -31,7 +26,7 @@ pub struct Fault {
     /// The traffic that a partition blocks.
     #[serde(default)]
     pub direction: Direction,
-    /// The time until the nodes are restarted, resumed or reconnected. `None` is permanent.
+    /// The time until the nodes are restarted, resumed, repaired or reconnected. `None` is permanent.
     pub duration_seconds: Option<f64>,
 }
 
@@ -61,6 +56,9 @@ pub struct RandomFaults {
     pub run_seconds: f64,
     /// Each fault lasts up to this long.
     pub max_duration_seconds: f64,
+    /// Each fault's action is drawn from this list, in which a repeated action is more likely.
+    #[serde(default = "list_default_actions")]
+    pub actions: Vec<Action>,
 }
 
 /// What a fault does to a node.
@@ -79,6 +77,14 @@ pub enum Action {
     Corrupt,
     /// Blocks the traffic between the targeted nodes and all other nodes and phones, or only the fault's `peers`.
     Partition,
+    /// Blocks the node's writes and syncs.
+    HangDisk,
+    /// Fails the node's writes and syncs with `EIO`.
+    FailDisk,
+    /// Lets the node run 1% of the time.
+    Slow,
+    /// Kills the node and drops the writes and directory entries that it has not synced.
+    PowerLoss,
 }
 
 /// The traffic that a partition blocks, as seen from its nodes.
@@ -110,29 +116,16 @@ pub enum Phase {
     Spread,
 }
 
-/// Nodes of one operator, written `leader|helper [. worker|coordinator . INDEX|primary|all]`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Target {
-    /// The operator.
-    pub party: Party,
-    /// Which of its nodes.
-    pub selector: Selector,
-}
+impl Action {
+    /// Returns whether the node's process is killed.
+    pub(crate) fn is_killing(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::Restore | Self::Corrupt | Self::PowerLoss)
+    }
 
-/// Selects nodes within an operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Selector {
-    /// Every node.
-    Operator,
-    /// Every node with this role.
-    All(NodeRole),
-    /// The node with this role and index, from 0.
-    Index(NodeRole, usize),
-    /// The coordinator that is the primary when the fault fires.
-    Primary,
-    /// A coordinator that is not the primary when the fault fires.
-    Follower,
+    /// Returns whether the node can complete no upload while the fault is in force.
+    pub(crate) fn is_disabling(self) -> bool {
+        self != Self::Slow
+    }
 }
 
 impl Fault {
@@ -158,16 +151,9 @@ impl Fault {
             ensure!(!peers.is_empty(), "peers is empty, expected at least 1 target");
         }
         for target in self.list_targets().chain(self.list_peers()) {
-            let is_worker =
-                matches!(target.selector, Selector::All(NodeRole::Worker) | Selector::Index(NodeRole::Worker, _));
-            ensure!(is_worker || self.action != Action::Corrupt, "action=\"corrupt\" requires workers, not {target}");
-            let (role, index) = match target.selector {
-                Selector::Index(role, index) => (role, index),
-                Selector::Follower => (NodeRole::Coordinator, 1),
-                _ => continue,
-            };
-            let count = cluster.get_node_count(role);
-            ensure!(index < count, "there is no node {target}: the operator has {count} of that role, indexed from 0");
+            let is_allowed = target.is_worker() || self.action != Action::Corrupt;
+            ensure!(is_allowed, "action=\"corrupt\" requires workers, not {target}");
+            target.validate(cluster)?;
         }
         Ok(())
     }
@@ -202,70 +188,13 @@ impl FaultSeries {
 
 impl RandomFaults {
     pub(super) fn validate(&self) -> Result<()> {
+        ensure!(!self.actions.is_empty(), "random_faults.actions is empty, expected at least 1 action");
         check_range("random_faults.run_seconds", self.run_seconds, 0.0, MAX_SECONDS)?;
         check_range("random_faults.max_duration_seconds", self.max_duration_seconds, 0.0, MAX_SECONDS)
     }
 }
 
-impl Target {
-    /// Returns whether the target names `node`, or may name it once the primary is known.
-    pub(crate) fn may_include(&self, node: NodeId) -> bool {
-        node.party == self.party
-            && match self.selector {
-                Selector::Operator => true,
-                Selector::All(role) => node.role == role,
-                Selector::Index(role, index) => (node.role, node.index) == (role, index),
-                Selector::Primary | Selector::Follower => node.role == NodeRole::Coordinator,
-            }
-    }
-}
-
-impl FromStr for Target {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let parse = || {
-            let parts: Vec<&str> = text.split('.').collect();
-            let party = PARTIES.into_iter().find(|&party| get_party_name(party) == parts[0])?;
-            let parse_role =
-                |name| [NodeRole::Worker, NodeRole::Coordinator].into_iter().find(|&role| role.to_string() == name);
-            let selector = match parts[1..] {
-                [] => Selector::Operator,
-                ["coordinator", "primary"] => Selector::Primary,
-                ["coordinator", "follower"] => Selector::Follower,
-                [role, "all"] => Selector::All(parse_role(role)?),
-                [role, index] => Selector::Index(parse_role(role)?, index.parse().ok()?),
-                _ => return None,
-            };
-            Some(Self { party, selector })
-        };
-        let Some(target) = parse() else {
-            bail!(
-                "the target {text:?} is not leader or helper, optionally followed by .worker.INDEX|all or \
-                 .coordinator.INDEX|primary|follower|all"
-            );
-        };
-        Ok(target)
-    }
-}
-
-impl TryFrom<String> for Target {
-    type Error = Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
-}
-
-impl fmt::Display for Target {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(get_party_name(self.party))?;
-        match self.selector {
-            Selector::Operator => Ok(()),
-            Selector::All(role) => write!(formatter, ".{role}.all"),
-            Selector::Index(role, index) => write!(formatter, ".{role}.{index}"),
-            Selector::Primary => formatter.write_str(".coordinator.primary"),
-            Selector::Follower => formatter.write_str(".coordinator.follower"),
-        }
-    }
+fn list_default_actions() -> Vec<Action> {
+    use Action::*;
+    vec![Kill, Kill, Pause, Pause, Partition, Partition, Wipe, Restore, Corrupt]
 }

@@ -1,14 +1,21 @@
 //! The scenario file: the load, the cluster and the faults of one run.
 
+mod expectations;
 mod fault;
+mod target;
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use duet_config::PARTIES;
+use duet_local::NodeId;
+use itertools::iproduct;
 use serde::Deserialize;
 
-pub use fault::{Action, Direction, Fault, FaultSeries, Phase, RandomFaults, Selector, Target};
+pub use expectations::Expectations;
+pub use fault::{Action, Direction, Fault, FaultSeries, Phase, RandomFaults};
+pub use target::{Selector, Target};
 
 /// Bounds every duration in a scenario, so that no deadline overflows: about a year.
 const MAX_SECONDS: f64 = 3e7;
@@ -154,16 +161,6 @@ pub struct Cluster {
     pub max_disk_bytes: Option<u64>,
 }
 
-/// Requirements that show that a scenario exercised what it is meant to.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Expectations {
-    /// In an outage that leaves the leader's workers reachable, each attempt is refused within this time.
-    pub max_refusal_seconds: Option<f64>,
-    /// Each of these error codes must have answered at least one upload attempt.
-    pub error_codes: Vec<duet_protocol::http::ErrorCode>,
-}
-
 impl Scenario {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
@@ -185,9 +182,22 @@ impl Scenario {
 
     /// Returns whether traffic must pass through proxies.
     pub(crate) fn needs_proxies(&self) -> bool {
-        let has_partition = self.faults.iter().any(|fault| fault.action == Action::Partition)
-            || self.fault_series.iter().any(|series| series.actions.contains(&Action::Partition));
-        has_partition || self.random_faults.is_some() || self.cluster.operator_round_trip_ms > 0.0
+        self.list_possible_faults().any(|(action, _)| action == Action::Partition)
+            || self.cluster.operator_round_trip_ms > 0.0
+    }
+
+    /// Returns whether a fault with `action` may hit `node`.
+    pub(crate) fn may_hit(&self, action: Action, node: NodeId) -> bool {
+        self.list_possible_faults().any(|fault| fault.0 == action && fault.1.may_include(node))
+    }
+
+    /// Returns each action with each target on which it may fire.
+    fn list_possible_faults(&self) -> impl Iterator<Item = (Action, Target)> {
+        let series = self.fault_series.iter().flat_map(FaultSeries::list_faults);
+        let listed = self.faults.iter().flat_map(|fault| fault.list_targets().map(|target| (fault.action, target)));
+        let random_actions = self.random_faults.iter().flat_map(|settings| settings.actions.iter().copied());
+        let operators = PARTIES.map(|party| Target { party, selector: Selector::Operator });
+        listed.chain(series.map(|fault| (fault.action, fault.target))).chain(iproduct!(random_actions, operators))
     }
 
     fn validate(&self) -> Result<()> {
@@ -207,7 +217,7 @@ impl Scenario {
         check_range("ratings.zipf_exponent", ratings.zipf_exponent, 0.0, 100.0)?;
         check_range("cluster.operator_round_trip_ms", cluster.operator_round_trip_ms, 0.0, 60_000.0)?;
         check_range("arrival.burst_interval_seconds", arrival.burst_interval_seconds, 0.001, MAX_SECONDS)?;
-        check_range("expect.max_refusal_seconds", self.expect.max_refusal_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
+        self.expect.validate()?;
         match arrival.pattern {
             Pattern::Closed => ensure!(arrival.concurrency > 0, "arrival.concurrency is 0, expected at least 1"),
             _ => check_range("arrival.rate_per_second", arrival.rate_per_second, 0.001, 1e9)?,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use walkdir::WalkDir;
 
 /// Leaves `directory` empty.
-pub(super) fn erase_directory(directory: &Path) -> Result<()> {
+pub(crate) fn erase_directory(directory: &Path) -> Result<()> {
     match fs::remove_dir_all(directory) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => fs::create_dir_all(directory),
@@ -18,7 +18,7 @@ pub(super) fn erase_directory(directory: &Path) -> Result<()> {
 }
 
 /// Replaces the contents of `destination` with those of `source`. Immutable files are linked instead of copied.
-pub(super) fn copy_directory(source: &Path, destination: &Path, is_immutable: bool) -> Result<()> {
+pub(crate) fn copy_directory(source: &Path, destination: &Path, is_immutable: bool) -> Result<()> {
     erase_directory(destination)?;
     for entry in WalkDir::new(source).min_depth(1) {
         let entry = entry?;
@@ -34,7 +34,7 @@ pub(super) fn copy_directory(source: &Path, destination: &Path, is_immutable: bo
 }
 
 /// Flips one bit in the middle of every file below `directory`.
-pub(super) fn corrupt_files(directory: &Path) -> Result<()> {
+pub(crate) fn corrupt_files(directory: &Path) -> Result<()> {
     for entry in WalkDir::new(directory).min_depth(2) {
         let entry = entry?;
         let length = entry.metadata()?.len();
