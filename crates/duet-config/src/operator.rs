@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_protocol::{Deployment, OperatorSecret, PROFILE_VERSION, Party, Profile};
-use duet_transport::{Authority, Role, Tls};
+use duet_transport::{Affiliation, Authority, Role, Tls};
 use x509_parser::pem::Pem;
 
 use crate::{Config, files, find_difference, get_party_name};
@@ -124,7 +124,8 @@ impl Operator {
         let (path, party) = (self.get_credential_path(role), self.config.party);
         files::check_private(&path)?;
         let (own, peer) = (deployment.get_profile(party), deployment.get_peer_profile(party));
-        let tls = Tls::load(&path, &own.authority_pem, &peer.authority_pem)?;
+        let affiliation = Affiliation::new(&deployment.get_id().to_string(), crate::get_party_name(party))?;
+        let tls = Tls::load(&path, &own.authority_pem, &peer.authority_pem, affiliation)?;
         ensure!(tls.get_role() == role, "{} has the role {:?}, expected {role:?}", path.display(), tls.get_role());
         Ok(tls)
     }

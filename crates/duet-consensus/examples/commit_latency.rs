@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use duet_consensus::{Options, Replica, StateMachine, initialize_group};
-use duet_transport::{Client, Role, Tls, bind_listener, generate_authority, issue_credential, serve_rpc};
+use duet_transport::{Affiliation, Client, Role, Tls, bind_listener, generate_authority, issue_credential, serve_rpc};
 use tokio::{task::JoinSet, time::sleep};
 
 /// The size of a command, the commands a second, and the number of commands.
@@ -75,7 +75,12 @@ async fn main() -> Result<()> {
 async fn start_group(root: &std::path::Path) -> Result<Vec<Replica<Sink>>> {
     let (authority, credential_path) = (generate_authority("example")?, root.join("credential.pem"));
     fs::write(&credential_path, issue_credential(&authority, Role::Coordinator, &[], Duration::from_hours(1))?)?;
-    let tls = Tls::load(&credential_path, &authority.certificate_pem, &generate_authority("peer")?.certificate_pem)?;
+    let tls = Tls::load(
+        &credential_path,
+        &authority.certificate_pem,
+        &generate_authority("peer")?.certificate_pem,
+        Affiliation::new("example", "own")?,
+    )?;
     let listeners = (0..3).map(|_| bind_listener("127.0.0.1:0".parse()?)).collect::<Result<Vec<_>>>()?;
     let addresses =
         listeners.iter().map(|listener| Ok(listener.local_addr()?.to_string())).collect::<Result<Vec<_>>>()?;

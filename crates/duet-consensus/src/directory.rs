@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    Options,
+    Options, is_initialized,
     options::Slot,
     storage::{
         Store,
@@ -25,8 +25,8 @@ use crate::{
 };
 
 const LOCK_FILE: &str = "lock";
-const RECREATE_FILE: &str = "recreate";
-const STORE_DIRECTORY: &str = "store";
+pub(crate) const RECREATE_FILE: &str = "recreate";
+pub(crate) const STORE_DIRECTORY: &str = "store";
 const NEW_STORE_DIRECTORY: &str = "store.new";
 const CORRUPT_PREFIX: &str = "corrupt-";
 const SUPERSEDED_PREFIX: &str = "superseded-";
@@ -39,8 +39,7 @@ const MAX_STORES_SET_ASIDE: usize = 3;
 /// directory already holds a store.
 pub fn initialize_group(options: &Options) -> Result<()> {
     let directory = Directory::lock(options)?;
-    let is_used = [STORE_DIRECTORY, RECREATE_FILE].iter().any(|name| directory.path.join(name).exists());
-    ensure!(!is_used, "{} is already initialized", directory.path.display());
+    ensure!(!is_initialized(&directory.path), "{} is already initialized", directory.path.display());
     let get_node_id = |index| index as NodeId + 1;
     let voters = (0..directory.slot.count).map(|index| (get_node_id(index), index)).collect();
     directory.create_store(GroupId::default(), get_node_id(directory.slot.index), Some(voters))

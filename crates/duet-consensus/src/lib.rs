@@ -12,6 +12,7 @@
 
 mod application;
 mod directory;
+mod inspection;
 mod member;
 mod membership;
 mod monitor;
@@ -28,6 +29,7 @@ mod types;
 
 pub use application::StateMachine;
 pub use directory::{initialize_group, recreate_group};
+pub use inspection::{StoredState, is_initialized, read_stored_state};
 pub use options::Options;
 pub use replica::{Error, MAX_COMMAND_BYTES, Replica};
 pub use status::{MemberStatus, Problem, ReplicaRole, Status};

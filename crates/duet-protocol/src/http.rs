@@ -86,6 +86,8 @@ pub enum ErrorCode {
     ListsDeleted,
     /// There is no such resource.
     NotFound,
+    /// The request is for another deployment than this worker's.
+    WrongDeployment,
 }
 
 impl ErrorCode {
@@ -99,6 +101,7 @@ impl ErrorCode {
             Self::DeviceBusy | Self::UnknownVersion => 409,
             Self::Expired | Self::ListsDeleted => 410,
             Self::TooLarge => 413,
+            Self::WrongDeployment => 421,
             Self::InvalidProof => 422,
             Self::Overloaded => 429,
             Self::DiskFull | Self::Unavailable => 503,
@@ -124,6 +127,7 @@ impl ErrorCode {
             | Self::UnknownVersion
             | Self::Overloaded
             | Self::Unavailable
+            | Self::WrongDeployment
             | Self::NoVerdict => Some(1),
             _ => None,
         }

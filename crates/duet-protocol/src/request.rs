@@ -87,8 +87,22 @@ impl Request {
         Ok((request, mask_secret))
     }
 
-    /// Checks the version byte, the length, the kind and the deployment.
+    /// Fails if `prefix` starts with the header of a request for another deployment.
+    ///
+    /// This precedes every check of the length, which depends on the deployment: a request that is valid elsewhere
+    /// must not be called malformed.
+    pub fn check_deployment(deployment: &Deployment, mut prefix: &[u8]) -> Result<(), Error> {
+        let header = read_wire_version(&mut prefix).ok().and_then(|_| RequestHeader::deserialize(&mut prefix).ok());
+        let expected = deployment.get_id();
+        match header.map(|header| header.deployment_id) {
+            Some(actual) if actual != expected => Err(Error::WrongDeployment { expected, actual }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
+        Self::check_deployment(deployment, &bytes)?;
         let layout = Layout::new(deployment.get_catalog(), kind);
         let mut reader = &bytes[..];
         read_wire_version(&mut reader)?;
@@ -96,9 +110,6 @@ impl Request {
         let header = RequestHeader::deserialize(&mut reader)?;
         if header.kind != kind {
             return Err(Error::WrongKind);
-        }
-        if header.deployment_id != deployment.get_id() {
-            return Err(Error::WrongDeployment { expected: deployment.get_id(), actual: header.deployment_id });
         }
         let message_id = compute_message_id(&bytes[..layout.public_share_end]);
         Ok(Self { bytes, header, layout, message_id })

@@ -180,6 +180,8 @@ pub struct PeerStatus {
     pub is_catching_up: bool,
     /// The number of live workers.
     pub worker_count: u32,
+    /// Why the workers cannot store an upload, if they cannot.
+    pub worker_shortage: Option<WorkerShortage>,
     /// The newest version that nearly all workers have in memory.
     pub loaded_version: Option<Version>,
     /// The HPKE key that phones seal to.
@@ -235,6 +237,18 @@ pub struct PeerSummary {
     pub is_paused: bool,
     /// The number of its live workers.
     pub worker_count: u32,
+    /// Why its workers cannot store an upload, if they cannot.
+    pub worker_shortage: Option<WorkerShortage>,
     /// The newest version that nearly all of its workers have in memory.
     pub loaded_version: Option<Version>,
+}
+
+/// Why an operator's workers cannot store `copy_count` copies of an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerShortage {
+    /// Too few are in service.
+    TooFew,
+    /// Too few of those in service have disk space.
+    DisksFull,
 }

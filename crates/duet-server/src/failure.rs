@@ -28,7 +28,8 @@ impl Failure {
 
 impl From<duet_protocol::Error> for Failure {
     fn from(error: duet_protocol::Error) -> Self {
-        Self::new(ErrorCode::Malformed, error.to_string())
+        let is_misdirected = matches!(error, duet_protocol::Error::WrongDeployment { .. });
+        Self::new(if is_misdirected { ErrorCode::WrongDeployment } else { ErrorCode::Malformed }, error.to_string())
     }
 }
 

@@ -15,12 +15,13 @@ mod fixture;
 mod gateway;
 mod monitor;
 mod options;
+mod ownership;
 mod primary;
 mod segment;
 mod worker;
 
 pub use admin::{Admin, ClusterStatus, CoordinatorStatus, MissingVersionError};
-pub use coordinator::run_coordinator;
+pub use coordinator::{bind_coordinator_directory, run_coordinator};
 pub use duet_ledger::{Change, Policy};
 pub use failure::Failure;
 pub use monitor::Monitor;

@@ -1,5 +1,6 @@
 //! Calls to whichever coordinator is an operator's primary.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use duet_transport::{Client, RpcError, Side};
@@ -25,20 +26,27 @@ pub struct PrimaryClient {
     /// The index in `addresses` of the coordinator that last claimed to be the primary.
     primary: watch::Sender<Option<usize>>,
     search_lock: Mutex<()>,
+    /// Why each coordinator did not answer its latest probe, by its index in `addresses`.
+    probe_errors: parking_lot::Mutex<BTreeMap<usize, RpcError>>,
 }
 
 impl PrimaryClient {
     /// Returns a client of the operator `side`, whose coordinators are at `addresses`.
     pub fn new(client: Client, side: Side, addresses: Vec<String>) -> Self {
-        Self { client, side, addresses, primary: watch::Sender::new(None), search_lock: Mutex::new(()) }
+        Self {
+            client,
+            side,
+            addresses,
+            primary: watch::Sender::new(None),
+            search_lock: Mutex::new(()),
+            probe_errors: Default::default(),
+        }
     }
 
     /// Sends `request` once. `call_timeout` includes the search for the primary.
     pub async fn call<M: PrimaryMethod>(&self, request: M, call_timeout: Duration) -> Result<M::Output, RpcError> {
         let deadline = Instant::now() + call_timeout;
-        let index = timeout_at(deadline, self.find_primary())
-            .await
-            .map_err(|_| RpcError::NotSent(format!("no primary among {:?}", self.addresses)))?;
+        let index = timeout_at(deadline, self.find_primary()).await.map_err(|_| self.create_search_error())?;
         let address = &self.addresses[index];
         let mut primary = self.primary.subscribe();
         let result = tokio::select! {
@@ -99,9 +107,7 @@ impl PrimaryClient {
 
     async fn search_coordinators(&self, excluded_index: Option<usize>) -> usize {
         let probe = async |index: usize| {
-            while self.client.call(self.side, &self.addresses[index], WaitForPrimacy {}, PROBE_TIMEOUT).await
-                != Ok(true)
-            {
+            while !self.probe_coordinator(index).await {
                 sleep(RETRY_DELAY).await;
             }
             index
@@ -111,6 +117,22 @@ impl PrimaryClient {
         let Some(index) = probes.next().await else { return std::future::pending().await };
         self.primary.send_replace(Some(index));
         index
+    }
+
+    /// Returns whether the coordinator at `index` is the primary, or becomes it within a second.
+    async fn probe_coordinator(&self, index: usize) -> bool {
+        let result = self.client.call(self.side, &self.addresses[index], WaitForPrimacy {}, PROBE_TIMEOUT).await;
+        let mut errors = self.probe_errors.lock();
+        errors.remove(&index);
+        result.unwrap_or_else(|error| {
+            errors.insert(index, error);
+            false
+        })
+    }
+
+    fn create_search_error(&self) -> RpcError {
+        let causes: String = self.probe_errors.lock().values().map(|error| format!("; {error}")).collect();
+        RpcError::NotSent(format!("no primary among {:?}{causes}", self.addresses))
     }
 }
 

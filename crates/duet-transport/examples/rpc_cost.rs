@@ -12,7 +12,8 @@ use std::{
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_transport::{
-    Client, Method, Role, Router, Side, Tls, bind_listener, generate_authority, issue_credential, serve_rpc,
+    Affiliation, Client, Method, Role, Router, Side, Tls, bind_listener, generate_authority, issue_credential,
+    serve_rpc,
 };
 
 /// glibc's allocator returns each freed message buffer to the kernel, and the page faults double the cost.
@@ -36,7 +37,12 @@ impl Method for Discard {
 async fn main() -> Result<()> {
     let (authority, credential) = (generate_authority("example")?, tempfile::NamedTempFile::new()?);
     fs::write(&credential, issue_credential(&authority, Role::Worker, &[], Duration::from_hours(1))?)?;
-    let tls = Tls::load(credential.path(), &authority.certificate_pem, &generate_authority("peer")?.certificate_pem)?;
+    let tls = Tls::load(
+        credential.path(),
+        &authority.certificate_pem,
+        &generate_authority("peer")?.certificate_pem,
+        Affiliation::new("example", "own")?,
+    )?;
     let listener = bind_listener("127.0.0.1:0".parse()?)?;
     let address = listener.local_addr()?.to_string();
     tokio::spawn(serve_rpc(listener, tls.clone(), Router::new().route(|_: Discard| async { Ok(()) })));

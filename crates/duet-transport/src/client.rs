@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
-use http::{Uri, uri::PathAndQuery};
+use http::{Extensions, HeaderMap, Uri, uri::PathAndQuery};
 use hyper::body::Incoming;
 use tokio::time::{Instant, timeout_at};
-use tonic::{Code, Status, body::Body, client::Grpc};
+use tonic::{Code, Status, body::Body, client::Grpc, metadata::MetadataMap};
 
 use crate::{
     Method, Side, Tls,
@@ -67,7 +67,10 @@ impl Client {
 
         let mut grpc = Grpc::with_origin(Channel(connection), Uri::from_static("https://duet.internal"))
             .max_decoding_message_size(get_size_limit_bytes::<M>());
-        let response = grpc.unary(tonic::Request::new(request), path, BorshCodec::new(Code::Internal));
+        let mut headers = HeaderMap::new();
+        self.pool.tls.get_affiliation().write_headers(&mut headers);
+        let request = tonic::Request::from_parts(MetadataMap::from_headers(headers), Extensions::new(), request);
+        let response = grpc.unary(request, path, BorshCodec::new(Code::Internal));
         match timeout_at(deadline, response).await {
             Ok(Ok(response)) => Ok(response.into_inner()),
             Ok(Err(status)) => Err(match status.code() {

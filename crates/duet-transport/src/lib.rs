@@ -2,9 +2,11 @@
 //!
 //! Each operator runs its own certificate authority ([`generate_authority`]) and gives every node a credential that
 //! names its [`Role`]. An RPC is a type that implements [`Method`]: a [`Client`] sends it, and [`serve_rpc`] passes it
-//! to the handler in a [`Router`] if the caller's certificate is one of [`Method::CALLERS`]. The wire format is unary
-//! gRPC with borsh messages, over mutual TLS 1.3. Phones connect to [`serve_https`] instead.
+//! to the handler in a [`Router`] if the caller's certificate is one of [`Method::CALLERS`] and its [`Affiliation`] fits
+//! the server's. The wire format is unary gRPC with borsh messages, over mutual TLS 1.3. Phones connect to
+//! [`serve_https`] instead.
 
+mod affiliation;
 mod client;
 mod codec;
 mod https;
@@ -17,6 +19,7 @@ mod router;
 mod server;
 mod tls;
 
+pub use affiliation::Affiliation;
 pub use client::{Client, RpcError};
 pub use https::serve_https;
 pub use identity::{Role, Side};

@@ -10,7 +10,7 @@ pub const MAX_BULK_MESSAGE_BYTES: usize = 256 << 20;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
 
 /// Starts the path of every method. The number is the wire version.
-pub(crate) const PATH_PREFIX: &str = "/duet.v1/";
+pub(crate) const PATH_PREFIX: &str = "/duet.v2/";
 
 /// The HTTP/2 window of a stream. It sustains 3 Gbit/s at a round trip of 20 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;

@@ -49,7 +49,7 @@ pub(crate) struct Destination {
 }
 
 pub(crate) struct Pool {
-    tls: Tls,
+    pub(crate) tls: Tls,
     source_address: Option<IpAddr>,
     slots: Mutex<HashMap<Destination, Slot>>,
 }

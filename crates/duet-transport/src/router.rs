@@ -11,7 +11,7 @@ use hyper::body::Incoming;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
-    Method, Role, Side,
+    Affiliation, Method, Role, Side,
     codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED},
     method::{PATH_PREFIX, get_size_limit_bytes},
 };
@@ -85,9 +85,13 @@ impl Router {
     /// Runs the handler of `request`. The body of a request that `caller` may not make is never read.
     pub(crate) async fn dispatch(
         &self,
+        affiliation: &Affiliation,
         caller: (Side, Role),
         request: http::Request<Incoming>,
     ) -> http::Response<Body> {
+        if let Err(error) = affiliation.check_caller(caller.0, request.headers()) {
+            return Status::new(CODE_NOT_HANDLED, error.to_string()).into_http();
+        }
         let path = request.uri().path();
         let cause = match path.strip_prefix(PATH_PREFIX).and_then(|name| self.routes.get(name)) {
             Some(route) if route.callers.contains(&caller) => return (route.handler)(request).await,

@@ -20,19 +20,20 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Role, Side};
+use crate::{Affiliation, Role, Side};
 
 pub(crate) const ALPN_HTTP2: &[u8] = b"h2";
 const ALPN_HTTP1: &[u8] = b"http/1.1";
 /// A handshake reads the credential file again if the last read is older than this.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A node's credential and the two authorities that it trusts.
+/// A node's credential, its affiliation and the two authorities that it trusts.
 ///
 /// New connections use a replaced credential file within a second; established ones continue. An invalid replacement
 /// is logged and ignored.
 #[derive(Clone)]
 pub struct Tls {
+    affiliation: Arc<Affiliation>,
     credential: Arc<CredentialFile>,
     own_client: Arc<ClientConfig>,
     peer_client: Arc<ClientConfig>,
@@ -43,7 +44,12 @@ pub struct Tls {
 impl Tls {
     /// Loads the credential at `credential_path`, which the own authority must have issued. Each authority text may
     /// hold several certificates.
-    pub fn load(credential_path: &Path, own_authority_pem: &str, peer_authority_pem: &str) -> Result<Self> {
+    pub fn load(
+        credential_path: &Path,
+        own_authority_pem: &str,
+        peer_authority_pem: &str,
+        affiliation: Affiliation,
+    ) -> Result<Self> {
         let own_roots = parse_roots(own_authority_pem).context("the own authority's certificate is invalid")?;
         let peer_roots = parse_roots(peer_authority_pem).context("the peer authority's certificate is invalid")?;
         let all_roots = RootCertStore { roots: [own_roots.roots.as_slice(), &peer_roots.roots].concat() };
@@ -51,6 +57,7 @@ impl Tls {
             .with_context(|| format!("cannot load the credential {}", credential_path.display()))?;
         let credential = Arc::new(credential);
         Ok(Self {
+            affiliation: Arc::new(affiliation),
             own_client: build_client_config(own_roots, &credential)?,
             peer_client: build_client_config(peer_roots, &credential)?,
             rpc_server: build_server_config(build_verifier(all_roots)?, &credential, &[ALPN_HTTP2])?,
@@ -66,6 +73,10 @@ impl Tls {
     /// Returns the role in the local credential.
     pub fn get_role(&self) -> Role {
         self.credential.role
+    }
+
+    pub(crate) fn get_affiliation(&self) -> &Arc<Affiliation> {
+        &self.affiliation
     }
 
     pub(crate) fn get_connector(&self, side: Side) -> TlsConnector {

@@ -1,10 +1,12 @@
 //! The redb database. It is read once, when it is opened; after that it is only written.
 
-use std::{collections::BTreeMap, io::ErrorKind, path::Path};
+use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{
+    Builder, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, backends::InMemoryBackend,
+};
 
 use super::record::{self, Corrupt};
 use crate::types::{Encoded, Entry, Identity, LogId, Vote};
@@ -46,11 +48,24 @@ pub(super) fn create(path: &Path, writes: Vec<Write>) -> Result<()> {
 }
 
 pub(super) fn open(path: &Path) -> Result<(Database, Identity, Contents)> {
-    let database = Database::builder()
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(true)
-        .open(path)
-        .map_err(classify_error)?;
+    read_contents(configure_database().open(path).map_err(classify_error)?)
+}
+
+/// Reads a copy in memory, because redb repairs a file that was not closed when it opens it.
+pub(super) fn read(path: &Path) -> Result<Contents> {
+    let (bytes, copy) = (fs::read(path)?, InMemoryBackend::new());
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    Ok(read_contents(configure_database().create_with_backend(copy)?)?.2)
+}
+
+fn configure_database() -> Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder
+}
+
+fn read_contents(database: Database) -> Result<(Database, Identity, Contents)> {
     let transaction = database.begin_read().map_err(classify_error)?;
     let metadata = transaction.open_table(METADATA).map_err(classify_error)?;
     let identity = read_metadata(&metadata, IDENTITY_KEY)?.context(Corrupt("the identity is missing".to_owned()))?;
@@ -104,14 +119,14 @@ fn read_metadata<T: BorshDeserialize>(
     table.get(key).map_err(classify_error)?.map(|record| record::decode(record.value())).transpose()
 }
 
-/// Tells damage to the file from a failure of the environment, such as a missing permission or a full disk.
+/// Tells damage to the file from an older file format, and from a failure of the environment such as a full disk.
 fn classify_error(error: impl Into<redb::Error>) -> anyhow::Error {
     let error = error.into();
     let is_damage = match &error {
         redb::Error::Io(error) => {
             matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
         }
-        redb::Error::Corrupted(_) | redb::Error::TableDoesNotExist(_) | redb::Error::UpgradeRequired(_) => true,
+        redb::Error::Corrupted(_) | redb::Error::TableDoesNotExist(_) => true,
         _ => false,
     };
     if is_damage { Corrupt(error.to_string()).into() } else { error.into() }

@@ -55,6 +55,12 @@ impl Store {
         Ok(Self { identity, log: Log::start(database, contents)?, snapshot })
     }
 
+    /// Returns the snapshot and the log of the store at `path`, and changes no file.
+    pub(crate) fn read(path: &Path) -> Result<(Option<Snapshot>, Vec<Entry>)> {
+        let snapshot = record::read_file(&path.join(SNAPSHOT_FILE))?.map(Snapshot::parse).transpose()?;
+        Ok((snapshot, database::read(&path.join(DATABASE_FILE))?.entries.into_values().collect()))
+    }
+
     pub(crate) fn get_last_log_id(&self) -> Option<LogId> {
         self.log.get_last_log_id().max(self.snapshot.get_meta().last_log_id)
     }
@@ -150,6 +156,21 @@ mod tests {
 
         fs::remove_file(path.join(SNAPSHOT_FILE)).unwrap();
         assert!(Store::open(&path).err().unwrap().is::<Corrupt>());
+    }
+
+    #[tokio::test]
+    async fn database_of_an_older_format_is_not_corrupt() {
+        /// The format version in each of the file's two commit slots.
+        const VERSION_OFFSETS: [usize; 2] = [64, 192];
+
+        let (_directory, path, store) = create_store();
+        store.log.close().await.unwrap();
+        let mut bytes = fs::read(path.join(DATABASE_FILE)).unwrap();
+        VERSION_OFFSETS.into_iter().for_each(|offset| bytes[offset] = 2);
+        fs::write(path.join(DATABASE_FILE), &bytes).unwrap();
+        let error = Store::open(&path).err().unwrap();
+        assert!(matches!(error.downcast_ref(), Some(redb::Error::UpgradeRequired(2))), "{error:#}");
+        assert!(fs::read(path.join(DATABASE_FILE)).unwrap() == bytes);
     }
 
     #[tokio::test]

@@ -39,7 +39,7 @@ impl Snapshot {
         Ok(Self { meta, state_bytes: content.len(), record })
     }
 
-    pub(super) fn get_state(&self) -> &[u8] {
+    pub(crate) fn get_state(&self) -> &[u8] {
         let end = self.record.len() - blake3::OUT_LEN;
         &self.record[end - self.state_bytes..end]
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use duet_consensus::{Options, Replica, ReplicaRole, StateMachine, Status, initialize_group};
-use duet_transport::{Client, Role, Tls, bind_listener, generate_authority, issue_credential, serve_rpc};
+use duet_transport::{Affiliation, Client, Role, Tls, bind_listener, generate_authority, issue_credential, serve_rpc};
 use tempfile::TempDir;
 use tokio::{sync::watch, task::JoinHandle, time::sleep};
 
@@ -78,7 +78,8 @@ impl Group {
         let credential_path = root.path().join("credential.pem");
         let credential = issue_credential(&own, Role::Coordinator, &[], Duration::from_hours(1)).unwrap();
         fs::write(&credential_path, credential).unwrap();
-        let tls = Tls::load(&credential_path, &own.certificate_pem, &peer.certificate_pem).unwrap();
+        let affiliation = Affiliation::new("test", "own").unwrap();
+        let tls = Tls::load(&credential_path, &own.certificate_pem, &peer.certificate_pem, affiliation).unwrap();
 
         let listen_addresses: Vec<_> = (0..member_count).map(|_| watch::Sender::new(None)).collect();
         let (mut proxies, mut options) = (Vec::new(), Vec::new());

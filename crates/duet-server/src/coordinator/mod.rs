@@ -4,9 +4,11 @@ mod cosigning;
 mod gateways;
 mod mismatch;
 mod monitoring;
+mod ownership;
 mod peer;
 mod queries;
 mod quorum;
+mod refusal;
 mod scheduling;
 mod term;
 mod throughput;
@@ -19,6 +21,7 @@ use duet_consensus::{Replica, StateMachine};
 use duet_ledger::{Chain, Command, Ledger, LedgerError, LedgerSnapshot, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
+pub use ownership::bind_coordinator_directory;
 use quorum::wait_for_term_end;
 use term::PrimaryState;
 use tokio::sync::watch;
@@ -40,6 +43,7 @@ pub async fn run_coordinator(
         secret.derive_public_keys() == deployment.get_profile(party).keys,
         "the operator secret does not belong to the profile of the {party:?}"
     );
+    bind_coordinator_directory(&data_directory, &deployment, party, &policy, &secret)?;
     let listener = bind_listener(listen)?;
     let deployment = Arc::new(deployment);
     let client = Client::new(tls.clone(), source_address);

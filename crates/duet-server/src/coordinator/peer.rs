@@ -10,6 +10,7 @@ use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash
 use tokio::time::{Instant, timeout};
 
 use super::mismatch::MismatchDetector;
+use super::refusal::find_worker_shortage;
 use super::term::{PrimaryState, wait_for_signal};
 use crate::api::{ExchangeStatus, PeerStatus, PeerSummary};
 
@@ -38,8 +39,8 @@ impl PeerState {
     }
 
     pub(super) fn get_summary(&self) -> Option<PeerSummary> {
-        let &PeerStatus { is_paused, worker_count, loaded_version, .. } = self.get_status()?;
-        Some(PeerSummary { is_paused, worker_count, loaded_version })
+        let &PeerStatus { is_paused, worker_count, worker_shortage, loaded_version, .. } = self.get_status()?;
+        Some(PeerSummary { is_paused, worker_count, worker_shortage, loaded_version })
     }
 }
 
@@ -134,6 +135,7 @@ impl PrimaryState {
             is_paused: self.coordinator.read_ledger(|ledger| ledger.get_settings().is_paused),
             is_catching_up: scheduler.is_catching_up(),
             worker_count: scheduler.count_workers() as u32,
+            worker_shortage: find_worker_shortage(&scheduler.list_workers(), self.coordinator.policy.copy_count),
             loaded_version: scheduler.get_loaded_version(),
             sealing_key,
             attestation: self.stored_version.lock().as_ref().map(|stored| stored.attestation.clone()),

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
-use duet_control::Scheduler;
 use duet_ledger::Command;
 use duet_protocol::{Digest, Payload, Secret, SignedVersion, encode_list};
 
+use super::refusal::find_refusal;
 use super::term::PrimaryState;
 use crate::api::{
     Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetVersion, LedgerStatus, ReadList,
@@ -56,10 +56,10 @@ impl PrimaryState {
 
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
         let scheduler = self.scheduler.lock();
-        let refusal = self.find_refusal(&scheduler);
+        let outage = self.find_peer_outage();
         let peer = self.peer.lock().get_summary();
         let throughput = self.throughput.lock();
-        self.coordinator.read_ledger(|ledger| {
+        let mut status = self.coordinator.read_ledger(|ledger| {
             let (chain, settings) = (ledger.get_chain(), ledger.get_settings());
             let latest_record = chain.get_latest_version().map(|version| &version.record);
             LedgerStatus {
@@ -72,29 +72,18 @@ impl PrimaryState {
                 round_size: self.coordinator.policy.round_size,
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: settings.is_paused,
-                refusal,
+                refusal: None,
                 sealing_key_id: settings.sealing_key_id,
                 progress: scheduler.get_progress(chain),
                 workers: scheduler.list_workers(),
                 draining_addresses: settings.draining_addresses.iter().cloned().collect(),
                 peer,
             }
-        })
-    }
-
-    /// Returns why no upload can be acked now. The status that the workers have is not enough: it omits an outage at
-    /// the start of a term, and the causes that each worker finds for itself.
-    fn find_refusal(&self, scheduler: &Scheduler) -> Option<String> {
-        let broadcast_refusal = scheduler.get_status().and_then(|status| status.refusal.as_ref());
-        let has_model = self.coordinator.read_ledger(|ledger| ledger.get_chain().get_latest_version().is_some());
-        let has_too_few_workers = scheduler.count_workers() < self.coordinator.policy.copy_count;
-        let reason = broadcast_refusal
-            .map(|(_, reason)| reason.as_str())
-            .or_else(|| self.find_peer_outage())
-            .or(has_too_few_workers.then_some("this operator has fewer workers than copy_count"))
-            .or((!has_model).then_some("version 0 is not yet published"))
-            .or_else(|| scheduler.are_disks_full().then_some("an operator's disks are full"));
-        reason.map(String::from)
+        });
+        let broadcast = scheduler.get_status().and_then(|status| status.refusal.as_ref());
+        let hidden_cause = outage.or(broadcast.map(|(_, reason)| reason.as_str()));
+        status.refusal = find_refusal(&status, hidden_cause, self.coordinator.policy.copy_count).map(String::from);
+        status
     }
 
     /// After a recovery or a restore of every disk the ledger is behind, and must not claim that a version is absent.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use duet_protocol::http::ErrorCode;
+use duet_protocol::{Deployment, Request};
 use futures::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
@@ -21,6 +22,8 @@ const ADMISSION_BYTES: usize = BUDGET_BYTES / 4;
 const GROWTH_FACTOR: usize = 4;
 /// The memory for the lists that clients have yet to read: 20 lists of 200,000 uploads.
 const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
+/// No deployment has longer requests. A shorter body that is too long here may be valid elsewhere, which its header shows.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// An upload takes 15 s at 100 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,11 +56,12 @@ impl AdmissionControl {
     /// still read to its end, because a phone that is cut off cannot tell a refusal from a lost ack.
     pub(super) async fn read_body(
         &self,
+        deployment: &Deployment,
         body: Body,
         max_bytes: usize,
     ) -> Result<(Bytes, SemaphorePermit<'_>), Failure> {
         let create_size_failure = || Failure::new(ErrorCode::TooLarge, format!("the body exceeds {max_bytes} bytes"));
-        if body.size_hint().lower() > max_bytes as u64 {
+        if body.size_hint().lower() > MAX_REQUEST_BYTES as u64 {
             return Err(create_size_failure());
         }
         let is_admitted = self.budget.available_permits() >= ADMISSION_BYTES;
@@ -74,6 +78,8 @@ impl AdmissionControl {
                 .map_err(|_| Failure::new(ErrorCode::SlowRequest, format!("the body ended after {length} bytes")))?;
             length += chunk.len();
             if length > max_bytes {
+                let (bytes, _) = buffer.ok_or_else(create_overload_failure)?;
+                Request::check_deployment(deployment, &[&bytes, &chunk[..]].concat())?;
                 return Err(create_size_failure());
             }
             buffer = buffer.and_then(|(mut bytes, mut permit): (Vec<u8>, _)| {
@@ -121,9 +127,12 @@ mod tests {
     use std::convert::Infallible;
     use std::pin::pin;
 
+    use duet_protocol::http::Outcome;
+    use duet_protocol::{Party, RequestKind};
     use futures::{Stream, stream};
 
     use super::*;
+    use crate::fixture::{create_deployment, create_upload};
 
     const MAX_BYTES: usize = 1000;
 
@@ -133,19 +142,44 @@ mod tests {
 
     #[tokio::test]
     async fn a_body_holds_its_permits_and_may_not_exceed_max_bytes() {
-        let admission = AdmissionControl::default();
-        let read = |length| admission.read_body(Body::from_stream(create_chunks(length)), MAX_BYTES);
+        let (admission, deployment) = (AdmissionControl::default(), create_deployment());
+        let read = |length| admission.read_body(&deployment, Body::from_stream(create_chunks(length)), MAX_BYTES);
         assert_eq!(read(MAX_BYTES + 1).await.unwrap_err().code, ErrorCode::TooLarge);
         let (bytes, _permit) = read(MAX_BYTES).await.unwrap();
         assert_eq!(bytes, Vec::from_iter((0..MAX_BYTES).map(|index| index as u8)));
         assert_eq!(admission.budget.available_permits(), BUDGET_BYTES - MAX_BYTES);
     }
 
+    #[tokio::test]
+    async fn a_request_for_another_deployment_is_refused_whatever_its_length() {
+        let (admission, deployment) = (AdmissionControl::default(), create_deployment());
+        let max_bytes = Request::get_length(deployment.get_catalog(), RequestKind::Upload);
+        for catalog_rows in [16, 1025, duet_dpf::MAX_CATALOG_ROWS] {
+            let [leader, helper] = [Party::Leader, Party::Helper].map(|party| {
+                let mut profile = deployment.get_profile(party).clone();
+                profile.parameters.catalog_rows = catalog_rows;
+                profile
+            });
+            let upload = create_upload(&Deployment::new(leader, helper).unwrap(), 0);
+            let body = admission.read_body(&deployment, upload.as_bytes().clone().into(), max_bytes).await;
+            let result = body.and_then(|(bytes, _)| Ok(Request::decode(&deployment, RequestKind::Upload, bytes)?));
+            let code = result.err().unwrap().code;
+            assert_eq!(
+                (code, code.get_outcome()),
+                (ErrorCode::WrongDeployment, Outcome::Refused),
+                "{catalog_rows} rows"
+            );
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_stalled_body_holds_a_small_buffer_until_it_times_out() {
-        let admission = AdmissionControl::default();
-        let mut read =
-            pin!(admission.read_body(Body::from_stream(create_chunks(1).chain(stream::pending())), MAX_BYTES));
+        let (admission, deployment) = (AdmissionControl::default(), create_deployment());
+        let mut read = pin!(admission.read_body(
+            &deployment,
+            Body::from_stream(create_chunks(1).chain(stream::pending())),
+            MAX_BYTES
+        ));
         assert!(futures::poll!(&mut read).is_pending());
         assert_eq!(admission.budget.available_permits(), BUDGET_BYTES - GROWTH_FACTOR);
         assert_eq!(read.await.unwrap_err().code, ErrorCode::SlowRequest);
@@ -162,7 +196,7 @@ mod tests {
             chunk
         });
         assert_eq!(
-            admission.read_body(Body::from_stream(chunks), MAX_BYTES).await.unwrap_err().code,
+            admission.read_body(&create_deployment(), Body::from_stream(chunks), MAX_BYTES).await.unwrap_err().code,
             ErrorCode::Overloaded
         );
         assert_eq!(start_time.elapsed(), 3 * delay);

@@ -94,7 +94,7 @@ async fn post_request(
 ) -> Result<Vec<u8>, Failure> {
     let result = async {
         let max_bytes = Request::get_length(api.identity.deployment.get_catalog(), kind);
-        let (bytes, _memory) = api.admission.read_body(body, max_bytes).await?;
+        let (bytes, _memory) = api.admission.read_body(&api.identity.deployment, body, max_bytes).await?;
         let start_time = Instant::now();
         let token = get_bearer_token(&headers)?;
         let request = Request::decode(&api.identity.deployment, kind, bytes)?;

@@ -61,6 +61,7 @@ const MAX_PHONE_CONNECTIONS: usize = 16_384;
 /// Runs a worker until a listener fails.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
+    crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let info = WorkerInfo { address, url: options.url, zone: options.zone };
     let limits = DiskLimits {

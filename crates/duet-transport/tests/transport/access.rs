@@ -2,9 +2,11 @@
 
 use std::fs;
 
-use duet_transport::{Client, Method, Role, RpcError, Side, Tls, generate_authority, issue_credential, serve_rpc};
+use duet_transport::{
+    Affiliation, Client, Method, Role, RpcError, Side, Tls, generate_authority, issue_credential, serve_rpc,
+};
 
-use crate::fixture::{Echo, Operators, TIMEOUT, VALIDITY, bind_loopback, build_echo_router};
+use crate::fixture::{Echo, Operators, TIMEOUT, VALIDITY, bind_loopback, build_echo_router, create_affiliation};
 
 #[tokio::test]
 async fn only_listed_callers_reach_the_handler() {
@@ -44,6 +46,23 @@ async fn caller_from_a_third_authority_is_disconnected() {
     assert!(client.call(Side::Peer, &address, Echo(vec![]), TIMEOUT).await.is_err());
 }
 
+#[tokio::test]
+async fn caller_of_another_deployment_or_party_is_refused() {
+    let operators = Operators::generate();
+    let (address, _server) = operators.start_server(build_echo_router());
+    let both_deployments = r#"the caller is in "second" and the server in "first""#;
+    for (side, role, deployment_id, party, expected) in [
+        (Side::Own, Role::Worker, "second", "leader", both_deployments),
+        (Side::Peer, Role::Coordinator, "second", "helper", both_deployments),
+        (Side::Own, Role::Worker, "first", "helper", "wrong party"),
+        (Side::Peer, Role::Coordinator, "first", "leader", "wrong party"),
+    ] {
+        let tls = operators.load_tls_as(side, role, Affiliation::new(deployment_id, party).unwrap());
+        let result = Client::new(tls, None).call(side, &address, Echo(vec![]), TIMEOUT).await;
+        assert!(matches!(&result, Err(RpcError::NotSent(cause)) if cause.contains(expected)), "{result:?}");
+    }
+}
+
 #[test]
 fn extra_hosts_cannot_grant_a_role() {
     let authority = generate_authority("operator").unwrap();
@@ -66,7 +85,14 @@ fn invalid_credential_is_an_error_that_names_the_cause() {
         (String::new(), "no valid PEM private key"),
     ] {
         fs::write(&path, pem).unwrap();
-        let error = Tls::load(&path, &operators.own.certificate_pem, &operators.peer.certificate_pem).err().unwrap();
+        let error = Tls::load(
+            &path,
+            &operators.own.certificate_pem,
+            &operators.peer.certificate_pem,
+            create_affiliation(Side::Own),
+        )
+        .err()
+        .unwrap();
         assert!(format!("{error:#}").contains(expected), "{error:#}");
     }
 }

@@ -4,7 +4,8 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_transport::{
-    Authority, Client, Method, Role, Router, Side, Tls, bind_listener, generate_authority, issue_credential, serve_rpc,
+    Affiliation, Authority, Client, Method, Role, Router, Side, Tls, bind_listener, generate_authority,
+    issue_credential, serve_rpc,
 };
 use tempfile::TempDir;
 use tokio::{net::TcpListener, task::JoinHandle};
@@ -57,10 +58,14 @@ impl Operators {
     }
 
     pub fn load_tls(&self, side: Side, role: Role) -> Tls {
+        self.load_tls_as(side, role, create_affiliation(side))
+    }
+
+    pub fn load_tls_as(&self, side: Side, role: Role, affiliation: Affiliation) -> Tls {
         let (own, peer) = if side == Side::Own { (&self.own, &self.peer) } else { (&self.peer, &self.own) };
         let path = self.get_credential_path(side, role);
         fs::write(&path, issue_credential(own, role, &["127.0.0.1".to_owned()], VALIDITY).unwrap()).unwrap();
-        Tls::load(&path, &own.certificate_pem, &peer.certificate_pem).unwrap()
+        Tls::load(&path, &own.certificate_pem, &peer.certificate_pem, affiliation).unwrap()
     }
 
     pub fn create_client(&self, side: Side, role: Role) -> Client {
@@ -72,6 +77,10 @@ impl Operators {
         let (listener, address) = bind_loopback();
         (address, tokio::spawn(serve_rpc(listener, self.load_tls(Side::Own, Role::Worker), router)))
     }
+}
+
+pub fn create_affiliation(side: Side) -> Affiliation {
+    Affiliation::new("first", if side == Side::Own { "leader" } else { "helper" }).unwrap()
 }
 
 pub fn bind_loopback() -> (TcpListener, String) {

@@ -27,7 +27,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { node, initialize }: Arguments) -> Result<()> {
     if initialize {
-        duet_consensus::initialize_group(&node.identity.get_replica_options()?)?;
+        duet_consensus::initialize_group(&node.identity.bind_replica_directory()?)?;
         println!("Initialized {}. Start the coordinator without --initialize.", node.identity.data_dir.display());
         return Ok(());
     }

@@ -28,10 +28,10 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { identity, timeout_seconds }: Arguments) -> Result<()> {
-    let (operator, replica_options) = (identity.config.open()?, identity.get_replica_options()?);
+    let operator = identity.config.open()?;
     runtime::block_on(check_peer_ledger(&operator, Duration::from_secs(timeout_seconds.into())))
         .context("recovery discards this operator's remaining replicas, so it needs the other operator's ledger")?;
-    duet_consensus::recreate_group(&replica_options)?;
+    duet_consensus::recreate_group(&identity.bind_replica_directory()?)?;
     println!("Start this coordinator and the others. They copy the ledger from the other operator.");
     Ok(())
 }

@@ -29,12 +29,17 @@ pub struct IdentityArguments {
 }
 
 impl IdentityArguments {
-    /// Returns a coordinator's directory and its Raft group.
-    pub fn get_replica_options(&self) -> Result<duet_consensus::Options> {
+    /// Binds the directory to this coordinator, and returns it with the coordinator's Raft group.
+    pub fn bind_replica_directory(&self) -> Result<duet_consensus::Options> {
+        let operator = self.config.open()?;
+        let (config, deployment) = (operator.get_config(), operator.load_deployment()?);
+        let (policy, secret) =
+            (config.policy.build_policy(deployment.get_parameters()), operator.load_secret(&deployment)?);
+        duet_server::bind_coordinator_directory(&self.data_dir, &deployment, config.party, &policy, &secret)?;
         Ok(duet_consensus::Options {
             directory: self.data_dir.clone(),
             address: self.address.clone(),
-            addresses: self.config.open()?.get_config().coordinators.clone(),
+            addresses: config.coordinators.clone(),
         })
     }
 }

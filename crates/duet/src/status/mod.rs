@@ -6,7 +6,7 @@ mod text;
 use duet_config::get_party_name;
 use duet_control::WorkerStatus;
 use duet_protocol::{Party, Version};
-use duet_server::api::{LedgerStatus, PeerSummary};
+use duet_server::api::{LedgerStatus, PeerSummary, WorkerShortage};
 use duet_server::{ClusterStatus, CoordinatorStatus};
 
 /// What an administrator reads about one operator.
@@ -78,7 +78,11 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
 }
 
 fn describe_peer(peer: &PeerSummary) -> String {
-    let state = if peer.is_paused { "paused" } else { "reachable" };
+    let state = match peer.worker_shortage {
+        _ if peer.is_paused => "paused",
+        Some(WorkerShortage::DisksFull) => "disks full",
+        Some(WorkerShortage::TooFew) | None => "reachable",
+    };
     format!("{state}, {} workers, version {}", peer.worker_count, describe_version(peer.loaded_version))
 }
 

@@ -4,6 +4,7 @@ mod compatibility;
 mod local;
 mod maintenance;
 mod model;
+mod ownership;
 mod setup;
 mod standalone;
 mod status;

@@ -94,18 +94,20 @@ async fn malformed_requests_are_rejected() {
     request.write(&[format!("{:x}\r\n", length + 1).as_bytes(), bytes, b"0\r\n0\r\n\r\n"].concat()).await;
     assert_eq!(request.read_problem().await.code, ErrorCode::TooLarge);
 
-    let causes = [
-        (0, "wire version"),
-        (1, "kind"),
-        (2, "deployment"),
-        (200, "signature"),
-        (length - 65, "signature"),
-        (length - 1, "signature"),
-    ];
+    let causes =
+        [(0, "wire version"), (1, "kind"), (200, "signature"), (length - 65, "signature"), (length - 1, "signature")];
     for (offset, expected_text) in causes {
         let mut altered = bytes.to_vec();
         altered[offset] ^= 1;
         assert_problem(&post(UPLOAD_PATH, &altered).await, ErrorCode::Malformed, expected_text);
+    }
+    let mut misdirected = bytes.to_vec();
+    misdirected[2] ^= 1;
+    for body in [&misdirected[..length / 2], &misdirected, &[&misdirected, &[0][..]].concat()] {
+        let request = RawRequest::start_post(&cluster, UPLOAD_PATH, &device.token, body.len() as _);
+        let mut request = request.await;
+        request.write(body).await;
+        assert_problem(&request.read_problem().await, ErrorCode::WrongDeployment, &deployment.get_id().to_string());
     }
     let fetch_length = Request::get_length(deployment.get_catalog(), RequestKind::Fetch);
     assert_problem(&post(FETCH_PATH, &bytes[..fetch_length]).await, ErrorCode::Malformed, "kind");

@@ -36,7 +36,13 @@ impl MockCluster {
         let credential = issue_credential(&authority, Role::Worker, &[], Duration::from_hours(1)).unwrap();
         let credential_file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&credential_file, credential).unwrap();
-        let tls = Tls::load(credential_file.path(), &authority.certificate_pem, &authority.certificate_pem).unwrap();
+        let tls = Tls::load(
+            credential_file.path(),
+            &authority.certificate_pem,
+            &authority.certificate_pem,
+            duet_transport::Affiliation::new("mock", "leader").unwrap(),
+        )
+        .unwrap();
 
         let bind = |_| bind_listener(([127, 0, 0, 1], 0).into()).unwrap().into_std().unwrap();
         let listeners: Vec<_> = (0..worker_count).map(bind).collect();

@@ -1,0 +1,73 @@
+//! Binds a data directory to one deployment, party and role.
+//!
+//! The binding is an empty file named `owner-v1-PARTY-ROLE-DEPLOYMENT`. It has no content that a crash could truncate
+//! or a disk could damage. A directory without one is bound only if what it holds is this node's.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use duet_protocol::{Deployment, Party};
+
+/// Starts the name of the file, in every format version.
+const MARKER_PREFIX: &str = "owner-";
+const FORMAT_VERSION: &str = "v1";
+/// Starts the name of a worker's directory of blobs, which ends with the deployment ID.
+const BLOBS_PREFIX: &str = "blobs-";
+
+/// Binds `directory` to a worker of `party`, or fails and changes nothing.
+///
+/// Both parties store the same blobs, so a directory that is not yet bound can show only its deployment.
+pub(crate) fn bind_worker_directory(directory: &Path, deployment: &Deployment, party: Party) -> Result<()> {
+    bind_directory(directory, deployment, party, "worker", || {
+        ensure!(!duet_consensus::is_initialized(directory), "it holds a coordinator's ledger");
+        Ok(())
+    })
+}
+
+/// Binds `directory` to a node, or fails and changes nothing. `verify_contents` judges a directory that is not yet bound.
+pub(crate) fn bind_directory(
+    directory: &Path,
+    deployment: &Deployment,
+    party: Party,
+    role: &str,
+    verify_contents: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let (deployment_id, party) = (deployment.get_id().to_string(), format!("{party:?}").to_lowercase());
+    let own_marker = format!("{MARKER_PREFIX}{FORMAT_VERSION}-{party}-{role}-{deployment_id}");
+    let bind = || {
+        let names = list_names(directory)?;
+        if let Some(marker) = names.iter().find(|name| name.starts_with(MARKER_PREFIX) && **name != own_marker) {
+            match marker.split('-').collect::<Vec<_>>()[1..] {
+                [FORMAT_VERSION, party, role, id] => bail!("it belongs to a {party} {role} of deployment {id}"),
+                _ => bail!("the file {marker} has an unknown format, expected {FORMAT_VERSION}"),
+            }
+        }
+        if !names.contains(&own_marker) {
+            check_blob_directories(&names, &deployment_id)?;
+            verify_contents()?;
+            fs::create_dir_all(directory)?;
+            File::create(directory.join(&own_marker))?.sync_all()?;
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(())
+    };
+    bind().with_context(|| {
+        format!("a {party} {role} of deployment {deployment_id} cannot use the directory {}", directory.display())
+    })
+}
+
+/// Up to version 0.2.2 a worker left the blobs of earlier deployments beside its own.
+fn check_blob_directories(names: &[String], deployment_id: &str) -> Result<()> {
+    let ids: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(BLOBS_PREFIX)?.rsplit('-').next()).collect();
+    ensure!(ids.is_empty() || ids.contains(&deployment_id), "it belongs to a worker of deployment {}", ids.join(", "));
+    Ok(())
+}
+
+fn list_names(directory: &Path) -> io::Result<Vec<String>> {
+    if !directory.try_exists()? {
+        return Ok(Vec::new());
+    }
+    fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
