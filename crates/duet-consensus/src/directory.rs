@@ -38,7 +38,7 @@ const MAX_STORES_SET_ASIDE: usize = 3;
 /// Run it once on every member, or on at least a majority; the others then join as new members. It fails if the
 /// directory already holds a store.
 pub fn initialize_group(options: &Options) -> Result<()> {
-    let directory = Directory::lock(options)?;
+    let directory = DataDirectory::lock(options)?;
     ensure!(!is_initialized(&directory.path), "{} is already initialized", directory.path.display());
     let get_node_id = |index| index as NodeId + 1;
     let voters = (0..directory.slot.count).map(|index| (get_node_id(index), index)).collect();
@@ -50,7 +50,7 @@ pub fn initialize_group(options: &Options) -> Result<()> {
 /// Run it on one stopped member. Once that member runs and reaches a majority of the addresses, it creates the group.
 /// The other members then set their stores aside and join, with no restart.
 pub fn recreate_group(options: &Options) -> Result<()> {
-    let directory = Directory::lock(options)?;
+    let directory = DataDirectory::lock(options)?;
     // The old store is often unreadable, and its term is only one of three lower bounds for the new group's.
     let old_term = Store::open(&directory.get_store_path()).map_or(0, |store| store.log.get_term());
     let group = GroupId { first_term: (old_term + 1).max(get_unix_time().as_secs()), nonce: rand::random() };
@@ -67,13 +67,13 @@ pub(crate) enum Disk {
 }
 
 /// A directory that this process has locked.
-pub(crate) struct Directory {
+pub(crate) struct DataDirectory {
     path: PathBuf,
     slot: Slot,
     _lock: File,
 }
 
-impl Directory {
+impl DataDirectory {
     pub(crate) fn lock(options: &Options) -> Result<Self> {
         let slot = options.get_slot()?;
         let path = std::path::absolute(&options.directory)?;
@@ -206,7 +206,7 @@ mod tests {
         for name in ["superseded-9", "corrupt-10", "superseded-11", "corrupt-12", "corrupt-backup", STORE_DIRECTORY] {
             fs::create_dir(root.path().join(name)).unwrap();
         }
-        Directory::lock(&options).unwrap().supersede_store().unwrap();
+        DataDirectory::lock(&options).unwrap().supersede_store().unwrap();
         let get_name = |entry: io::Result<fs::DirEntry>| entry.unwrap().file_name().into_string().unwrap();
         let mut names: Vec<_> = fs::read_dir(root.path()).unwrap().map(get_name).collect();
         names.sort();

@@ -32,4 +32,4 @@ pub use directory::{initialize_group, recreate_group};
 pub use inspection::{StoredState, is_initialized, read_stored_state};
 pub use options::Options;
 pub use replica::{Error, MAX_COMMAND_BYTES, Replica};
-pub use status::{MemberStatus, Problem, ReplicaRole, Status};
+pub use status::{MemberStatus, Problem, ReplicaRole, ReplicaStatus};

@@ -13,9 +13,9 @@ use parking_lot::RwLock;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::{
-    Options, StateMachine, Status,
+    Options, ReplicaStatus, StateMachine,
     application::Application,
-    directory::{Directory, Disk},
+    directory::{DataDirectory, Disk},
     member::Member,
     node::{Node, Phase},
     report::Reports,
@@ -86,7 +86,7 @@ impl<S: StateMachine> Replica<S> {
     ) -> anyhow::Result<(Self, Router)> {
         let (slot, addresses) = (options.get_slot()?, options.addresses.as_slice().into());
         let (directory, disk) = spawn_blocking(move || {
-            let directory = Directory::lock(&options)?;
+            let directory = DataDirectory::lock(&options)?;
             directory.load().map(|disk| (Arc::new(directory), disk))
         })
         .await??;
@@ -179,7 +179,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns this replica's view of the group, without any I/O.
-    pub fn get_status(&self) -> Status {
+    pub fn get_status(&self) -> ReplicaStatus {
         build_status(&self.node)
     }
 

@@ -12,7 +12,7 @@ use crate::{
 
 /// One replica's view of itself and its group.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Status {
+pub struct ReplicaStatus {
     /// The replica's function in the group.
     pub role: ReplicaRole,
     /// The ID on the replica's disk, if it has one.
@@ -80,7 +80,7 @@ pub enum Problem {
     Electing,
 }
 
-pub(crate) fn build_status(node: &Node) -> Status {
+pub(crate) fn build_status(node: &Node) -> ReplicaStatus {
     let phase = node.get_phase();
     let metrics = node.get_member().map(|member| member.get_metrics());
     let role = match (&phase, metrics.as_ref().map(|metrics| metrics.state)) {
@@ -115,7 +115,7 @@ pub(crate) fn build_status(node: &Node) -> Status {
             Problem::Electing
         }
     });
-    Status {
+    ReplicaStatus {
         role,
         node_id: phase.get_store().map(|store| store.identity.node_id),
         term: phase.get_store().map_or(0, |store| store.log.get_term()),

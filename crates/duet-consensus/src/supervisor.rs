@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     application::Application,
-    directory::Directory,
+    directory::DataDirectory,
     member::Member,
     membership::reconcile_membership,
     monitor::run_monitor,
@@ -37,7 +37,7 @@ const RANDOM_NODE_IDS: std::ops::Range<NodeId> = 256..1 << 53;
 
 pub(crate) struct Supervisor {
     pub(crate) node: Arc<Node>,
-    pub(crate) directory: Arc<Directory>,
+    pub(crate) directory: Arc<DataDirectory>,
     pub(crate) application: Arc<dyn Application>,
     /// The serialized state before the first command.
     pub(crate) initial_state: Vec<u8>,

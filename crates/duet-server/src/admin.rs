@@ -40,7 +40,7 @@ pub struct CoordinatorStatus {
     /// Its `host:port`.
     pub address: String,
     /// Its view of the Raft group, if it answered.
-    pub replica: Option<duet_consensus::Status>,
+    pub replica: Option<duet_consensus::ReplicaStatus>,
     /// Why it did not answer.
     pub error: Option<String>,
 }

@@ -69,7 +69,7 @@ define_methods! {
     /// Answers `true` as soon as this coordinator is the primary, or `false` after a second.
     Coordinator WaitForPrimacy {} -> bool, callers: [WORKER, COORDINATOR, ADMIN, PEER_COORDINATOR];
     /// Returns this coordinator's view of its Raft group.
-    Coordinator GetReplicaStatus {} -> duet_consensus::Status, callers: [WORKER, COORDINATOR, ADMIN];
+    Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
 
     /// Starts a worker's session.
     Primary Register { registration: Registration } -> (Admission, WorkerSecrets), callers: [WORKER];

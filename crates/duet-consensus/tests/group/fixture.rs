@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use duet_consensus::{Options, Replica, ReplicaRole, StateMachine, Status, initialize_group};
+use duet_consensus::{Options, Replica, ReplicaRole, ReplicaStatus, StateMachine, initialize_group};
 use duet_transport::{Affiliation, Client, Role, Tls, bind_listener, generate_authority, issue_credential, serve_rpc};
 use tempfile::TempDir;
 use tokio::{sync::watch, task::JoinHandle, time::sleep};
@@ -180,7 +180,7 @@ impl Group {
         &self.processes[index].as_ref().unwrap().replica
     }
 
-    pub fn get_status(&self, index: usize) -> Status {
+    pub fn get_status(&self, index: usize) -> ReplicaStatus {
         self.get_replica(index).get_status()
     }
 
