@@ -1,7 +1,7 @@
 //! Durable replacement of small files, and the permission check on private ones.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
@@ -11,8 +11,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::private_file::write_private_file;
+
 const PUBLIC_MODE: u32 = 0o644;
-const PRIVATE_MODE: u32 = 0o600;
 const SECRET_FILE_VERSION: u32 = 1;
 
 /// Reads a text file. An error names `path`.
@@ -31,11 +32,18 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub(crate) fn write_public(path: &Path, text: &str) -> Result<()> {
-    replace_file(path, text, PUBLIC_MODE)
+    write_durably(path, |directory, path| {
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().set_permissions(Permissions::from_mode(PUBLIC_MODE))?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(())
+    })
 }
 
 pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
-    replace_file(path, text, PRIVATE_MODE)
+    write_durably(path, |directory, path| write_private_file(directory, path, text))
 }
 
 pub(crate) fn read_private(path: &Path) -> Result<String> {
@@ -89,16 +97,13 @@ pub fn check_format_version(actual: u32, expected: u32) -> Result<()> {
     Ok(())
 }
 
-fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+/// Creates the directory of `path`, calls `write_file(directory, path)`, and syncs the directory.
+fn write_durably(path: &Path, write_file: impl FnOnce(&Path, &Path) -> io::Result<()>) -> Result<()> {
     let replace = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no file name")?;
         fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
+        write_file(directory, &path)?;
         Ok(File::open(directory)?.sync_all()?)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))

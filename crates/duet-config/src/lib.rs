@@ -10,6 +10,7 @@ pub mod files;
 mod operator;
 mod party;
 mod policy;
+mod private_file;
 mod token_issuer;
 
 pub use config::{

@@ -8,9 +8,11 @@ mod node;
 mod options;
 mod process;
 mod setup;
+mod temporary;
 mod usage;
 
 pub use cluster::LocalCluster;
 pub use node::{Endpoint, Node, NodeId, NodeRole};
 pub use options::LocalOptions;
+pub use temporary::TemporaryDirectory;
 pub use usage::{NodeUsage, Usage};

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -9,12 +10,6 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::usage::{read_cpu_seconds, read_peak_rss_bytes};
 use crate::{NodeId, NodeRole, Usage};
-
-/// Waits for the end of its standard input, then kills its process group.
-///
-/// The kernel closes that pipe however the launcher ends. It also sends SIGHUP to an orphaned group with a paused
-/// member, which the watchdog must survive.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read -r line; kill -s KILL 0";
 
 /// The running nodes. They share a process group with a watchdog, which kills them when this process ends.
 pub(crate) struct ProcessGroup {
@@ -30,14 +25,7 @@ pub(crate) struct ProcessGroup {
 
 impl ProcessGroup {
     pub(crate) fn new() -> Result<Self> {
-        let watchdog = Command::new("/bin/sh")
-            .args(["-c", WATCHDOG_SCRIPT, "duet-watchdog"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()
-            .context("cannot start the watchdog, which needs /bin/sh")?;
+        let watchdog = spawn_watchdog("kill -s KILL 0", &[])?;
         let (children, allowed_exits) = Default::default();
         Ok(Self { watchdog, children, exits: Vec::new(), allowed_exits, usage: Usage::default() })
     }
@@ -133,6 +121,22 @@ impl Drop for ProcessGroup {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
+}
+
+/// Starts a shell, in a new process group, that runs `script` with `arguments` at the end of its standard input.
+///
+/// The kernel closes that pipe however the launcher ends. It also sends SIGHUP to an orphaned group with a paused
+/// member, which the watchdog must survive.
+pub(crate) fn spawn_watchdog(script: &str, arguments: &[&Path]) -> Result<Child> {
+    Command::new("/bin/sh")
+        .args(["-c", &format!("trap '' HUP INT TERM; read -r line; {script}"), "duet-watchdog"])
+        .args(arguments)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .process_group(0)
+        .spawn()
+        .context("cannot start the watchdog, which needs /bin/sh")
 }
 
 /// Returns whether the process has ended or changed as in `options`. It stays a zombie, so its CPU time can be read.

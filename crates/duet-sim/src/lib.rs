@@ -4,6 +4,9 @@
 //! [`simulate`] does all of that for a [`Scenario`] on a local cluster. Against an existing cluster, [`run_load`] runs
 //! one [`Shard`] of the phones on each machine, and [`check_records`] checks all their records together.
 
+#[macro_use]
+extern crate duet_console;
+
 mod check;
 mod checksum;
 mod disk;

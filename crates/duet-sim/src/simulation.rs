@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use duet_config::{PARTIES, TokenIssuer};
-use duet_local::{LocalCluster, LocalOptions};
+use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
 use duet_protocol::{Parameters, Round, Version};
-use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::Disks;
@@ -52,8 +51,10 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
     let _ = fs::remove_file(output_directory.join(Report::FILE_NAME));
     let parent_directory = options.data_directory.clone().unwrap_or_else(std::env::temp_dir);
     create_directory(&parent_directory)?;
-    let mut directory = TempDir::with_prefix_in("duet-cluster-", parent_directory)?;
-    directory.disable_cleanup(options.data_directory.is_some());
+    let mut directory = TemporaryDirectory::create_in(&parent_directory)?;
+    if options.data_directory.is_some() {
+        directory.keep()?;
+    }
 
     let cluster = Arc::new(LocalCluster::create(build_cluster_options(scenario, options, directory.path()))?);
     let result = run_cluster(scenario, options, &cluster, directory.path()).await;

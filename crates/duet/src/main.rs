@@ -1,5 +1,8 @@
 //! The `duet` command line. Each command is one file in `commands/`.
 
+#[macro_use]
+extern crate duet_console;
+
 mod audit;
 mod commands;
 mod node;
@@ -10,6 +13,7 @@ mod training;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Parser;
 
 /// glibc returns freed message buffers to the kernel, and the page faults on the next ones double the cost of an RPC.
@@ -27,7 +31,7 @@ struct CommandLine {
 fn main() -> ExitCode {
     let command = CommandLine::parse().command;
     runtime::raise_open_file_limit();
-    match command.run() {
+    match command.run().and_then(|()| duet_console::flush_stdout().context("cannot write to standard output")) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -13,13 +13,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use audit::Audit;
 use duet_config::PARTIES;
 use duet_ledger::MAX_SEGMENT_UPLOADS;
-use duet_local::{LocalCluster, LocalOptions, NodeRole};
+use duet_local::{LocalCluster, LocalOptions, NodeRole, TemporaryDirectory};
 use duet_protocol::{Parameters, Party};
 use futures::future::try_join_all;
 use sampling::Sampler;
 pub use sampling::{CoordinatorSample, LedgerSample};
 use stub::StubWorker;
-use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use uploads::Uploader;
@@ -65,7 +64,7 @@ pub async fn run_ledger_benchmark(
     report_sample: impl FnMut(&LedgerSample),
 ) -> Result<LedgerSample> {
     benchmark.validate()?;
-    let directory = TempDir::with_prefix_in("duet-cluster-", &benchmark.parent_directory)?;
+    let directory = TemporaryDirectory::create_in(&benchmark.parent_directory)?;
     let parameters = Parameters::new(benchmark.catalog_rows, 1, benchmark.round_size);
     let mut options = LocalOptions::new(&benchmark.program, directory.path(), parameters);
     options.retained_lists = options.retained_lists.max(benchmark.round_count + 1);

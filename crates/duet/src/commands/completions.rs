@@ -1,7 +1,5 @@
 //! `duet completions`.
 
-use std::io::Write;
-
 use anyhow::Result;
 use clap::CommandFactory;
 
@@ -17,5 +15,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // The generator panics on a write error, such as a closed pipe.
     let mut script = Vec::new();
     clap_complete::generate(arguments.shell, &mut crate::CommandLine::command(), "duet", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    print!("{}", String::from_utf8(script)?);
+    Ok(())
 }

@@ -56,7 +56,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     match &arguments.data_dir {
         Some(directory) => run_cluster(arguments.build_options(directory)?),
-        None => run_cluster(arguments.build_options(tempfile::TempDir::with_prefix("duet-")?.path())?),
+        None => run_cluster(arguments.build_options(duet_local::TemporaryDirectory::create()?.path())?),
     }
 }
 

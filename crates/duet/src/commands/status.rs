@@ -1,7 +1,5 @@
 //! `duet status`.
 
-use std::io::Write;
-
 use anyhow::{Result, ensure};
 
 use crate::operator::ConfigArgument;
@@ -26,7 +24,7 @@ pub fn run(Arguments { config, json }: Arguments) -> Result<()> {
     } else {
         Summary::new(config.open()?.get_config().party, &status).to_string()
     };
-    std::io::stdout().write_all(text.as_bytes())?;
+    print!("{text}");
     ensure!(status.ledger.is_some(), explain_missing_primary(&status));
     Ok(())
 }

@@ -30,7 +30,9 @@ impl LogArguments {
     /// A panic is a violated invariant. Without the hook, a build that unwinds would lose one task and carry on.
     pub fn install(&self) -> Result<()> {
         let filter = EnvFilter::try_new(&self.log).with_context(|| format!("--log={:?} is invalid", self.log))?;
-        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // The subscriber would report a failed write on standard error, and panic when that fails too.
+        let builder =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
         match self.log_format {
             LogFormat::Json => builder.json().flatten_event(true).init(),
             LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),

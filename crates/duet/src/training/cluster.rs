@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use duet_client::{Connection, ConnectionOptions, MAX_CANDIDATE_COUNT, MemoryStorage, Phone, PhoneOptions};
-use duet_local::{LocalCluster, LocalOptions};
+use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
 use duet_model::{Rating, Row};
 use duet_protocol::{Parameters, Party, Round, Version};
 use duet_server::Admin;
 use duet_training::{Backend, Plan};
 use futures::{StreamExt, TryStreamExt, stream};
-use tempfile::TempDir;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -34,7 +33,7 @@ pub struct ClusterBackend {
     rows: Option<Vec<Row>>,
     cluster: LocalCluster,
     /// Declared after `cluster`, so that it is deleted after the nodes have ended.
-    _directory: TempDir,
+    _directory: TemporaryDirectory,
 }
 
 impl ClusterBackend {
@@ -46,7 +45,7 @@ impl ClusterBackend {
             learning: plan.settings.clone(),
             ..Parameters::new(plan.get_row_count(), round_size, round_size)
         };
-        let directory = TempDir::with_prefix("duet-")?;
+        let directory = TemporaryDirectory::create()?;
         let cluster = LocalCluster::create(LocalOptions::new(std::env::current_exe()?, directory.path(), parameters))?;
         cluster.start_all()?;
         cluster.wait_until_ready().await?;

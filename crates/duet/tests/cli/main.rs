@@ -1,6 +1,7 @@
 //! Tests that run the `duet` executable.
 
 mod compatibility;
+mod interruption;
 mod local;
 mod maintenance;
 mod model;

@@ -1,0 +1,67 @@
+//! Durable writing of a private key, such that a killed process leaves no stray copy.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+const PRIVATE_MODE: u32 = 0o600;
+
+/// Atomically creates or replaces `path`, a file in `directory`.
+///
+/// The file has no name until it is complete and synced. A link cannot replace a file, so a replacement is named
+/// `PATH.new` between two system calls, as is any file on a file system without `O_TMPFILE`, such as NFS. The next write
+/// to `path` removes a `PATH.new` that is left.
+pub(crate) fn write_private_file(directory: &Path, path: &Path, text: &str) -> io::Result<()> {
+    let staging_path = path.with_added_extension("new");
+    fs::remove_file(&staging_path)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+    let is_replacement = path.symlink_metadata().is_ok();
+    match link_unnamed_file(directory, if is_replacement { &staging_path } else { path }, text) {
+        Ok(()) if !is_replacement => return Ok(()),
+        Ok(()) => {}
+        Err(error) if error.kind() == ErrorKind::Unsupported => {
+            write_synced(&File::options().write(true).create_new(true).mode(PRIVATE_MODE).open(&staging_path)?, text)?;
+        }
+        Err(error) => return Err(error),
+    }
+    fs::rename(staging_path, path)
+}
+
+#[cfg(target_os = "linux")]
+fn link_unnamed_file(directory: &Path, path: &Path, text: &str) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{AtFlags, CWD, OFlags, linkat, open};
+
+    let file = File::from(open(directory, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, PRIVATE_MODE.into())?);
+    write_synced(&file, text)?;
+    Ok(linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn link_unnamed_file(_directory: &Path, _path: &Path, _text: &str) -> io::Result<()> {
+    Err(ErrorKind::Unsupported.into())
+}
+
+fn write_synced(mut file: &File, text: &str) -> io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_removes_the_staging_file_of_an_interrupted_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("worker.pem");
+        for text in ["first", "second"] {
+            fs::write(directory.path().join("worker.pem.new"), "interrupted").unwrap();
+            write_private_file(directory.path(), &path, text).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), text);
+            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+        }
+    }
+}
