@@ -146,7 +146,11 @@ impl Admin {
             model_hash == expected_hash,
             "the model has hash {model_hash}, expected initial_model_hash={expected_hash}"
         );
-        let workers = self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?.workers;
+        let LedgerStatus { workers, published_version, .. } =
+            self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?;
+        if let Some(version) = published_version.filter(|&version| version > Version(0)) {
+            anyhow::bail!("version {version} is already published, and an import can only provide version 0");
+        }
         ensure!(!workers.is_empty(), "no worker is running");
         // The scheduler makes the other copies.
         let targets = BlobId::list_shards(Version(0), &manifest).zip(shards).zip(workers.iter().cycle());

@@ -1,12 +1,8 @@
 //! Ratings grouped by user, with tracks mapped to rows.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use duet_model::{Rating, Settings};
-use indexmap::IndexSet;
-
-use crate::rating_file::{ReadError, ReadOptions, read_ratings};
 
 /// The training ratings of every user, and optional held-out ratings.
 #[derive(Clone, Default)]
@@ -31,32 +27,22 @@ pub struct TestRating {
 }
 
 impl Dataset {
-    /// Reads a training file and an optional test file. Users and tracks are numbered in order of first
-    /// appearance. Of repeated training ratings the last one counts; every test line counts.
-    pub fn read(training_path: &Path, test_path: Option<&Path>, options: ReadOptions) -> Result<Self, ReadError> {
-        let (mut users, mut tracks) = (IndexSet::new(), IndexSet::new());
-        let mut values_by_user: Vec<BTreeMap<u32, f32>> = Vec::new();
-        read_ratings(training_path, options, |user, track, value| {
-            let user = intern_id(&mut users, user);
-            values_by_user.resize_with(users.len(), BTreeMap::new);
-            values_by_user[user].insert(intern_id(&mut tracks, track) as u32, value);
-        })?;
-        let mut test_ratings = BTreeMap::<_, Vec<_>>::new();
-        if let Some(path) = test_path {
-            read_ratings(path, options, |user, track, value| {
-                let user = users.get_index_of(user).map(|index| index as u32);
-                let row = tracks.get_index_of(track).map(|index| index as u32);
-                test_ratings.entry(user).or_default().push(TestRating { row, value });
-            })?;
+    /// Renumbers the rows in the order of their track IDs.
+    pub(crate) fn sort_tracks(&mut self) {
+        let mut tracks: Vec<(String, usize)> = self.track_ids.drain(..).zip(0..).collect();
+        tracks.sort_unstable();
+        let mut new_rows = vec![0; tracks.len()];
+        for (new_row, (id, old_row)) in (0..).zip(tracks) {
+            new_rows[old_row] = new_row;
+            self.track_ids.push(id);
         }
-        let collect_ratings =
-            |values: BTreeMap<u32, f32>| values.into_iter().map(|(row, value)| Rating { row, value }).collect();
-        Ok(Self {
-            user_ids: users.into_iter().collect(),
-            track_ids: tracks.into_iter().collect(),
-            ratings: values_by_user.into_iter().map(collect_ratings).collect(),
-            test_ratings,
-        })
+        for ratings in &mut self.ratings {
+            ratings.iter_mut().for_each(|rating| rating.row = new_rows[rating.row as usize]);
+            ratings.sort_unstable_by_key(|rating| rating.row);
+        }
+        for rating in self.test_ratings.values_mut().flatten() {
+            rating.row = rating.row.map(|row| new_rows[row as usize]);
+        }
     }
 
     /// Returns the number of training ratings.
@@ -83,7 +69,30 @@ impl Dataset {
     }
 }
 
-/// Returns the index of `id`, inserting it if it is new.
-fn intern_id(ids: &mut IndexSet<String>, id: &str) -> usize {
-    ids.get_index_of(id).unwrap_or_else(|| ids.insert_full(id.to_owned()).0)
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::GeneratorOptions;
+
+    #[test]
+    fn sorting_the_tracks_keeps_every_rating() {
+        let list_ratings = |dataset: &Dataset| -> BTreeSet<_> {
+            let training = (0..)
+                .zip(&dataset.ratings)
+                .flat_map(|(user, ratings)| ratings.iter().map(move |rating| (Some(user), rating.row, rating.value)));
+            let test = dataset.test_ratings.values().flatten().map(|rating| (None, rating.row.unwrap(), rating.value));
+            let ratings = training.chain(test);
+            ratings.map(|(user, row, value)| (user, dataset.track_ids[row as usize].clone(), value as u8)).collect()
+        };
+        let options =
+            GeneratorOptions { seed: 1, user_count: 20, track_count: 30, ratings_per_user: 5..=15, zipf_exponent: 0.5 };
+        let mut dataset = Dataset::generate(&options);
+        let expected = list_ratings(&dataset);
+        dataset.sort_tracks();
+        assert_eq!(list_ratings(&dataset), expected);
+        assert!(dataset.track_ids.is_sorted());
+        assert!(dataset.ratings.iter().all(|ratings| ratings.is_sorted_by_key(|rating| rating.row)));
+    }
 }

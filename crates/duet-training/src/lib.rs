@@ -6,6 +6,7 @@
 
 mod churn;
 mod dataset;
+mod dataset_reader;
 mod generator;
 pub mod leakage;
 mod metrics;
@@ -18,11 +19,12 @@ mod schedule;
 mod training;
 
 pub use dataset::{Dataset, TestRating};
+pub use dataset_reader::ReadSummary;
 pub use generator::GeneratorOptions;
 pub use metrics::{RankingQuality, measure_ranking, measure_rmse};
 pub use plaintext::PlaintextBackend;
 pub use plan::{Plan, PlanOptions};
 pub use plot::render_learning_curve;
-pub use rating_file::{Columns, ReadError, ReadOptions};
+pub use rating_file::{Columns, DecimalSeparator, ReadError, ReadOptions};
 pub use schedule::Schedule;
 pub use training::{Backend, CurvePoint, Progress, run_training};

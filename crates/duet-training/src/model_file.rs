@@ -106,6 +106,7 @@ fn check_tensor(name: &str, tensor: &Tensor, expected_length: usize, min: f32, m
     ensure!(length == expected_length, "{name} has {length} values, but {expected_length} were expected");
     if let Some(index) = tensor.values.iter().position(|value| !(min..=max).contains(value)) {
         let (row, value) = (index / tensor.shape.get(1).unwrap_or(&1), tensor.values[index]);
+        ensure!(value.is_finite(), "{name} has the value {value} in row {row}, which is not a finite number");
         bail!("{name} has the value {value} in row {row}, outside the range {min} to {max:e}; scale the values first");
     }
     Ok(())
@@ -127,8 +128,15 @@ fn read_safetensors(path: &Path) -> Result<(Tensor, [Option<Tensor>; 2])> {
         Ok(Some(Tensor { shape: view.shape().to_vec(), values }))
     };
     let names = file.names();
-    let embeddings = read_tensor(if let [only] = names[..] { only } else { EMBEDDINGS })?
+    let embeddings_name = match names[..] {
+        [only] if only != BIASES && only != RATER_COUNTS => only,
+        _ => EMBEDDINGS,
+    };
+    let embeddings = read_tensor(embeddings_name)?
         .with_context(|| format!("no tensor is named {EMBEDDINGS:?}; the file has {names:?}"))?;
+    if let Some(name) = names.iter().filter(|name| ![embeddings_name, BIASES, RATER_COUNTS].contains(name)).min() {
+        bail!("the tensor {name:?} is unknown; name it {BIASES:?} or {RATER_COUNTS:?}, or remove it");
+    }
     Ok((embeddings, [read_tensor(BIASES)?, read_tensor(RATER_COUNTS)?]))
 }
 
@@ -143,12 +151,13 @@ fn open_npy(path: &Path) -> Result<NpyFile<BufReader<File>>> {
 fn read_npy_tensor(path: &Path) -> Result<Tensor> {
     let file = open_npy(path)?;
     let shape = file.shape().iter().map(|&length| length as usize).collect();
-    let values = if file.dtype().num_bytes() == Some(size_of::<f64>()) {
-        read_npy_values::<f64>(file).map(|values| values.into_iter().map(|value| value as f32).collect())
-    } else {
-        read_npy_values(file)
+    let values = match file.dtype().descr().trim_matches(['\'', '<', '>']) {
+        "f4" => read_npy_values(file)?,
+        "f8" => read_npy_values::<f64>(file)?.into_iter().map(|value| value as f32).collect(),
+        "f2" => bail!("the array has the type float16; convert it to float32"),
+        other => bail!("the array has the type {other}, expected float32 or float64"),
     };
-    Ok(Tensor { shape, values: values.context("expected an array of float32 or float64")? })
+    Ok(Tensor { shape, values })
 }
 
 /// Returns the values in row-major order.

@@ -7,10 +7,10 @@ use duet_model::{
     Participation, Rating, Row, SessionInput, Update, add_noise, generate_initial_rows, select_cover_rows,
     select_ratings, train,
 };
-use rand::RngExt;
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
-use crate::plan::derive_rng;
 use crate::{Backend, CurvePoint, Plan, Progress, run_training};
 
 /// Number of updates held in memory at once: at most 84 MB.
@@ -23,6 +23,8 @@ pub struct PlaintextBackend<'a> {
     /// The latest version first, followed by up to `max_staleness` older ones.
     versions: VecDeque<Vec<Row>>,
     max_staleness: usize,
+    /// Seeds the operators' noise. Whoever knows its seed can subtract that noise, so it is independent of the plan.
+    noise_rng: ChaCha12Rng,
 }
 
 impl<'a> PlaintextBackend<'a> {
@@ -31,7 +33,12 @@ impl<'a> PlaintextBackend<'a> {
         let mut rows = vec![[0; _]; plan.get_row_count() as usize];
         generate_initial_rows(plan.seed, 0, &mut rows);
         let participations = vec![Participation::default(); plan.dataset.ratings.len()];
-        Self { plan, participations, versions: [rows].into(), max_staleness: 0 }
+        Self { plan, participations, versions: [rows].into(), max_staleness: 0, noise_rng: rand::make_rng() }
+    }
+
+    /// Makes the operators' noise reproducible, for tests. The model then has no differential privacy.
+    pub fn with_public_noise_seed(self, seed: u64) -> Self {
+        Self { noise_rng: ChaCha12Rng::seed_from_u64(seed), ..self }
     }
 
     /// Makes every phone train on the oldest version that is at most `max_staleness` rounds old and
@@ -66,7 +73,7 @@ impl<'a> PlaintextBackend<'a> {
                 observe_update(user, update);
             }
         }
-        self.add_operator_noise(round, &mut next_rows);
+        self.add_operator_noise(&mut next_rows);
         self.versions.push_front(next_rows);
         self.versions.truncate(self.max_staleness + 1);
     }
@@ -88,12 +95,13 @@ impl<'a> PlaintextBackend<'a> {
     }
 
     /// Adds the noise of both operators, if the differential-privacy mode is on.
-    fn add_operator_noise(&self, round: u64, rows: &mut [Row]) {
+    fn add_operator_noise(&mut self, rows: &mut [Row]) {
         const SHARD_ROW_COUNT: usize = 256;
         let Some(noise) = &self.plan.settings.noise else { return };
-        rows.par_chunks_mut(SHARD_ROW_COUNT).enumerate().for_each(|(shard, rows)| {
-            for operator in ["leader noise", "helper noise"] {
-                add_noise(noise, derive_rng(self.plan.seed, operator, [round, shard as u64]).random(), rows);
+        let seeds: Vec<[[u8; 32]; 2]> = rows.chunks(SHARD_ROW_COUNT).map(|_| self.noise_rng.random()).collect();
+        rows.par_chunks_mut(SHARD_ROW_COUNT).zip(seeds).for_each(|(rows, operator_seeds)| {
+            for seed in operator_seeds {
+                add_noise(noise, seed, rows);
             }
         });
     }

@@ -11,7 +11,7 @@ use crate::{Dataset, Schedule, churn};
 /// The choices that a caller makes for a run.
 #[derive(Clone, Debug)]
 pub struct PlanOptions {
-    /// Determines version 0, the schedule and the randomness of every session.
+    /// Determines version 0, the schedule and the randomness of every session, but not the operators' noise.
     pub seed: u64,
     /// Number of times that each user uploads.
     pub epoch_count: u32,
@@ -42,7 +42,11 @@ impl Default for PlanOptions {
 
 impl Plan {
     /// Derives the settings and the schedule for `dataset`, and validates them.
-    pub fn new(dataset: Dataset, options: PlanOptions) -> Result<Self, duet_model::Error> {
+    pub fn new(mut dataset: Dataset, options: PlanOptions) -> Result<Self, duet_model::Error> {
+        if options.noise.is_some() {
+            // In order of first appearance, the first rows would be exactly the first user's tracks.
+            dataset.sort_tracks();
+        }
         let user_count = dataset.ratings.len() as u32;
         let schedule = Schedule::new(options.seed, user_count, options.max_round_size, options.epoch_count);
         let settings =

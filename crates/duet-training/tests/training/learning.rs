@@ -7,7 +7,7 @@ use crate::{create_plan, generate_dataset};
 const LEARNED_RMSE: f64 = 0.80;
 
 fn train_plan(plan: &Plan, max_staleness: usize) -> (Vec<CurvePoint>, Vec<Row>) {
-    let mut backend = PlaintextBackend::new(plan).with_staleness(max_staleness);
+    let mut backend = PlaintextBackend::new(plan).with_staleness(max_staleness).with_public_noise_seed(1);
     let curve = backend.run_plan(|_| {});
     (curve, backend.get_latest_rows().to_vec())
 }

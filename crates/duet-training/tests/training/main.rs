@@ -3,6 +3,7 @@
 mod leakage;
 mod learning;
 mod model_files;
+mod rating_file_properties;
 mod rating_files;
 
 use duet_training::{Dataset, GeneratorOptions, Plan, PlanOptions};

@@ -56,10 +56,34 @@ fn invalid_matrices_are_refused_with_the_cause() {
         (&[4, 1], &[0.0; 4], "4 rows, but catalog_rows=3"),
         (&[2], &[0.0, 0.0], "the shape is [2]"),
         (&[0, 4], &[], "the shape is [0, 4]"),
-        (&[2, 1], &[0.0, f32::NAN], "NaN in row 1"),
+        (&[2, 1], &[0.0, f32::NAN], "NaN in row 1, which is not a finite number"),
         (&[1, 2], &[0.0, 4.5], "4.5 in row 0"),
     ] {
         let message = format!("{:#}", import_matrix(shape, values).unwrap_err());
         assert!(message.contains(expected) && message.contains("matrix.safetensors"), "{message}");
     }
+}
+
+#[test]
+fn no_tensor_is_ignored_or_taken_for_another() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("model.safetensors");
+    for (names, expected) in
+        [(&["embeddings", "bias"][..], "the tensor \"bias\" is unknown"), (&["biases"], "no tensor is named")]
+    {
+        let tensors = names.iter().map(|name| (*name, TensorView::new(Dtype::F32, vec![1, 1], &[0; 4]).unwrap()));
+        safetensors::serialize_to_file(tensors, None, &path).unwrap();
+        let message = format!("{:#}", import_embeddings(&path, &Settings::default(), 0, 1).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn a_float16_array_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("half.npy");
+    let header = b"{'descr': '<f2', 'fortran_order': False, 'shape': (1, 1)}\n";
+    std::fs::write(&path, [b"\x93NUMPY\x01\0", &[header.len() as u8, 0][..], header, &[0; 2]].concat()).unwrap();
+    let message = format!("{:#}", import_embeddings(&path, &Settings::default(), 0, 1).unwrap_err());
+    assert!(message.contains("float16; convert it to float32"), "{message}");
 }

@@ -1,6 +1,10 @@
-use duet_training::{Dataset, ReadError, ReadOptions};
+use duet_training::{Dataset, DecimalSeparator, ReadError, ReadOptions, ReadSummary};
 
-fn read_dataset(training: &[u8], test: Option<&str>, options: ReadOptions) -> Result<Dataset, ReadError> {
+pub fn read_dataset(
+    training: &[u8],
+    test: Option<&str>,
+    options: ReadOptions,
+) -> Result<(Dataset, ReadSummary), ReadError> {
     let directory = tempfile::tempdir().unwrap();
     let (training_path, test_path) = (directory.path().join("ratings.csv"), directory.path().join("test.csv"));
     std::fs::write(&training_path, training).unwrap();
@@ -9,8 +13,10 @@ fn read_dataset(training: &[u8], test: Option<&str>, options: ReadOptions) -> Re
 }
 
 /// Returns the ratings as `user/track=value`.
-fn describe_ratings(training: impl AsRef<[u8]>, options: ReadOptions) -> String {
-    let dataset = read_dataset(training.as_ref(), None, options).unwrap();
+pub fn describe_ratings(training: impl AsRef<[u8]>, options: ReadOptions) -> String {
+    let bytes = training.as_ref();
+    let (dataset, _) =
+        read_dataset(bytes, None, options).unwrap_or_else(|error| panic!("{}: {error}", bytes.escape_ascii()));
     let tracks = &dataset.track_ids;
     let ratings = dataset.user_ids.iter().zip(&dataset.ratings).flat_map(|(user, ratings)| {
         ratings.iter().map(move |rating| format!("{user}/{}={}", tracks[rating.row as usize], rating.value))
@@ -37,6 +43,18 @@ fn every_layout_gives_the_same_ratings() {
         "# ratings by each user\na 7 4.5\nb 8 2\n",
         "account,song,count\na,7,4.5\nb,8,2\n",
         "a,7,1\nb,8,2\na,7,4.5\n",
+        ",uid,iid,label\n0,a,7,4.5\n1,b,8,2\n",
+        "Unnamed: 0,who,what,y\n0,a,7,4.5\n1,b,8,2\n",
+        "user_id,track_id,rating_date,rating_value\na,7,20240105,4.5\nb,8,20240211,2\n",
+        "user_name,artist_name,track_name,recording_mbid,listen_count\na,x,t,7,4.5\nb,y,t,8,2\n",
+        "user_country,average_rating,track_count,songId,user_rating_count,userID,Rating (1-5)\nx,3,9,7,1,a,4.5\nx,3,9,8,1,b,2\n",
+        "user_id:token\titem_id:token\trating:float\na\t7\t4.5\nb\t8\t2\n",
+        "user,item,timestamp,y\na,7,1700000100,4.5\nb,8,1700090000,2\n",
+        "who,what,how much\nuser,track,rating\na,7,4.5,\nb,8,2,\n",
+        "# user rating track\na 4.5 7\nb 2 8\n",
+        "\u{feff}user,track,rating\na,7,4.5\n\u{feff}user,track,rating\nb,8,2\n",
+        "a::7::4.5::\"12 mix\nb::8::2::x\n",
+        "a,7,4.500\nb,8,2.000\n",
     ];
     for bytes in texts.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
         assert_eq!(
@@ -53,13 +71,17 @@ fn identifiers_are_kept_as_written() {
     let read = |bytes: &[u8]| describe_ratings(bytes, ReadOptions::default());
     assert_eq!(read(b"Ann Lee\tHey, Jude; live\t5\n007\t7\t1\n"), "Ann Lee/Hey, Jude; live=5 007/7=1");
     assert_eq!(read(b"a,Bj\xf6rk,5\na,Bj\xf8rk,1\n"), "a/Björk=5 a/Bjørk=1");
+    assert_eq!(read(b"a,7,1,x\nb,7,2,x\nc,7,3,x\nd,7,4,x\n"), "a/7=1 b/7=2 c/7=3 d/7=4");
+    assert_eq!(read(b"#1fan,7,5\n"), "#1fan/7=5");
+    assert_eq!(read(b"%%MatrixMarket matrix coordinate integer general\n%\n2 3 2\n1 1 5\n2 3 1\n"), "1/1=5 2/3=1");
     assert_eq!(read(b"a,spotify::1,5\n"), "a/spotify::1=5");
     assert_eq!(read(b"a\t\"Heroes\" live\t5\nb\t\"12 mix\t3\nc\tx\t1\n"), "a/\"Heroes\" live=5 b/\"12 mix=3 c/x=1");
 }
 
 #[test]
 fn options_select_columns_and_transform_play_counts() {
-    let options = ReadOptions { columns: Some("3,1,4".parse().unwrap()), log_transform: true };
+    let options =
+        ReadOptions { columns: Some("3,1,4".parse().unwrap()), log_transform: true, ..ReadOptions::default() };
     assert_eq!(describe_ratings("7,x,a,1\n8,y,a,100\n", options), format!("a/7=0 a/8={}", 100_f32.ln()));
     for text in ["1,2", "0,1,2", "1,1,2", "a,b,c"] {
         assert!(text.parse::<duet_training::Columns>().is_err());
@@ -72,43 +94,115 @@ fn errors_name_the_file_and_the_line() {
         ("a,7,4\r\n\r\n\r\nb,8,high\r\n", false, "ratings.csv, line 4: the rating \"high\" is not a finite number"),
         ("a,7,bad\nb,8,2\n", false, "line 1: the rating \"bad\""),
         ("a,7\nb,8,2\n", false, "line 1: expected the rating in column 3, but found 2"),
-        ("user,track,rating\na,\"7\n7\",4\nb,,2\n", false, "line 4: the track in column 2 is empty"),
+        ("user,track,rating,title\na,7,4,\"x\ny\"\nb,,2,z\n", false, "line 4: the track in column 2 is empty"),
         ("a,7,4\nb,8,NaN\n", false, "line 2: the rating \"NaN\""),
         ("a;7;1,234\n", false, "line 1: the rating \"1,234\" is ambiguous"),
         ("a,7,3\na,8,0\n", true, "line 2: the play count 0 has no logarithm"),
         ("user,track,rating\n\n", false, "ratings.csv has no ratings"),
         ("user,rating,time\na,4,1\n", false, "line 1: the header does not name"),
+        ("u1\tt1\nu1\tt2\n", false, "line 1: expected the rating in column 3, but found 2"),
+        ("user,track\na,7\n", false, "line 1: the header does not name a rating column"),
+        ("user_id,track_id,timestamp\na,7,1700000100\n", false, "line 1: the header does not name a rating column"),
+        ("user,track_id,song_id,rating\na,7,8,1\n", false, "line 1: the header names the track in columns 2 and 3"),
+        ("a,7,4,x\na,8,2,\"y\nb,7,5,x\n", false, "line 2: a quote opens a field"),
+        ("a,7,4,\"x\na,8,2,y\nb,7,5,12\"\n", false, "line 1: a quote opens a field"),
+        ("user,track,rating\na,\"7\n7\",4\n", false, "line 2: the track in column 2 has a line break"),
+        ("a,9.78044E+12,4\n", false, "line 1: the track \"9.78044E+12\" was rounded"),
+        ("a;7;1.200.000\n", false, "line 1: the rating \"1.200.000\" is ambiguous"),
+        ("a,7,1.200\n", true, "line 1: the rating \"1.200\" is ambiguous"),
+        ("a,x,n/a\nb,y,2\n", false, "line 1: the line has no number"),
+        ("a,x,good\na,y,2\n", false, "line 1: the line has no number"),
+        (
+            "%%MatrixMarket matrix coordinate real general\n2 2 2\n1 1 5\n",
+            false,
+            "has 1 entries, but its size line declares 2",
+        ),
+        ("%%MatrixMarket matrix coordinate real symmetric\n2 2 1\n2 1 5\n", false, "line 1: expected a Matrix Market"),
+        ("My ratings,,\na,7,4\n", false, "line 1: found one field"),
         ("", false, "ratings.csv has no ratings"),
     ] {
-        let error = read_dataset(text.as_bytes(), None, ReadOptions { columns: None, log_transform }).err().unwrap();
+        let error =
+            read_dataset(text.as_bytes(), None, ReadOptions { log_transform, ..ReadOptions::default() }).err().unwrap();
         assert!(error.to_string().contains(expected), "{text:?}: {error}");
     }
 }
 
 #[test]
+fn an_ambiguous_file_is_refused_until_the_named_option_settles_it() {
+    let default = ReadOptions::default();
+    let select_columns = |text: &str| ("--columns", ReadOptions { columns: text.parse().ok(), ..default });
+    let set_header = |has_header| ("--header", ReadOptions { has_header: Some(has_header), ..default });
+    let set_separator =
+        |separator| ("--decimal-separator", ReadOptions { decimal_separator: Some(separator), ..default });
+    for (text, location, (option, options), expected) in [
+        ("0,1,2\n7,501,4\n", "line 1:", set_header(true), "7/501=4"),
+        ("0,1,2\n7,501,4\n", "line 1:", set_header(false), "0/1=2 7/501=4"),
+        (",0,1,2\n0,7,501,4\n", "line 1:", set_header(true), "7/501=4"),
+        ("a;7;950\na;8;2.400\n", "line 2:", set_separator(DecimalSeparator::Comma), "a/7=950 a/8=2400"),
+        ("a;7;950\na;8;2.400\n", "line 2:", set_separator(DecimalSeparator::Point), "a/7=950 a/8=2.4"),
+        ("a,7,\"1,234.5\"\n", "line 1:", set_separator(DecimalSeparator::Point), "a/7=1234.5"),
+        ("a;7;1,234\n", "line 1:", set_separator(DecimalSeparator::Comma), "a/7=1.234"),
+        ("a,7,1700000100,4\n", "line 1:", select_columns("1,2,4"), "a/7=4"),
+        ("user,track,rating\na,7,4,5\n", "line 2:", select_columns("1,2,3"), "a/7=4"),
+        ("a,7,4,99\nb,8,2\n", "line 2:", select_columns("1,2,3"), "a/7=4 b/8=2"),
+        ("user,artist,track,plays,x\na,b,t,1,7\na,c,t,2,8\n", "line 3:", select_columns("1,5,4"), "a/7=1 a/8=2"),
+        ("0,a,7,1\n1,a,8,2\n2,b,7,3\n3,b,8,4\n", "every line", select_columns("2,3,4"), "a/7=1 a/8=2 b/7=3 b/8=4"),
+    ] {
+        let message = read_dataset(text.as_bytes(), None, default).err().expect(text).to_string();
+        assert!(message.contains(location) && message.contains(option), "{text:?}: {message}");
+        assert_eq!(describe_ratings(text, options), expected);
+    }
+}
+
+#[test]
+fn other_formats_are_named() {
+    for (bytes, expected) in [
+        (&b"\x1f\x8b\x08\0"[..], "is compressed with gzip"),
+        (b"\xfd7zXZ\0\0", "is compressed with xz"),
+        (b"PAR1\x15\x04", "is a Parquet file"),
+        (b"PK\x03\x04", "is a ZIP archive or a workbook"),
+        (b"{\"user\":7,\"track\":501,\"rating\":4}\n", "is JSON"),
+        (b"[\n  {\n", "is JSON"),
+        (b"a\0,\x007\0,\x004\0", "line 1: a NUL byte"),
+        (b"\xef\xbb\xbfa,7,4\nb,\xf6,2\n", "line 2: the text is not valid UTF-8"),
+    ] {
+        let message = read_dataset(bytes, None, ReadOptions::default()).err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn test_ids_in_another_notation_are_refused() {
+    for (test, expected) in [
+        ("7.0,503.0,2.0\n", "test.csv, line 1: the user \"7.0\" is written as \"7\""),
+        ("7,1,2\n7,0503,2\n", "test.csv, line 2: the track \"0503\" is written as \"503\""),
+    ] {
+        let message = read_dataset(b"7,503,4\n", Some(test), ReadOptions::default()).err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn the_summary_has_the_columns_counts_range_and_unseen_ids() {
+    let training = b"plays,user,song\n3,a,7\n9,a,7\n1,b,8\n";
+    let (_, summary) = read_dataset(training, Some("a,7,2\ny,7,4\nz,9,4\n"), ReadOptions::default()).unwrap();
+    for expected in [
+        "ratings.csv: 3 ratings from 1 to 9; header on line 1",
+        "user in column 2 (user), track in column 3 (song), rating in column 1 (plays)",
+        "2 users and 2 tracks; 1 ratings are replaced",
+        "test.csv: 3 ratings from 2 to 4; no header",
+        "unseen in training: 2 of 3 users and 1 of 2 tracks",
+    ] {
+        assert!(summary.to_string().contains(expected), "{summary}");
+    }
+}
+
+#[test]
 fn every_test_line_is_kept() {
-    let dataset =
+    let (dataset, _) =
         read_dataset(b"a,7,4\n", Some("a\t7\t1\na\t7\t2\na\t9\t3\nz\t7\t4\n"), ReadOptions::default()).unwrap();
     let get_rows = |user| dataset.test_ratings[&user].iter().map(|rating| rating.row).collect::<Vec<_>>();
     assert_eq!(get_rows(Some(0)), [Some(0), Some(0), None]);
     assert_eq!(get_rows(None), [Some(0)]);
     assert_eq!(dataset.derive_settings().validate(1, 0), Ok(()));
-}
-
-proptest::proptest! {
-    #![proptest_config(proptest::test_runner::Config {
-        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-        ..Default::default()
-    })]
-
-    #[test]
-    fn any_text_gives_valid_settings_or_an_error(characters in proptest::collection::vec(
-        proptest::sample::select(&["a", "é", "1", "3e38", ",", ",", ";", "::", "\t", " ", "\"", "#", "\n", "\r", "\u{feff}", "a,b,2\n"][..]),
-        0..30,
-    )) {
-        match read_dataset(characters.concat().as_bytes(), None, ReadOptions::default()) {
-            Ok(dataset) => assert_eq!(dataset.derive_settings().validate(1, 0), Ok(())),
-            Err(error) => assert!(error.to_string().contains("ratings.csv")),
-        }
-    }
 }

@@ -41,7 +41,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let dataset = match &arguments.ratings {
-        Some(path) => arguments.plan.read_dataset(path)?,
+        Some(path) => {
+            let (dataset, summary) = arguments.plan.read_dataset(path)?;
+            eprint!("{summary}");
+            dataset
+        }
         None => Dataset::generate(&GeneratorOptions {
             seed: arguments.plan.get_seed(),
             user_count: arguments.listeners,

@@ -70,6 +70,13 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
     let rows = import_embeddings(path, learning, *seed, *catalog_rows)?;
     let hash = Admin::compute_model_hash(parameters, &rows)?;
     let Some(expected_hash) = parameters.initial_model_hash else {
+        let deployment_path = operator.get_deployment_path();
+        ensure!(
+            !deployment_path.exists(),
+            "{} defines a deployment without initial_model_hash, and its parameters cannot change; \
+             import before `duet join`, into a new deployment",
+            deployment_path.display()
+        );
         println!(
             "# Add this line to [parameters] at both operators before `duet join`. Start the nodes, then import again."
         );

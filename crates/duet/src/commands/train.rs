@@ -19,6 +19,10 @@ use crate::training::{ClusterBackend, PlanArguments, ProgressDisplay, print_plan
 
 /// The delta at which epsilon is reported.
 const DELTA: f64 = 1e-8;
+/// The outputs that epsilon covers, and the inputs that it assumes to be public.
+const EPSILON_SCOPE: &str = "Epsilon covers model.npy and embeddings.safetensors, provided that the set of tracks, the \
+    number of listeners, and the mean, deviation and range of the ratings are public. It does not cover tracks.json, \
+    report.json, learning-curve.svg or this output, which are computed from the ratings without noise.";
 
 /// Train on a rating file through the private protocol, with one simulated phone for each user
 ///
@@ -51,6 +55,7 @@ struct Report<'a> {
     ranking: Option<RankingQuality>,
     epsilon: Option<f64>,
     delta: Option<f64>,
+    epsilon_scope: Option<&'static str>,
     is_plaintext: bool,
     seed: u64,
     user_count: usize,
@@ -66,7 +71,8 @@ struct Report<'a> {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let started_at = Instant::now();
-    let dataset = arguments.plan.read_dataset(&arguments.ratings)?;
+    let (dataset, summary) = arguments.plan.read_dataset(&arguments.ratings)?;
+    print!("{summary}");
     let plan = Arc::new(arguments.plan.create_plan(dataset, arguments.round_size)?);
     let directory = &arguments.output_dir;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -82,6 +88,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ranking: measure_ranking(dataset, settings, &rows),
         epsilon,
         delta: epsilon.map(|_| DELTA),
+        epsilon_scope: epsilon.map(|_| EPSILON_SCOPE),
         is_plaintext: arguments.plaintext,
         seed: *seed,
         user_count: dataset.user_ids.len(),
@@ -100,6 +107,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if let Some(epsilon) = epsilon {
         println!("Each listener has epsilon {epsilon:.2} at delta {DELTA:e}.");
+        println!("{EPSILON_SCOPE}");
     }
     println!("Trained in {:.1} s. The report and the model are in {}.", report.wall_seconds, directory.display());
     Ok(())

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::value_parser;
 use duet_model::NoiseSettings;
-use duet_training::{Columns, Dataset, Plan, PlanOptions, ReadOptions};
+use duet_training::{Columns, Dataset, DecimalSeparator, Plan, PlanOptions, ReadOptions, ReadSummary};
 
 pub use self::cluster::ClusterBackend;
 pub use self::display::{ProgressDisplay, print_plan};
@@ -25,10 +25,16 @@ pub struct PlanArguments {
     /// The user, track and rating columns, counted from 1 [default: named by the header, or else 1,2,3]
     #[arg(long, value_name = "U,T,R", requires = "ratings")]
     columns: Option<Columns>,
+    /// Whether the first line of three or more fields is a header [default: if it holds no number]
+    #[arg(long, value_name = "BOOL", requires = "ratings")]
+    header: Option<bool>,
+    /// `point` or `comma`. The other one then separates thousands [default: either, with no thousands separator]
+    #[arg(long, value_name = "NAME", requires = "ratings")]
+    decimal_separator: Option<DecimalSeparator>,
     /// The values are play counts; train on their natural logarithm
     #[arg(long, requires = "ratings")]
     log_transform: bool,
-    /// Seeds version 0, the schedule and the phones' noise
+    /// Seeds version 0, the schedule and the phones' noise. The operators' noise is always secret
     #[arg(long, default_value_t = PlanOptions::default().seed)]
     seed: u64,
     /// Turns on the differential-privacy mode, with this ratio of each operator's noise to the sensitivity
@@ -43,8 +49,13 @@ impl PlanArguments {
     }
 
     /// Reads `path` and the test file.
-    pub fn read_dataset(&self, path: &Path) -> Result<Dataset> {
-        let options = ReadOptions { columns: self.columns, log_transform: self.log_transform };
+    pub fn read_dataset(&self, path: &Path) -> Result<(Dataset, ReadSummary)> {
+        let options = ReadOptions {
+            columns: self.columns,
+            has_header: self.header,
+            decimal_separator: self.decimal_separator,
+            log_transform: self.log_transform,
+        };
         Ok(Dataset::read(path, self.test.as_deref(), options)?)
     }
 

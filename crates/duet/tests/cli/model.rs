@@ -6,6 +6,7 @@ use duet_protocol::{Parameters, Party};
 use duet_training::model_file::{export_embeddings, import_embeddings};
 use tempfile::TempDir;
 
+use crate::support::phones::Phones;
 use crate::support::{PROGRAM, assert_failure, run_duet, wait_until};
 
 const TRACK_COUNT: u32 = 1_500;
@@ -23,6 +24,7 @@ async fn imported_embeddings_become_version_0_and_export_again() {
         let parameters = Parameters { initial_model_hash, ..Parameters::new(CATALOG_ROWS, 1, 16) };
         LocalCluster::create(LocalOptions {
             worker_thread_count: 1,
+            round_deadline: std::time::Duration::from_millis(200),
             ..LocalOptions::new(PROGRAM, path.join(name), parameters)
         })
         .unwrap()
@@ -31,8 +33,11 @@ async fn imported_embeddings_become_version_0_and_export_again() {
         format!("model {action} --config {}", cluster.get_config_path(party).display())
     };
 
-    let output =
-        run_duet(path, &format_command("import in.safetensors", &create_cluster("draft", None), Party::Leader)).await;
+    let draft = create_cluster("draft", None);
+    let import_draft = format_command("import in.safetensors", &draft, Party::Leader);
+    assert_failure(path, &import_draft, "import before `duet join`").await;
+    std::fs::remove_file(draft.get_operator(Party::Leader).get_deployment_path()).unwrap();
+    let output = run_duet(path, &import_draft).await;
     let hash = serde_json::from_str(output.split_once("initial_model_hash = ").unwrap().1).unwrap();
     let cluster = create_cluster("cluster", Some(hash));
     cluster.start_all().unwrap();
@@ -52,4 +57,10 @@ async fn imported_embeddings_become_version_0_and_export_again() {
     assert!(import_embeddings(&path.join("out.safetensors"), &settings, 1, CATALOG_ROWS).unwrap() == rows);
     assert_failure(path, &format_command("export out.npy --model-version 7", &cluster, Party::Leader), "version 7")
         .await;
+
+    Phones::open(&path.join("cluster")).upload().await.unwrap();
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let is_past_version_0 = async || admin.get_head().await.unwrap().is_some_and(|head| head.record.version.0 > 0);
+    wait_until("version 1 is published", is_past_version_0).await;
+    assert_failure(path, &format_command("import in.safetensors", &cluster, Party::Leader), "already published").await;
 }

@@ -76,6 +76,21 @@ async fn both_operators_add_noise_in_the_differential_privacy_mode() {
 }
 
 #[tokio::test]
+async fn neither_the_noise_nor_the_row_order_follows_from_the_seed_and_the_file() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    fs::write(directory.join("train.csv"), "a,z,5\nb,x,1\nb,y,3\n").unwrap();
+    fs::write(directory.join("test.dat"), "b,z,4\n").unwrap();
+    let options = "--epochs 1 --noise-multiplier 5 --plaintext --seed 1";
+    let report = train_model(directory, "first", options).await;
+    train_model(directory, "second", options).await;
+    let [first, second] = ["first", "second"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
+    assert!(first.iter().zip(&second).all(|(left, right)| left != right));
+    assert_eq!(read_json::<Vec<String>>(&directory.join("first/tracks.json")).unwrap(), ["x", "y", "z"]);
+    assert!(report["epsilon_scope"].as_str().unwrap().contains("covers model.npy"), "{report}");
+}
+
+#[tokio::test]
 async fn bad_input_is_reported_with_its_cause() {
     let directory = write_ratings(5, 40, 20);
     let directory = directory.path();

@@ -1,0 +1,154 @@
+//! Builds a [`Dataset`] from a training file and a test file, and describes what was read.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fmt;
+use std::path::Path;
+
+use duet_model::Rating;
+use indexmap::IndexSet;
+
+use crate::rating_file::{FileSummary, ReadError, ReadOptions, read_ratings};
+use crate::{Dataset, TestRating};
+
+/// With fewer lines than this, a different user on every line is no sign of row numbers.
+const MIN_ROW_NUMBER_COUNT: usize = 4;
+
+/// The columns, counts and ranges of the files behind a [`Dataset`]. It displays as several lines.
+#[derive(Clone, Debug)]
+pub struct ReadSummary {
+    training: FileSummary,
+    user_count: usize,
+    track_count: usize,
+    /// Training ratings that a later line for the same user and track replaced.
+    replaced_count: usize,
+    /// The test file, with its users and its tracks.
+    test: Option<(FileSummary, [Overlap; 2])>,
+}
+
+/// The numbers of distinct test IDs that the training file has and lacks.
+#[derive(Clone, Copy, Debug)]
+struct Overlap {
+    seen_count: usize,
+    unseen_count: usize,
+}
+
+/// Looks up the users or the tracks of a test file among those of the training file.
+struct IdMatcher<'a> {
+    training_ids: &'a IndexSet<String>,
+    seen_indices: HashSet<usize>,
+    /// Each unseen ID with its first line.
+    unseen_lines: BTreeMap<String, usize>,
+}
+
+impl Dataset {
+    /// Reads a training file and an optional test file. Users and tracks are numbered in order of first
+    /// appearance. Of repeated training ratings the last one counts; every test line counts.
+    pub fn read(
+        training_path: &Path,
+        test_path: Option<&Path>,
+        options: ReadOptions,
+    ) -> Result<(Self, ReadSummary), ReadError> {
+        let (mut users, mut tracks) = (IndexSet::new(), IndexSet::new());
+        let mut values_by_user: Vec<BTreeMap<u32, f32>> = Vec::new();
+        let training = read_ratings(training_path, options, |rating| {
+            let user = intern_id(&mut users, rating.user);
+            values_by_user.resize_with(users.len(), BTreeMap::new);
+            values_by_user[user].insert(intern_id(&mut tracks, rating.track) as u32, rating.value);
+        })?;
+        if training.has_assumed_columns && are_row_numbers(&users, training.rating_count) {
+            let reason = "has a different small integer on every line of the user column, like row numbers; \
+                          select the user, track and rating with --columns";
+            return Err(ReadError::InvalidFile { path: training_path.into(), reason: reason.into() });
+        }
+
+        let mut test_ratings = BTreeMap::<_, Vec<_>>::new();
+        let read_test_file = |path| {
+            let (mut user_matcher, mut track_matcher) = (IdMatcher::new(&users), IdMatcher::new(&tracks));
+            let summary = read_ratings(path, options, |rating| {
+                let user = user_matcher.find_index(rating.user, rating.line);
+                let row = track_matcher.find_index(rating.track, rating.line);
+                test_ratings.entry(user).or_default().push(TestRating { row, value: rating.value });
+            })?;
+            Ok((summary, [user_matcher.check_overlap(path, "user")?, track_matcher.check_overlap(path, "track")?]))
+        };
+        let test = test_path.map(read_test_file).transpose()?;
+
+        let (user_count, track_count) = (users.len(), tracks.len());
+        let collect_ratings =
+            |values: BTreeMap<u32, f32>| values.into_iter().map(|(row, value)| Rating { row, value }).collect();
+        let dataset = Self {
+            user_ids: users.into_iter().collect(),
+            track_ids: tracks.into_iter().collect(),
+            ratings: values_by_user.into_iter().map(collect_ratings).collect(),
+            test_ratings,
+        };
+        let replaced_count = training.rating_count - dataset.count_ratings();
+        Ok((dataset, ReadSummary { training, user_count, track_count, replaced_count, test }))
+    }
+}
+
+impl<'a> IdMatcher<'a> {
+    fn new(training_ids: &'a IndexSet<String>) -> Self {
+        Self { training_ids, seen_indices: HashSet::new(), unseen_lines: BTreeMap::new() }
+    }
+
+    fn find_index(&mut self, id: &str, line: usize) -> Option<u32> {
+        let Some(index) = self.training_ids.get_index_of(id) else {
+            self.unseen_lines.entry(id.to_owned()).or_insert(line);
+            return None;
+        };
+        self.seen_indices.insert(index);
+        Some(index as u32)
+    }
+
+    /// Refuses a test file in which most of the IDs that match a training ID do so only in another notation.
+    fn check_overlap(self, path: &Path, role: &str) -> Result<Overlap, ReadError> {
+        let overlap = Overlap { seen_count: self.seen_indices.len(), unseen_count: self.unseen_lines.len() };
+        let ids_by_notation: BTreeMap<_, _> = self.training_ids.iter().map(|id| (normalize_id(id), id)).collect();
+        let near_matches: Vec<_> = (self.unseen_lines.iter())
+            .filter_map(|(id, &line)| Some((line, id, ids_by_notation.get(normalize_id(id))?)))
+            .collect();
+        match near_matches.iter().min() {
+            Some(&(line, id, training_id)) if near_matches.len() > overlap.seen_count => {
+                let reason = format!(
+                    "the {role} {id:?} is written as {training_id:?} in the training file; \
+                     IDs are compared as text, so write them in the same way in both files"
+                );
+                Err(ReadError::InvalidLine { path: path.into(), line, reason })
+            }
+            _ => Ok(overlap),
+        }
+    }
+}
+
+/// Returns whether `ids` can be the row numbers of a table, of which a split or a filter has kept at least half.
+fn are_row_numbers(ids: &IndexSet<String>, line_count: usize) -> bool {
+    line_count >= MIN_ROW_NUMBER_COUNT
+        && ids.len() == line_count
+        && ids.iter().all(|id| id.parse::<usize>().is_ok_and(|number| number < 2 * line_count))
+}
+
+/// Removes what a conversion to a number and back changes: leading zeros and a fraction of zero.
+fn normalize_id(id: &str) -> &str {
+    let whole = id.split_once(['.', ',']).filter(|(_, fraction)| fraction.bytes().all(|digit| digit == b'0'));
+    whole.map_or(id, |(whole, _)| whole).trim_start_matches('0')
+}
+
+/// Returns the index of `id`, inserting it if it is new.
+fn intern_id(ids: &mut IndexSet<String>, id: &str) -> usize {
+    ids.get_index_of(id).unwrap_or_else(|| ids.insert_full(id.to_owned()).0)
+}
+
+impl fmt::Display for ReadSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { training, user_count, track_count, replaced_count, test } = self;
+        writeln!(
+            formatter,
+            "{training}  {user_count} users and {track_count} tracks; {replaced_count} ratings are replaced by a later line"
+        )?;
+        let Some((test, overlaps)) = test else { return Ok(()) };
+        let [users, tracks] = overlaps
+            .map(|Overlap { seen_count, unseen_count }| format!("{unseen_count} of {}", seen_count + unseen_count));
+        writeln!(formatter, "{test}  unseen in training: {users} users and {tracks} tracks")
+    }
+}

@@ -1,0 +1,145 @@
+//! Finds the user, track and rating columns from the names in a header.
+
+use std::str::FromStr;
+
+use heck::ToSnakeCase;
+
+pub(super) const ROLE_NAMES: [&str; 3] = ["user", "track", "rating"];
+
+/// A column's name is a noun, with an optional suffix. Both are listed in groups of equal preference, best first.
+struct Vocabulary {
+    nouns: &'static [&'static [&'static str]],
+    suffixes: &'static [&'static [&'static str]],
+}
+
+const ID_SUFFIXES: &[&[&str]] =
+    &[&["id", "mbid"], &["msid", "uri", "uuid", "idx", "index", "key", "hash", "sha1"], &[""], &["name", "title"]];
+const USER: Vocabulary =
+    Vocabulary { nouns: &[&["user", "uid"], &["listener", "customer", "reviewer"]], suffixes: ID_SUFFIXES };
+const TRACK: Vocabulary = Vocabulary {
+    nouns: &[
+        &["track", "song", "recording", "item", "iid", "movie", "product", "book", "isbn", "asin"],
+        &["album"],
+        &["artist"],
+    ],
+    suffixes: ID_SUFFIXES,
+};
+const RATING: Vocabulary = Vocabulary {
+    nouns: &[
+        &["rating"],
+        &["score", "star", "overall"],
+        &["weight", "play", "playcount", "listen", "listencount"],
+        &["count"],
+        &["label", "value"],
+    ],
+    suffixes: &[&["", "value"]],
+};
+const ARTIST: Vocabulary = Vocabulary { nouns: &[&["artist"]], suffixes: ID_SUFFIXES };
+const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
+/// What pandas and spreadsheets call a column of row numbers.
+const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
+
+/// The zero-based indices of the user, track and rating columns. Parsed from one-based text, such as `2,1,3`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Columns(pub [usize; 3]);
+
+/// The lowercase words of each name in a header.
+pub(super) struct ColumnNames(Vec<Vec<String>>);
+
+impl Columns {
+    pub(super) const FIRST_THREE: Self = Self([0, 1, 2]);
+}
+
+impl FromStr for Columns {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let indices: Option<Vec<usize>> =
+            text.split(',').map(|number| number.trim().parse::<usize>().ok()?.checked_sub(1)).collect();
+        match indices.as_deref() {
+            Some(&[user, track, rating]) if user != track && user != rating && track != rating => {
+                Ok(Self([user, track, rating]))
+            }
+            _ => Err("expected three different column numbers counted from 1, such as 2,1,3"),
+        }
+    }
+}
+
+impl ColumnNames {
+    /// Annotations, as in `Rating (1-5)` and `user_id:token`, are not part of a name.
+    pub fn new<'a>(header: impl IntoIterator<Item = &'a str>) -> Self {
+        let split_words = |name: &str| {
+            let name = name.split(['(', '[', ':']).next().unwrap_or_default().to_snake_case();
+            name.split('_').map(str::to_owned).collect()
+        };
+        Self(header.into_iter().map(split_words).collect())
+    }
+
+    /// Returns how many of the user, the track and the rating have a column with their name.
+    pub fn count_named_roles(&self) -> usize {
+        [USER, TRACK, RATING].iter().filter(|vocabulary| !self.find_columns(vocabulary).is_empty()).count()
+    }
+
+    /// Returns the named columns. Otherwise it returns the first three that hold neither row numbers nor times, if no
+    /// name contradicts that order.
+    pub fn choose_columns(&self) -> Result<Columns, String> {
+        let matches = [USER, TRACK, RATING].map(|vocabulary| self.find_columns(&vocabulary));
+        for (role, columns) in ROLE_NAMES.iter().zip(&matches) {
+            if let [first, second, ..] = columns[..] {
+                return Err(format!("the header names the {role} in columns {} and {}", first + 1, second + 1));
+            }
+        }
+        let named = matches.map(|columns| columns.first().copied());
+        let Some(missing_role) = named.iter().position(Option::is_none) else {
+            return Ok(Columns(named.map(Option::unwrap_or_default)));
+        };
+        let is_candidate = |words: &[String]| {
+            !ROW_NUMBER_NAMES.contains(&&*words.concat()) && !words.iter().any(|word| TIME_WORDS.contains(&&**word))
+        };
+        let candidates: Vec<usize> = (0..self.0.len()).filter(|&index| is_candidate(&self.0[index])).collect();
+        match candidates.first_chunk() {
+            Some(columns)
+                if (candidates.len() == 3 || named == [None; 3])
+                    && named.iter().zip(columns).all(|(named, column)| named.is_none_or(|named| named == *column)) =>
+            {
+                Ok(Columns(*columns))
+            }
+            _ => Err(format!("the header does not name a {} column", ROLE_NAMES[missing_role])),
+        }
+    }
+
+    /// Returns the artist column, if there is one and the name of `track_column` does not say that it holds IDs.
+    pub fn find_artist_column(&self, track_column: usize) -> Option<usize> {
+        let (_, suffix_rank, _) = TRACK.rank_name(&self.0[track_column])?;
+        let may_hold_titles = suffix_rank >= ID_SUFFIXES.iter().position(|group| group == &[""])?;
+        self.find_columns(&ARTIST).into_iter().find(|&column| may_hold_titles && column != track_column)
+    }
+
+    /// Returns the columns whose names have the best rank.
+    fn find_columns(&self, vocabulary: &Vocabulary) -> Vec<usize> {
+        let ranks: Vec<_> = self.0.iter().map(|words| vocabulary.rank_name(words)).collect();
+        let best_rank = ranks.iter().flatten().min().copied();
+        (0..ranks.len()).filter(|&index| best_rank.is_some() && ranks[index] == best_rank).collect()
+    }
+}
+
+impl Vocabulary {
+    /// Returns the rank of the noun, the rank of the suffix, and whether other words precede them. Lower is better. The
+    /// noun and the suffix must end the name, so `user_rating` is a rating and `rating_date` is not.
+    fn rank_name(&self, words: &[String]) -> Option<(usize, usize, bool)> {
+        let rank_noun = |noun: &str| {
+            let singular = noun.strip_suffix('s').unwrap_or(noun);
+            self.nouns.iter().position(|group| group.contains(&singular))
+        };
+        let suffixes = || {
+            self.suffixes.iter().enumerate().flat_map(|(rank, group)| group.iter().map(move |suffix| (rank, suffix)))
+        };
+        let ranks = (0..words.len()).flat_map(|start| {
+            let ending = words[start..].concat();
+            suffixes().filter_map(move |(suffix_rank, suffix)| {
+                Some((rank_noun(ending.strip_suffix(suffix)?)?, suffix_rank, start > 0))
+            })
+        });
+        ranks.min()
+    }
+}

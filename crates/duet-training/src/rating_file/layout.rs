@@ -1,0 +1,183 @@
+//! Decides which lines of a table hold data, and which of their fields to read.
+
+use super::columns::{ColumnNames, ROLE_NAMES};
+use super::records::{Record, SAMPLE_RECORD_COUNT, Table};
+use super::{Columns, ParseError, ReadOptions};
+
+const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
+/// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
+const MISSING_VALUES: [&str; 8] = ["na", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
+
+/// The structure of a table.
+pub(super) struct Layout {
+    pub first_data_line: usize,
+    /// Set if the track column may hold titles, which are not unique across artists.
+    pub artist_column: Option<usize>,
+    header: Option<Record>,
+    columns: Columns,
+    /// The record whose number of fields every data line must have. `None` if the caller chose the columns.
+    reference: Option<Record>,
+    /// The number of entries that a Matrix Market file declares.
+    declared_count: Option<usize>,
+}
+
+impl Layout {
+    pub fn detect(table: &Table, options: ReadOptions) -> Result<Self, ParseError> {
+        let sample: Vec<Record> = table.split_records().take(SAMPLE_RECORD_COUNT).collect::<Result<_, _>>()?;
+        let (header, declared_count, preamble_end) = if table.text.starts_with(MATRIX_MARKET_BANNER) {
+            let (line, entry_count) = parse_matrix_preamble(&sample)?;
+            (None, Some(entry_count), line)
+        } else {
+            let header = find_header(&sample, options.has_header, table.delimiter)?;
+            let line = header.as_ref().map_or(0, |header| header.line);
+            (header, None, line)
+        };
+        let (columns, artist_column) = match (options.columns, &header) {
+            (None, Some(header)) => {
+                let names = ColumnNames::new(&header.fields);
+                let columns = names.choose_columns().map_err(|reason| {
+                    ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
+                })?;
+                (columns, names.find_artist_column(columns.0[1]))
+            }
+            (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), None),
+        };
+        let first_data = sample.iter().find(|record| record.line > preamble_end && !record.is_comment());
+        let first_data_line = first_data.map_or(preamble_end + 1, |record| record.line);
+        let reference = header.as_ref().or(first_data).filter(|_| options.columns.is_none()).cloned();
+        Ok(Self { first_data_line, artist_column, header, columns, reference, declared_count })
+    }
+
+    /// Concatenated files repeat the header.
+    pub fn is_data(&self, record: &Record) -> bool {
+        record.line >= self.first_data_line
+            && !record.is_comment()
+            && self.header.as_ref().is_none_or(|header| header.fields != record.fields || header.has_number())
+    }
+
+    /// Returns the user, the track and the rating.
+    pub fn select_fields<'a>(&self, record: &'a Record) -> Result<[&'a str; 3], String> {
+        if record.count_used_fields() == 1 {
+            return Err("found one field, but expected a user, a track and a rating; remove a title or a note".into());
+        }
+        let get_field = |role: usize| {
+            let (name, column, field_count) = (ROLE_NAMES[role], self.columns.0[role] + 1, record.fields.len());
+            match record.fields.get(column - 1) {
+                None => Err(format!("expected the {name} in column {column}, but found {field_count} column(s)")),
+                Some("") => Err(format!("the {name} in column {column} is empty")),
+                Some(field) if field.contains('\n') => Err(format!("the {name} in column {column} has a line break")),
+                Some(field) if role < 2 && is_rounded_id(field) => {
+                    Err(format!("the {name} {field:?} was rounded by a spreadsheet; export the column as text"))
+                }
+                Some(field) => Ok(field),
+            }
+        };
+        Ok([get_field(0)?, get_field(1)?, get_field(2)?])
+    }
+
+    /// Refuses a record with a missing field or an unquoted separator, either of which shifts the later columns.
+    pub fn check_record(&self, record: &Record) -> Result<(), String> {
+        let Some(reference) = &self.reference else { return Ok(()) };
+        let (count, expected) = (record.count_used_fields(), reference.count_used_fields());
+        if count <= reference.fields.len() && expected <= record.fields.len() {
+            return Ok(());
+        }
+        Err(format!(
+            "found {count} columns, but line {} has {expected}; quote any field that holds the separator, \
+             or confirm the columns with --columns",
+            reference.line
+        ))
+    }
+
+    pub fn check_rating_count(&self, count: usize) -> Result<(), ParseError> {
+        match self.declared_count {
+            Some(expected) if expected != count => {
+                Err(ParseError::File(format!("has {count} entries, but its size line declares {expected}")))
+            }
+            _ if count == 0 => Err(ParseError::File("has no ratings".into())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_header_line(&self) -> Option<usize> {
+        self.header.as_ref().map(|header| header.line)
+    }
+
+    pub fn has_assumed_columns(&self) -> bool {
+        self.reference.as_ref().is_some_and(|record| {
+            record.count_used_fields() > ROLE_NAMES.len() && ColumnNames::new(&record.fields).count_named_roles() == 0
+        })
+    }
+
+    /// Returns the number and the name of the user, track and rating columns.
+    pub fn describe_columns(&self) -> [String; 3] {
+        self.columns.0.map(|index| match self.header.as_ref().and_then(|header| header.fields.get(index)) {
+            Some(name) => format!("column {} ({name})", index + 1),
+            None => format!("column {}", index + 1),
+        })
+    }
+}
+
+/// Returns the header. Among the lines before the first that holds data, it is the last one that names the most columns.
+fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Result<Option<Record>, ParseError> {
+    let is_table_row = |record: &Record| !record.is_comment() && !record.has_few_fields();
+    let first_row = sample.iter().find(|record| is_table_row(record));
+    if let Some(has_header) = has_header {
+        return Ok(first_row.filter(|_| has_header).cloned());
+    }
+    let count_named_roles = |record: &Record| ColumnNames::new(&record.fields).count_named_roles();
+    let preamble = sample.iter().take_while(|record| !is_table_row(record) || !record.has_number());
+    // A comment or a short line is a header only if its names say so.
+    let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment() {
+        true => count_named_roles(record) == ROLE_NAMES.len(),
+        false => !record.has_few_fields() || count_named_roles(record) > 1,
+    });
+    let header = candidates.max_by_key(|record| count_named_roles(record));
+    let refuse_line = |record: &Record, reason: &str| {
+        Err(ParseError::Line(record.line, format!("{reason}; pass --header true if it is a header, or --header false")))
+    };
+    match (header, first_row) {
+        (None, Some(row)) if has_numbered_columns(row) => {
+            refuse_line(row, "the line can be a rating, or the column numbers that pandas writes as a header")
+        }
+        (Some(header), Some(row)) if count_named_roles(header) == 0 && resembles_data(row, sample) => {
+            refuse_line(row, "the line has no number, but resembles a data line with an invalid rating")
+        }
+        (Some(header), _) if header.is_comment() && delimiter == b' ' => {
+            // The comment marker is not a column.
+            let fields = header.fields.iter().skip_while(|field| !field.contains(char::is_alphanumeric)).collect();
+            Ok(Some(Record { fields, ..*header }))
+        }
+        _ => Ok(header.cloned()),
+    }
+}
+
+/// Returns whether the fields are 0, 1, 2 and so on, after the empty name of an index column.
+fn has_numbered_columns(record: &Record) -> bool {
+    record.fields.iter().filter(|field| !field.is_empty()).enumerate().all(|(index, field)| field == index.to_string())
+}
+
+/// Returns whether `row` has a missing value, or shares its user or its track with a line of ratings.
+fn resembles_data(row: &Record, sample: &[Record]) -> bool {
+    let shares_id = |record: &Record| record.fields.iter().zip(&row.fields).take(2).any(|(left, right)| left == right);
+    row.fields.iter().any(|field| MISSING_VALUES.contains(&&*field.to_lowercase()))
+        || sample.iter().any(|record| record.has_number() && shares_id(record))
+}
+
+/// Spreadsheets write a number of 12 or more digits as `9.78044E+12`, which merges different IDs.
+fn is_rounded_id(field: &str) -> bool {
+    field.contains("E+") && field.replace(',', ".").parse::<f64>().is_ok_and(|number| number >= 1e11)
+}
+
+/// Returns the line number of the size line of a Matrix Market file, and the number of entries that it declares.
+fn parse_matrix_preamble(sample: &[Record]) -> Result<(usize, usize), ParseError> {
+    let banner: Vec<String> = sample[0].fields.iter().flat_map(str::split_whitespace).map(str::to_lowercase).collect();
+    if !matches!(&*banner[1..].join(" "), "matrix coordinate real general" | "matrix coordinate integer general") {
+        let reason = "expected a Matrix Market file of the type `matrix coordinate real general`, or `integer general`";
+        return Err(ParseError::Line(1, reason.into()));
+    }
+    let size = sample.iter().find(|record| !record.is_comment()).unwrap_or(&sample[0]);
+    let entry_count = size.fields.get(2).and_then(|field| field.parse().ok());
+    let reason = "expected the numbers of rows, columns and entries";
+    Ok((size.line, entry_count.ok_or_else(|| ParseError::Line(size.line, reason.into()))?))
+}

@@ -1,0 +1,183 @@
+//! Parses rating files as data sets are published and as spreadsheets save them.
+//!
+//! A file with two plausible readings is refused, and the error names the option that selects one.
+
+mod columns;
+mod layout;
+mod number;
+mod records;
+mod text;
+
+use std::collections::HashMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+pub use self::columns::Columns;
+use self::layout::Layout;
+pub use self::number::DecimalSeparator;
+use self::number::NumberParser;
+use self::records::{Record, Table};
+
+/// Dates such as 20240105 and Unix times are above this value. No file has only ratings or play counts that are.
+const MIN_TIMESTAMP: f32 = 1e7;
+
+/// How to interpret a rating file.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadOptions {
+    /// The columns to read. By default the header names them, or else they are the first three. Setting them also turns
+    /// off the checks that look for a wrong choice of columns.
+    pub columns: Option<Columns>,
+    /// Whether the first line of three or more fields is a header. By default it is one if it holds no number.
+    pub has_header: Option<bool>,
+    /// The decimal separator. By default both are accepted, but no thousands separator.
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// Whether the values are play counts, whose natural logarithm is the rating.
+    pub log_transform: bool,
+}
+
+/// How one file was read.
+#[derive(Clone, Debug)]
+pub struct FileSummary {
+    path: PathBuf,
+    /// The description of the user, track and rating columns.
+    column_labels: [String; 3],
+    header_line: Option<usize>,
+    /// The smallest and the largest value, before the log transform.
+    range: [f32; 2],
+    pub(crate) rating_count: usize,
+    /// Whether the first three of more than three columns were taken, with no name or option to confirm them.
+    pub(crate) has_assumed_columns: bool,
+}
+
+/// A rating file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The file cannot be read.
+    #[error("cannot read {path}")]
+    Io {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        source: std::io::Error,
+    },
+    /// The file as a whole is invalid.
+    #[error("{path} {reason}")]
+    InvalidFile {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with the file.
+        reason: String,
+    },
+    /// One line is invalid or ambiguous.
+    #[error("{path}, line {line}: {reason}")]
+    InvalidLine {
+        /// The file.
+        path: PathBuf,
+        /// The one-based line number.
+        line: usize,
+        /// What is wrong with the line.
+        reason: String,
+    },
+}
+
+/// A [`ReadError`] without its path.
+enum ParseError {
+    File(String),
+    Line(usize, String),
+}
+
+/// One data line.
+pub(crate) struct RatingLine<'a> {
+    /// The one-based line number.
+    pub line: usize,
+    pub user: &'a str,
+    pub track: &'a str,
+    pub value: f32,
+}
+
+/// Calls `visit` for each data line of the file. The lines are valid only if the result is `Ok`.
+pub(crate) fn read_ratings(
+    path: &Path,
+    options: ReadOptions,
+    visit: impl FnMut(RatingLine),
+) -> Result<FileSummary, ReadError> {
+    let bytes = std::fs::read(path).map_err(|source| ReadError::Io { path: path.into(), source })?;
+    let result = text::decode_text(bytes).and_then(|text| parse_table(path, &Table::new(text), options, visit));
+    result.map_err(|error| match error {
+        ParseError::File(reason) => ReadError::InvalidFile { path: path.into(), reason },
+        ParseError::Line(line, reason) => ReadError::InvalidLine { path: path.into(), line, reason },
+    })
+}
+
+fn parse_table(
+    path: &Path,
+    table: &Table,
+    options: ReadOptions,
+    mut visit: impl FnMut(RatingLine),
+) -> Result<FileSummary, ParseError> {
+    let layout = Layout::detect(table, options)?;
+    let mut numbers = NumberParser::new(options.decimal_separator);
+    let mut artists_by_track = HashMap::new();
+    let (mut rating_count, mut range) = (0, [f32::INFINITY, f32::NEG_INFINITY]);
+    for record in table.split_records() {
+        let record = record?;
+        if !layout.is_data(&record) {
+            continue;
+        }
+        let mut parse_record = || {
+            let [user, track, rating] = layout.select_fields(&record)?;
+            let value = numbers.parse_rating(rating, record.line)?;
+            layout.check_record(&record)?;
+            if let Some(column) = layout.artist_column {
+                check_artist(&mut artists_by_track, track, &record, column)?;
+            }
+            if options.log_transform && value <= 0.0 {
+                return Err(format!("the play count {value} has no logarithm; remove the line or --log-transform"));
+            }
+            range = [range[0].min(value), range[1].max(value)];
+            let value = if options.log_transform { value.ln() } else { value };
+            Ok(RatingLine { line: record.line, user, track, value })
+        };
+        visit(parse_record().map_err(|reason| ParseError::Line(record.line, reason))?);
+        rating_count += 1;
+    }
+    layout.check_rating_count(rating_count)?;
+    numbers.check_points(options.log_transform || table.delimiter == b';')?;
+    let column_labels = layout.describe_columns();
+    if options.columns.is_none() && range[0] >= MIN_TIMESTAMP {
+        let reason = format!(
+            "every rating in {} is at least {}, like a date or a timestamp; select the columns with --columns",
+            column_labels[2], range[0]
+        );
+        return Err(ParseError::Line(layout.first_data_line, reason));
+    }
+    let (header_line, has_assumed_columns) = (layout.get_header_line(), layout.has_assumed_columns());
+    Ok(FileSummary { path: path.into(), column_labels, header_line, range, rating_count, has_assumed_columns })
+}
+
+/// Refuses a track that appears with two artists: the track column then holds titles, which would merge tracks.
+fn check_artist(
+    artists_by_track: &mut HashMap<String, String>,
+    track: &str,
+    record: &Record,
+    artist_column: usize,
+) -> Result<(), String> {
+    let artist = record.fields.get(artist_column).unwrap_or_default();
+    let first_artist = artists_by_track.entry(track.to_owned()).or_insert_with(|| artist.to_owned());
+    if first_artist == artist {
+        return Ok(());
+    }
+    Err(format!(
+        "the track {track:?} is by {artist:?} here and by {first_artist:?} above, so that column holds titles; \
+         select a column of unique track IDs with --columns"
+    ))
+}
+
+impl fmt::Display for FileSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { path, column_labels: [user, track, rating], range: [min, max], rating_count, .. } = self;
+        let header = self.header_line.map_or("no header".into(), |line| format!("header on line {line}"));
+        writeln!(formatter, "{}: {rating_count} ratings from {min} to {max}; {header}", path.display())?;
+        writeln!(formatter, "  user in {user}, track in {track}, rating in {rating}")
+    }
+}
