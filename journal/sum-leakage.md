@@ -2,7 +2,7 @@
 
 ## Problem
 
-An operator sees each round's devices and each row's change. The limits were: at most 1% of lone updates linked to the
+An operator sees each round's devices and each row's change. The limits were: at most 1% of singleton updates linked to the
 same phone, and a device named at most twice as often as chance, with the sums exact and the RMSE limits of
 `training-rule.md` kept. Device tokens have stable subjects, so unlinkable tokens were not an option.
 
@@ -24,13 +24,13 @@ later ones led to the present rule. Figures are one seed unless stated. "AM/5" i
 - **Contributing once was not enough either.** I expected rows with 10 or more contributors a round to be safe. A
   rater's gradient is nearly the same in every epoch, so summing a device's rounds finds it: 42 times chance. The evidence
   grows with repeats divided by rate, hence a threshold that rises with each repeat.
-- **Contributing once made linking worse.** Fewer lone updates remained, and a few large libraries made most of them:
+- **Contributing once made linking worse.** Fewer singleton updates remained, and a few large libraries made most of them:
   guessing alone was right 14% of the time on ML. No noise can go below that, hence the quota.
 - **The length of the noise identified phones** (6% on ML) while it was proportional to the gradient.
 - **Counting repeats per row failed for libraries above 300 ratings.** Sampling left them with unused repeats, which
   they spent alone after everyone else had stopped: 41% linking on ML/2. Counting sessions gave 22%, and treating every
   row of a sampled session as old gave 2.6%.
-- **The rater count cannot say whether a row is busy,** since it never falls. A spare lane now counts contributions.
+- **The rater count cannot say whether a row is frequent,** since it never falls. A spare lane now counts contributions.
 
 ## The first-session quota
 
@@ -43,7 +43,7 @@ later ones led to the present rule. Figures are one seed unless stated. "AM/5" i
 | 40, then 1 a session, threshold 2 instead of 3 | 0.4% | 0.8977 | 0.8766 |
 
 The later single rows cannot be linked within a round, so they also dilute the rate. On ML the first round alone has
-only about 200 lone updates, of which 1% to 2% are linked. The last line was kept.
+only about 200 singleton updates, of which 1% to 2% are linked. The last line was kept.
 
 The large quota applies only in the deployment's first epoch. Later, the lists show which few devices are new. This
 follows from reasoning; the evaluation has no late joiners.
@@ -53,7 +53,7 @@ follows from reasoning; the evaluation has no late joiners.
 A run with 20,000 generated listeners and 2,500 tracks has almost no rare rows, and exposed another leak. As the
 threshold passes a row's rate, its raters stop, and the phones with the oldest measurement go on alone.
 
-| Change | Lone updates | Linking | Naming of lone updates |
+| Change | Singleton updates | Linking | Naming of singleton updates |
 |---|---|---|---|
 | None | 148 | 24% | too few to tell |
 | Higher threshold for old measurements | 196 | 19% | 4.9 |
@@ -71,7 +71,7 @@ With one round an epoch, turning every limit off changed RMSE from 0.8970 to 0.8
 6,000 generated listeners. With 6 rounds an epoch the generated set went from 0.6927 to 0.6754. ML with 10 rounds an
 epoch costs most: 0.931, against 0.897 with no protection. Privacy was given priority there.
 
-The masked signal share sets how fast a new model starts, and is all that quiet rows learn their embeddings from. On
+The masked signal share sets how fast a new model starts, and is all that rare rows learn their embeddings from. On
 50,000 generated listeners with 50 rounds an epoch, 2% gave RMSE 0.7240 with 0.24% linking, and 10% gave 0.6993 with
 0.43%. The default of 5% is for rounds of 1,000. Rounds of 200,000 could probably afford much more, but there is no
 setting for it.
@@ -105,8 +105,8 @@ of five. With 32 it was 1.06 and 1.26 over eight. That cost 0.7249 to 0.7295 in 
 
 ## Linking by chance
 
-With no signal at all in quiet rows, FT still linked 1.12% across rounds, exactly the chance rate. So noise could not
-help, and the question was who makes the lone updates. Means of 4 to 6 seeds, one round an epoch:
+With no signal at all in rare rows, FT still linked 1.12% across rounds, exactly the chance rate. So noise could not
+help, and the question was who makes the singleton updates. Means of 4 to 6 seeds, one round an epoch:
 
 | Change | FT chance across rounds | FT worst seed | Latest Small RMSE |
 |---|---|---|---|
@@ -127,18 +127,18 @@ first, for three reasons that shaped it:
 - **Cover in every session would bury the tail.** At full scale it would add 20 raters to every row in each epoch. Hence
   16 rows for a phone, and acceptance in proportion to a row's raters.
 - **Cover that is sent once makes a real rater repeat alone,** since the row then seems to have two raters. So a phone
-  keeps its cover rows, and repeats them when they are busy.
+  keeps its cover rows, and repeats them when they are frequent.
 
-Fetching 4 or 16 candidates instead of 1 was worse: cover collided, fewer lone updates remained, and the worst seed in a
+Fetching 4 or 16 candidates instead of 1 was worse: cover collided, fewer singleton updates remained, and the worst seed in a
 round went from 0.34% to 0.75% and 0.58%. A first-session quota of 24 reached 1.02% on one ML seed of 16.
 
 ## Naming on the dense set
 
-I had blamed the last contributors. Once they stopped together, lone updates were still named at 3.3 and 3.6, first by
+I had blamed the last contributors. Once they stopped together, singleton updates were still named at 3.3 and 3.6, first by
 direction and then by residual, and I took that for luck with 2,000 guesses. It was not. The phones of the first rounds
-see no counts, so they keep many quiet rows and make most later lone updates, and those methods favor those phones.
+see no counts, so they keep many rare rows and make most later singleton updates, and those methods favor those phones.
 
-| Cover goes to | Lone updates | Naming of lone updates, mean | Worst seed |
+| Cover goes to | Singleton updates | Naming of singleton updates, mean | Worst seed |
 |---|---|---|---|
 | Rows with fewer than 2 raters | 2,630 | 3.59 | one seed |
 | Also rows whose lanes forbid repeats (5 seeds) | 24,000 | 1.98 | 2.37 |

@@ -54,7 +54,7 @@ I expected the prior to matter, and it did not. Only the uncertainty term is sca
 
 Two more sets were added as a check: FilmTrust passed at once, and MovieLens Latest Small did not (0.8833 against a
 limit of 0.8762). With every privacy limit off it reached 0.8693, so the loss is withheld contributions to its many rare
-tracks. Lowering the busy threshold from 5 to 2 for full rounds brought it to 0.875 to 0.878, which straddles the limit.
+tracks. Lowering the frequent threshold from 5 to 2 for full rounds brought it to 0.875 to 0.878, which straddles the limit.
 
 ## The weight of a noisy gradient
 

@@ -1,7 +1,7 @@
 //! Cover rows: rows that a phone contributes noise to as if it had rated them.
 //!
-//! Without cover, only the phones with quiet rows left would make lone updates: the few large libraries, or the newest
-//! devices. Two lone updates would then often be from one phone, and the lists would show which phones are candidates.
+//! Without cover, only the phones with rare rows left would make singleton updates: the few large libraries, or the newest
+//! devices. Two singleton updates would then often be from one phone, and the lists would show which phones are candidates.
 
 use rand::{Rng, RngExt};
 

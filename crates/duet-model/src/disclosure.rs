@@ -11,7 +11,7 @@ use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT};
 use crate::{MAX_RATING_COUNT, Participation, Row, SessionInput, Settings};
 
-/// The lowest rate at which a row is busy, if every round has the same devices.
+/// The lowest rate at which a row is frequent, if every round has the same devices.
 const BASE_RATE: f32 = 2.0;
 /// Added when the devices vary between rounds. At a Poisson rate of 7, 0.1% of contributions are alone.
 const VARIATION_RATE: f32 = 5.0;
@@ -25,15 +25,15 @@ const MEASURED_RATE_SHARE: f32 = 0.5;
 const NOISELESS_RATE: f32 = 7.0;
 /// Added when the devices vary. A row must lose 99% of its raters before a noiseless contribution is often alone.
 const VARIATION_NOISELESS_RATE: f32 = 200.0;
-/// The signal share of a contribution to a quiet row when the devices vary. It is all that such a row's embedding
-/// learns from. If every round has the same devices it is zero, because two raters make a row busy.
-const QUIET_SIGNAL_SHARE: f32 = 0.05;
+/// The signal share of a contribution to a rare row when the devices vary. It is all that such a row's embedding
+/// learns from. If every round has the same devices it is zero, because two raters make a row frequent.
+const RARE_SIGNAL_SHARE: f32 = 0.05;
 
-/// The expected number of lone contributions at which a bootstrap session stops adding quiet rows. It keeps a few
-/// large libraries from making most lone updates.
-const BOOTSTRAP_LONE_BUDGET: f32 = 10.0;
+/// The expected number of singleton contributions at which a bootstrap session stops adding rare rows. It keeps a few
+/// large libraries from making most singleton updates.
+const BOOTSTRAP_SINGLETON_BUDGET: f32 = 10.0;
 /// The assumed probability that a contribution is alone at version 0, which has no counts to estimate it from.
-const INITIAL_LONE_PROBABILITY: f32 = 0.5;
+const INITIAL_SINGLETON_PROBABILITY: f32 = 0.5;
 
 /// What a session contributes to a row.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,7 +64,7 @@ pub(crate) fn choose_disclosures(
     let first_session = if ratings.len() >= MAX_RATING_COUNT { 0 } else { session };
 
     let mut choices = Vec::new();
-    let (mut quiet_indices, mut cover_index) = (Vec::new(), None);
+    let (mut rare_indices, mut cover_index) = (Vec::new(), None);
     for (index, (row_index, row)) in input.list_rows().enumerate() {
         let previous = participation.histories.get(&row_index);
         let history = RowHistory {
@@ -81,9 +81,9 @@ pub(crate) fn choose_disclosures(
                 None
             }
             None => {
-                let disclosure = policy.disclose_if_busy(row, previous, history.count_repeats(session));
+                let disclosure = policy.disclose_if_frequent(row, previous, history.count_repeats(session));
                 if disclosure.is_none() && history.is_countable(row) {
-                    quiet_indices.push(index);
+                    rare_indices.push(index);
                 }
                 disclosure
             }
@@ -92,27 +92,27 @@ pub(crate) fn choose_disclosures(
     }
     // In the first epoch every phone is new. Later the lists show which few phones are, so they get no larger budget.
     let chosen_indices = if session == 0 && version < settings.rounds_per_epoch.into() {
-        choose_bootstrap_rows(quiet_indices, version, rated_rows, rng).into_iter().chain(cover_index).collect()
+        choose_bootstrap_rows(rare_indices, version, rated_rows, rng).into_iter().chain(cover_index).collect()
     } else {
         // A single row cannot be grouped with another row of its round.
-        Vec::from_iter(quiet_indices.choose(rng).copied().or(cover_index))
+        Vec::from_iter(rare_indices.choose(rng).copied().or(cover_index))
     };
     for index in chosen_indices {
-        choices[index].0 = Some(Disclosure { signal_share: policy.get_quiet_signal_share(), rate: 0.0 });
+        choices[index].0 = Some(Disclosure { signal_share: policy.get_rare_signal_share(), rate: 0.0 });
     }
     choices
 }
 
-/// Returns those of `indices` that are least likely to be alone, until they exhaust [`BOOTSTRAP_LONE_BUDGET`].
+/// Returns those of `indices` that are least likely to be alone, until they exhaust [`BOOTSTRAP_SINGLETON_BUDGET`].
 fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row], rng: &mut impl Rng) -> Vec<usize> {
     let get_rate = |index: usize| fetched[index][COUNT_LANE].max(0) as f32 / version.max(1) as f32;
     indices.shuffle(rng);
     indices.sort_by(|&left, &right| get_rate(right).total_cmp(&get_rate(left)));
-    let mut expected_lone_count = 0.0;
+    let mut expected_singleton_count = 0.0;
     let is_within_budget = |&index: &usize| {
         // The Poisson probability that no other phone contributes in the same round.
-        expected_lone_count += if version == 0 { INITIAL_LONE_PROBABILITY } else { (-get_rate(index)).exp() };
-        expected_lone_count <= BOOTSTRAP_LONE_BUDGET
+        expected_singleton_count += if version == 0 { INITIAL_SINGLETON_PROBABILITY } else { (-get_rate(index)).exp() };
+        expected_singleton_count <= BOOTSTRAP_SINGLETON_BUDGET
     };
     indices.into_iter().take_while(is_within_budget).collect()
 }
@@ -131,15 +131,15 @@ impl Policy {
         Self { version, rounds_per_epoch, absence: 1.0 - 1.0 / rounds_per_epoch }
     }
 
-    /// Returns the disclosure for a row if both its lanes and the phone's own measurement show that it is busy.
-    fn disclose_if_busy(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
+    /// Returns the disclosure for a row if both its lanes and the phone's own measurement show that it is frequent.
+    fn disclose_if_frequent(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
         let (rate, round_count) = self.measure_rate(row, previous)?;
         // A mean over more than an epoch is weak evidence that the other raters are still contributing.
         let assured_rate = rate * (self.rounds_per_epoch / round_count).min(1.0);
-        let is_busy =
+        let is_frequent =
             self.is_open(row) && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
         let signal_share = assured_rate / (NOISELESS_RATE + self.absence * VARIATION_NOISELESS_RATE);
-        is_busy.then_some(Disclosure { signal_share: signal_share.clamp(self.get_quiet_signal_share(), 1.0), rate })
+        is_frequent.then_some(Disclosure { signal_share: signal_share.clamp(self.get_rare_signal_share(), 1.0), rate })
     }
 
     /// Returns the row's rate, and the number of rounds over which it was measured.
@@ -164,7 +164,7 @@ impl Policy {
     }
 
     /// Returns the probability that a candidate becomes a cover row. A row that could have a single rater always does.
-    /// Other rows are quiet only if the devices vary, and take cover in proportion to their raters, who thus outnumber it.
+    /// Other rows are rare only if the devices vary, and take cover in proportion to their raters, who thus outnumber it.
     fn compute_cover_probability(&self, row: &Row) -> f32 {
         match row[COUNT_LANE] {
             ..=1 => 1.0,
@@ -176,8 +176,8 @@ impl Policy {
         BASE_RATE + share * self.absence * (VARIATION_RATE + REPEAT_RATE * repeat_count)
     }
 
-    fn get_quiet_signal_share(&self) -> f32 {
-        self.absence * QUIET_SIGNAL_SHARE
+    fn get_rare_signal_share(&self) -> f32 {
+        self.absence * RARE_SIGNAL_SHARE
     }
 }
 

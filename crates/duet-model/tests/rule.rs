@@ -67,7 +67,7 @@ fn count_contributions(rater_count: i32, get_rate: impl Fn(u64) -> i32) -> Vec<u
 }
 
 #[test]
-fn quiet_rows_get_one_contribution_and_busy_rows_get_more() {
+fn rare_rows_get_one_contribution_and_frequent_rows_get_more() {
     for (rate, expected) in [(1, [1, 0, 0, 0, 0]), (10, [1, 1, 0, 0, 0]), (1_000, [1; 5])] {
         assert_eq!(count_contributions(200 * rate, |_| rate), expected, "rate={rate}");
     }
@@ -79,7 +79,7 @@ fn a_row_that_was_once_popular_is_withheld() {
 }
 
 #[test]
-fn a_row_at_the_count_cap_stays_busy_when_its_activity_lane_wraps() {
+fn a_row_at_the_count_cap_stays_frequent_when_its_activity_lane_wraps() {
     assert_eq!(count_contributions(1 << 20, |_| 10_000_000), [0, 1, 1, 1, 1]);
 }
 
@@ -103,7 +103,7 @@ fn all_raters_of_a_row_stop_at_the_same_version() {
 }
 
 #[test]
-fn quiet_rows_are_rationed_and_counted_once() {
+fn rare_rows_are_rationed_and_counted_once() {
     let mut phone = Phone::new(Settings::default(), 1, 22);
     let rows = create_rows(22);
     let updates: Vec<Update> = (0..4).map(|version| phone.run_session(version, &rows)).collect();
@@ -116,7 +116,7 @@ fn quiet_rows_are_rationed_and_counted_once() {
 }
 
 #[test]
-fn a_phone_with_no_quiet_rating_left_adds_at_most_16_cover_rows() {
+fn a_phone_with_no_rare_rating_left_adds_at_most_16_cover_rows() {
     let mut phone = Phone::new(Settings::default(), 1, 3);
     let rows = create_rows(10_000);
     let updates: Vec<Update> = (200..225).map(|version| phone.run_session(version, &rows)).collect();

@@ -1,4 +1,4 @@
-//! Groups lone updates by phone with a nearest-neighbor search.
+//! Groups singleton updates by phone with a nearest-neighbor search.
 
 use duet_model::dot;
 use rand::seq::IndexedRandom;
@@ -10,7 +10,7 @@ use crate::plan::derive_rng;
 
 /// Queries within rounds. A rate of 1% is then measured to about 0.05%.
 const WITHIN_ROUND_QUERY_COUNT: usize = 40_000;
-/// Queries across rounds, each of which scans every lone update of the run.
+/// Queries across rounds, each of which scans every singleton update of the run.
 const ACROSS_ROUND_QUERY_COUNT: usize = 5_000;
 
 /// A query, and the guess about its nearest neighbor.
@@ -29,13 +29,14 @@ pub(super) struct LinkOutcome {
     pub rated: Outcome,
 }
 
-/// Links each sampled lone update to the most similar one of its round.
+/// Links each sampled singleton update to the most similar one of its round.
 pub(super) fn link_within_rounds(transcript: &Transcript) -> Vec<LinkOutcome> {
     let queries = sample_queries(transcript, WITHIN_ROUND_QUERY_COUNT);
     let outcomes = SIMILARITIES.map(|(name, similarity)| {
         let links: Vec<Link> = (queries.par_iter())
             .filter_map(|&query| {
-                let others = transcript.lone_updates[query.round].iter().filter(|other| !std::ptr::eq(query, *other));
+                let others =
+                    transcript.singleton_updates[query.round].iter().filter(|other| !std::ptr::eq(query, *other));
                 Some((query, find_neighbor(query, others, similarity)?.1))
             })
             .collect();
@@ -44,14 +45,14 @@ pub(super) fn link_within_rounds(transcript: &Transcript) -> Vec<LinkOutcome> {
     outcomes.into()
 }
 
-/// Links each sampled lone update to the most similar one of any other round, and then names a device
+/// Links each sampled singleton update to the most similar one of any other round, and then names a device
 /// that is in both lists. Returns the outcomes of the linking and of the naming.
 pub(super) fn link_across_rounds(transcript: &Transcript) -> (LinkOutcome, Outcome) {
     let mut lists = transcript.plan.schedule.rounds.clone();
     lists.iter_mut().for_each(|list| list.sort_unstable());
     let (links, names): (Vec<Link>, Vec<Guess>) = (sample_queries(transcript, ACROSS_ROUND_QUERY_COUNT).par_iter())
         .filter_map(|&query| {
-            let others = transcript.lone_updates.iter().flatten().filter(|other| other.round != query.round);
+            let others = transcript.singleton_updates.iter().flatten().filter(|other| other.round != query.round);
             let (neighbor, link) = find_neighbor(query, others, compare_directions)?;
             let list = &lists[query.round];
             let is_in_both = |device: &u32| lists[neighbor.round].binary_search(device).is_ok();
@@ -65,7 +66,7 @@ pub(super) fn link_across_rounds(transcript: &Transcript) -> (LinkOutcome, Outco
         .unzip();
     (
         score_links("other rounds, by direction", &links),
-        Outcome::from_guesses("lists of linked lone updates".into(), names.into_iter()),
+        Outcome::from_guesses("lists of linked singleton updates".into(), names.into_iter()),
     )
 }
 
@@ -78,7 +79,7 @@ fn score_links(method: &str, links: &[Link]) -> LinkOutcome {
 }
 
 fn sample_queries<'a>(transcript: &'a Transcript, count: usize) -> Vec<&'a Change> {
-    let updates: Vec<&Change> = transcript.lone_updates.iter().flatten().collect();
+    let updates: Vec<&Change> = transcript.singleton_updates.iter().flatten().collect();
     updates.sample(&mut derive_rng(transcript.plan.seed, "queries", [0, 0]), count).copied().collect()
 }
 

@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::{Plan, Progress, measure_rmse};
 use transcript::Transcript;
 
-/// The highest acceptable share of lone updates whose nearest neighbor is from the same phone.
+/// The highest acceptable share of singleton updates whose nearest neighbor is from the same phone.
 pub const MAX_LINKING_RATE: f64 = 0.01;
 /// The highest acceptable success rate of naming a device, as a multiple of chance.
 pub const MAX_NAMING_ADVANTAGE: f64 = 2.0;
@@ -24,8 +24,9 @@ pub struct LeakageReport {
     /// Test RMSE of the last version, if there are held-out ratings.
     pub test_rmse: Option<f64>,
     /// Number of times that a row had exactly one contributor in a round.
-    pub lone_update_count: usize,
-    /// Guesses that two lone updates are from the same phone.
+    #[serde(rename = "lone_update_count")]
+    pub singleton_update_count: usize,
+    /// Guesses that two singleton updates are from the same phone.
     pub linking: Vec<Outcome>,
     /// The same guesses, without those that start from cover. An operator cannot select exactly these, so no limit applies.
     /// They show how much of a low rate in `linking` is due to the number of cover updates.
@@ -60,7 +61,7 @@ pub fn evaluate_leakage(plan: &Plan, report_progress: impl FnMut(Progress)) -> L
     }
     LeakageReport {
         test_rmse: measure_rmse(&plan.dataset, &plan.settings, &rows),
-        lone_update_count: transcript.lone_updates.iter().map(Vec::len).sum(),
+        singleton_update_count: transcript.singleton_updates.iter().map(Vec::len).sum(),
         linking,
         rated_linking,
         naming,

@@ -16,7 +16,7 @@ const MAX_SCORE_COUNT: usize = 2_000_000_000;
 pub(super) struct Transcript<'a> {
     pub plan: &'a Plan,
     /// For each round, the changes of rows with exactly one contributor.
-    pub lone_updates: Vec<Vec<Change>>,
+    pub singleton_updates: Vec<Vec<Change>>,
     /// For each row of a uniform sample, all of its changes.
     pub histories: Vec<Vec<Change>>,
 }
@@ -45,7 +45,8 @@ impl<'a> Transcript<'a> {
         let upload_count: usize = plan.schedule.rounds.iter().map(Vec::len).sum();
         let tracked_row_count = (MAX_SCORE_COUNT / upload_count.max(1)).max(MIN_TRACKED_ROW_COUNT);
         let tracked_rows = index::sample(&mut rng, row_count, row_count.min(tracked_row_count));
-        let mut transcript = Self { plan, lone_updates: Vec::new(), histories: vec![Vec::new(); tracked_rows.len()] };
+        let mut transcript =
+            Self { plan, singleton_updates: Vec::new(), histories: vec![Vec::new(); tracked_rows.len()] };
         let mut backend = PlaintextBackend::new(plan);
         for (round, users) in plan.schedule.rounds.iter().enumerate() {
             let previous_rows = backend.get_latest_rows().to_vec();
@@ -60,8 +61,8 @@ impl<'a> Transcript<'a> {
                     (!users.is_empty()).then(|| Change::new(plan, round, row as u32, [before, after], users))
                 })
                 .collect();
-            let lone_updates = changes.iter().flatten().filter(|change| change.contributors.len() == 1);
-            transcript.lone_updates.push(lone_updates.cloned().collect());
+            let singleton_updates = changes.iter().flatten().filter(|change| change.contributors.len() == 1);
+            transcript.singleton_updates.push(singleton_updates.cloned().collect());
             for (history, row) in transcript.histories.iter_mut().zip(tracked_rows.iter()) {
                 history.extend(changes[row].take());
             }

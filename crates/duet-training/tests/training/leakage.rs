@@ -6,9 +6,9 @@ use duet_training::leakage::{MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, evaluate_le
 
 use crate::{create_plan, generate_dataset};
 
-fn assert_within_limits(plan: &Plan, min_lone_update_count: usize) {
+fn assert_within_limits(plan: &Plan, min_singleton_update_count: usize) {
     let report = evaluate_leakage(plan, |_| {});
-    assert!(report.lone_update_count > min_lone_update_count, "{report:#?}");
+    assert!(report.singleton_update_count > min_singleton_update_count, "{report:#?}");
     assert!(report.get_max_linking_rate() <= MAX_LINKING_RATE, "{report:#?}");
     assert!(report.get_max_naming_advantage() <= MAX_NAMING_ADVANTAGE, "{report:#?}");
 }
@@ -29,7 +29,7 @@ fn the_limits_hold_under_churn() {
     assert_within_limits(&plan, 3_000);
 }
 
-/// Without cover, a guess among the lone updates of 50 phones is right 2% of the time.
+/// Without cover, a guess among the singleton updates of 50 phones is right 2% of the time.
 #[test]
 fn the_limits_hold_when_a_few_phones_rate_all_rare_tracks() {
     let mut dataset = generate_dataset(DEFAULT_MIN_ROUND_SIZE, 50);

@@ -82,9 +82,9 @@ fn print_report(report: &LeakageReport) {
     if let Some(test_rmse) = report.test_rmse {
         println!("test RMSE {test_rmse:.4}");
     }
-    println!("{} times a row had a single contributor in a round", report.lone_update_count);
+    println!("{} times a row had a single contributor in a round", report.singleton_update_count);
     for (title, outcomes) in [
-        ("Linking lone updates", &report.linking),
+        ("Linking singleton updates", &report.linking),
         ("Linking from ratings only (no limit applies)", &report.rated_linking),
         ("Naming a contributor", &report.naming),
     ] {
