@@ -84,3 +84,5 @@ def test_errors_name_their_category_and_cause(cluster: Cluster, tmp_path: Path) 
         asyncio.run(phone.run_session(RATINGS))
     with pytest.raises(InvalidArgumentError, match="row_count=1000"):
         asyncio.run(phone.run_session([Rating(row=1000, value=3.0)]))
+    with pytest.raises(InvalidArgumentError, match="max_rating=5"):
+        asyncio.run(phone.run_session([Rating(row=1, value=5000.0)]))

@@ -68,7 +68,10 @@ impl Error {
     /// Returns whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Server { problem, .. } => problem.code.get_retry_after_seconds().is_some(),
+            _ if self.ends_upload() => false,
+            Self::Server { problem, .. } => {
+                problem.code == ErrorCode::Unrecognized || problem.code.get_retry_after_seconds().is_some()
+            }
             Self::Unreachable { .. }
             | Self::NoResponse { .. }
             | Self::InvalidResponse { .. }

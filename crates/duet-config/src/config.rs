@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use duet_model::DEFAULT_MIN_ROUND_SIZE;
+use duet_model::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, MAX_UNIT};
 use duet_protocol::{Parameters, Party, PublicKey};
 use http::Uri;
 use http::uri::Authority;
@@ -14,8 +14,10 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use crate::party::PartyName;
 use crate::{PolicySettings, files};
 
-/// The format version of a [`Config`].
-pub const CONFIG_VERSION: u32 = 1;
+/// The format version of a new [`Config`]. An omitted `parameters.learning.unit` is [`DEFAULT_UNIT`] in it.
+pub const CONFIG_VERSION: u32 = 2;
+/// The format version in which an omitted unit is [`MAX_UNIT`]. Nothing else differs.
+const MAX_UNIT_CONFIG_VERSION: u32 = 1;
 /// The supported sizes of a Raft group. An even size survives no more failures than the odd size below it.
 pub const COORDINATOR_COUNTS: RangeInclusive<usize> = 1..=15;
 
@@ -28,7 +30,7 @@ const SAFE_COORDINATOR_COUNT: usize = 3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Always [`CONFIG_VERSION`].
+    /// 1 or [`CONFIG_VERSION`].
     pub format_version: u32,
     /// Which of the two operators this is.
     #[serde(with = "PartyName")]
@@ -81,10 +83,23 @@ impl Config {
         #[derive(Deserialize)]
         struct Header {
             format_version: u32,
+            parameters: Option<SharedTable>,
+        }
+        #[derive(Deserialize)]
+        struct SharedTable {
+            learning: Option<toml::Table>,
         }
         // The version is checked first, so that a newer file is not reported as one with unknown keys.
-        files::check_format_version(toml::from_str::<Header>(text)?.format_version, CONFIG_VERSION)?;
-        let config: Self = toml::from_str(text)?;
+        let Header { format_version, parameters } = toml::from_str(text)?;
+        ensure!(
+            (MAX_UNIT_CONFIG_VERSION..=CONFIG_VERSION).contains(&format_version),
+            "format_version={format_version} is unsupported, expected {MAX_UNIT_CONFIG_VERSION} or {CONFIG_VERSION}"
+        );
+        let mut config: Self = toml::from_str(text)?;
+        let has_unit = parameters.and_then(|table| table.learning).is_some_and(|table| table.contains_key("unit"));
+        if format_version == CONFIG_VERSION && !has_unit {
+            config.parameters.learning.unit = DEFAULT_UNIT;
+        }
         config.validate()?;
         Ok(config)
     }
@@ -92,7 +107,10 @@ impl Config {
     /// Validates the configuration and replaces the file at `path` with it.
     pub fn save(&self, path: &Path) -> Result<()> {
         self.validate()?;
-        files::write_public(path, &toml::to_string_pretty(self)?)
+        // The serialized settings omit `MAX_UNIT`, so the file needs the version in which that is the default.
+        let is_unit_omitted = self.parameters.learning.unit == MAX_UNIT;
+        let format_version = if is_unit_omitted { MAX_UNIT_CONFIG_VERSION } else { CONFIG_VERSION };
+        files::write_public(path, &toml::to_string_pretty(&Self { format_version, ..self.clone() })?)
     }
 
     /// Returns the hosts of `endpoints`, without repetitions.
@@ -192,7 +210,7 @@ max_round_size = 30000
     #[test]
     fn errors_name_the_key() {
         for (old, new, expected) in [
-            ("format_version = 1", "format_version = 2\nfuture_key = 1", "format_version=2"),
+            ("format_version = 1", "format_version = 3\nfuture_key = 1", "format_version=3"),
             ("party", "parti", "unknown field `parti`"),
             ("\"leader\"", "\"follower\"", "unknown variant `follower`"),
             ("a.example:7400", "a.example", "coordinators: \"a.example\""),
@@ -217,6 +235,26 @@ max_round_size = 30000
         ] {
             let message = format!("{:#}", Config::parse(&LEADER.replace(old, new)).unwrap_err());
             assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+        }
+    }
+
+    #[test]
+    fn an_omitted_unit_follows_the_format_version_and_survives_saving() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("duet.toml");
+        for (format_version, table, expected_unit) in [
+            (1, "", 64),
+            (1, "[parameters.learning]\nrating_mean = 3", 64),
+            (1, "[parameters.learning]\nunit = 8", 8),
+            (2, "", 8),
+            (2, "[parameters.learning]\nrating_mean = 3", 8),
+            (2, "[parameters.learning]\nunit = 64", 64),
+        ] {
+            let text = LEADER.replace("format_version = 1", &format!("format_version = {format_version}")) + table;
+            let config = Config::parse(&text).unwrap();
+            assert_eq!(config.parameters.learning.unit, expected_unit, "{text}");
+            config.save(&path).unwrap();
+            assert_eq!(Config::parse(&files::read_text(&path).unwrap()).unwrap().parameters, config.parameters);
         }
     }
 

@@ -5,7 +5,13 @@ use serde_json::{Value, json};
 
 /// Returns a message that names the first key whose value in `actual` is not the one in `expected`.
 pub fn find_difference(expected: &Parameters, actual: &Parameters) -> Option<String> {
-    compare_values("parameters", &json!(expected), &json!(actual))
+    let [expected, actual] = [expected, actual].map(|parameters| {
+        let mut value = json!(parameters);
+        // The serialized settings omit a unit of 64.
+        value["learning"]["unit"] = parameters.learning.unit.into();
+        value
+    });
+    compare_values("parameters", &expected, &actual)
 }
 
 fn compare_values(path: &str, expected: &Value, actual: &Value) -> Option<String> {

@@ -300,5 +300,8 @@ mod tests {
         let other =
             initialize_operator(&directory, "other", &format!("{LEADER}[parameters.learning]\nrating_mean = 3"));
         assert_error(other.join(read_profile(&helper)), "parameters.learning.rating_mean is 3.5, expected 3.0");
+        let newer =
+            initialize_operator(&directory, "newer", &LEADER.replace("format_version = 1", "format_version = 2"));
+        assert_error(newer.join(read_profile(&helper)), "parameters.learning.unit is 64, expected 8");
     }
 }

@@ -8,13 +8,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::linear::clip_norm;
-use crate::row::{COUNT_LANE, SCALE};
+use crate::row::COUNT_LANE;
 use crate::rule::Contribution;
 use crate::settings::require;
-use crate::{DIMENSION, Error, MAX_RATING_COUNT};
+use crate::{DIMENSION, Error, MAX_RATING_COUNT, MAX_UNIT};
 
+/// The unit of the rows in this mode.
+const UNIT: f32 = MAX_UNIT as f32;
 /// The largest norm, in lane units, of an update's embedding lanes, of its bias lanes and of its count lanes.
-pub(crate) const SENSITIVITIES: [f32; 3] = [10.0 * SCALE, 4.0 * SCALE, COUNT_SENSITIVITY];
+pub(crate) const SENSITIVITIES: [f32; 3] = [10.0 * UNIT, 4.0 * UNIT, COUNT_SENSITIVITY];
 /// An update adds at most 1 to the count of each of its rows.
 const COUNT_SENSITIVITY: f32 = 17.33;
 const _: () = assert!(COUNT_SENSITIVITY * COUNT_SENSITIVITY >= MAX_RATING_COUNT as f32);
@@ -71,7 +73,7 @@ impl NoiseSettings {
     pub(crate) fn compute_priors(&self, rounds_per_epoch: u32) -> (f32, f32) {
         let draw_count = 2.0 * f64::from(self.max_session_count) * f64::from(rounds_per_epoch);
         let [embedding, bias, _] =
-            self.compute_deviations().map(|deviation| (deviation * draw_count.sqrt()) as f32 / SCALE);
+            self.compute_deviations().map(|deviation| (deviation * draw_count.sqrt()) as f32 / UNIT);
         (embedding / DECODED_EMBEDDING_NOISE, bias / DECODED_BIAS_NOISE)
     }
 }
@@ -80,7 +82,7 @@ impl NoiseSettings {
 pub(crate) fn clip_contributions(contributions: &mut [Contribution]) {
     /// Covers the rounding error of the scaling.
     const MARGIN: f32 = 0.9999;
-    let [embedding_norm, bias_norm, _] = SENSITIVITIES.map(|sensitivity| MARGIN * sensitivity / SCALE);
+    let [embedding_norm, bias_norm, _] = SENSITIVITIES.map(|sensitivity| MARGIN * sensitivity / UNIT);
     let (mut embeddings, mut biases): (Vec<[f32; DIMENSION]>, Vec<f32>) =
         contributions.iter().map(|contribution| (contribution.embedding, contribution.bias)).unzip();
     clip_norm(embeddings.as_flattened_mut(), embedding_norm);

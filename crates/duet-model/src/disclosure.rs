@@ -42,11 +42,21 @@ pub(crate) struct Disclosure {
     pub signal_share: f32,
     /// The row's rate since the phone last fetched it, or zero if that is unknown.
     pub rate: f32,
+    /// The number of repeats by which the step has decayed.
+    pub repeat_count: u32,
 }
 
 impl Disclosure {
-    /// For the differential-privacy mode, in which the operators add the noise.
-    const NOISELESS: Self = Self { signal_share: 1.0, rate: 0.0 };
+    /// Returns the disclosure for a rare row. Such a contribution is often alone, and its length public, so no
+    /// field may depend on the phone's history.
+    pub fn create_rare(settings: &Settings) -> Self {
+        Self { signal_share: Policy::new(settings, 0).get_rare_signal_share(), rate: 0.0, repeat_count: 0 }
+    }
+
+    /// Returns the disclosure for the differential-privacy mode, in which the operators add the noise.
+    fn create_noiseless(repeat_count: u32) -> Self {
+        Self { signal_share: 1.0, rate: 0.0, repeat_count }
+    }
 }
 
 /// Returns a disclosure for each row of [`SessionInput::list_rows`], or `None` if the row is withheld, and the row's
@@ -74,14 +84,17 @@ pub(crate) fn choose_disclosures(
             role: previous.map_or(Role::Uncounted, |previous| previous.role),
         };
         let is_rated = index < ratings.len();
+        let repeat_count = history.count_repeats(session);
         let disclosure = match &settings.noise {
-            Some(noise) => (is_rated && session < noise.max_session_count).then_some(Disclosure::NOISELESS),
+            Some(noise) => {
+                (is_rated && session < noise.max_session_count).then(|| Disclosure::create_noiseless(repeat_count))
+            }
             None if !is_rated && history.role != Role::Cover => {
                 cover_index = (rng.random::<f32>() < policy.compute_cover_probability(row)).then_some(index);
                 None
             }
             None => {
-                let disclosure = policy.disclose_if_frequent(row, previous, history.count_repeats(session));
+                let disclosure = policy.disclose_if_frequent(row, previous, repeat_count);
                 if disclosure.is_none() && history.is_countable(row) {
                     rare_indices.push(index);
                 }
@@ -98,7 +111,7 @@ pub(crate) fn choose_disclosures(
         Vec::from_iter(rare_indices.choose(rng).copied().or(cover_index))
     };
     for index in chosen_indices {
-        choices[index].0 = Some(Disclosure { signal_share: policy.get_rare_signal_share(), rate: 0.0 });
+        choices[index].0 = Some(Disclosure::create_rare(settings));
     }
     choices
 }
@@ -139,7 +152,11 @@ impl Policy {
         let is_frequent =
             self.is_open(row) && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
         let signal_share = assured_rate / (NOISELESS_RATE + self.absence * VARIATION_NOISELESS_RATE);
-        is_frequent.then_some(Disclosure { signal_share: signal_share.clamp(self.get_rare_signal_share(), 1.0), rate })
+        is_frequent.then_some(Disclosure {
+            signal_share: signal_share.clamp(self.get_rare_signal_share(), 1.0),
+            rate,
+            repeat_count,
+        })
     }
 
     /// Returns the row's rate, and the number of rounds over which it was measured.
@@ -188,7 +205,7 @@ impl RowHistory {
     }
 
     /// Returns the number of sessions before `session` in which the row's rate could have been known.
-    pub fn count_repeats(&self, session: u32) -> u32 {
+    fn count_repeats(&self, session: u32) -> u32 {
         session.saturating_sub(self.first_session).saturating_sub(1)
     }
 }

@@ -16,14 +16,17 @@ mod regression;
 mod row;
 mod rule;
 mod settings;
+mod settings_encoding;
 
 pub use cover::select_cover_rows;
 pub use differential_privacy::NoiseSettings;
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;
 #[cfg(feature = "noise")]
-pub use noise::{NoiseSampler, add_noise};
+pub use noise::NoiseSampler;
 pub use participation::{Participation, PendingUpdate};
-pub use row::{DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track, generate_initial_rows};
-pub use rule::{MAX_RATING_COUNT, Rating, SessionInput, Update, select_ratings, train};
-pub use settings::{DEFAULT_MIN_ROUND_SIZE, Error, Settings};
+pub use row::{DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track, convert_to_max_unit, generate_initial_rows};
+pub use rule::{
+    MAX_RATING_COUNT, Rating, SessionInput, Update, compute_rare_update_norm, compute_step_decay, select_ratings, train,
+};
+pub use settings::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Settings};

@@ -1,7 +1,7 @@
 //! The fixed-point layout of a row, its overflow bound, and version 0 of the model.
 
-use crate::Settings;
 use crate::linear::Vector;
+use crate::{MAX_UNIT, Settings};
 
 /// Number of components in an embedding.
 pub const DIMENSION: usize = 64;
@@ -18,8 +18,6 @@ pub(crate) const COUNT_LANE: usize = DIMENSION + 1;
 /// Counts contributions modulo 2^32. Phones only take differences of it.
 pub(crate) const ACTIVITY_LANE: usize = DIMENSION + 2;
 
-/// Lane units in one unit of an embedding or bias sum.
-pub(crate) const SCALE: f32 = 64.0;
 /// The weight of an embedding that nobody has rated, in raters.
 const EMBEDDING_PRIOR: f32 = 128.0;
 /// The weight of a bias that nobody has rated, in raters.
@@ -27,8 +25,8 @@ pub(crate) const BIAS_PRIOR: f32 = 5.0;
 
 /// Phones stop counting themselves in a row at this count, so that its sums stop growing.
 pub(crate) const MAX_RATER_COUNT: u32 = 1 << 20;
-/// The most that one upload changes a lane.
-const MAX_INCREMENT: i32 = 255;
+/// The most that one upload changes a lane, at any unit.
+const MAX_INCREMENT: i32 = get_max_increment(MAX_UNIT);
 /// A phone that fetches a sum of this magnitude does not increase the magnitude.
 const SATURATION: i32 = 1 << 29;
 /// After the last version in which a sum is unsaturated, only uploads trained on that version or an older
@@ -49,10 +47,11 @@ pub struct Track {
 
 /// Fills `rows` with version 0 of the rows from index `first_row`.
 ///
-/// The result depends only on `seed` and the row indices, on every platform.
-pub fn generate_initial_rows(seed: u64, first_row: u32, rows: &mut [Row]) {
+/// The result depends only on the unit of `settings`, `seed` and the row indices, on every platform.
+pub fn generate_initial_rows(settings: &Settings, seed: u64, first_row: u32, rows: &mut [Row]) {
     const ROW_SIZE_BYTES: usize = 2 * DIMENSION;
     const BATCH_ROW_COUNT: usize = 64;
+    let unit = settings.get_effective_unit() as i32;
     let mut stream = blake3::Hasher::new_derive_key("duet 1 initial rows").update(&seed.to_le_bytes()).finalize_xof();
     stream.set_position(u64::from(first_row) * ROW_SIZE_BYTES as u64);
     let mut buffer = [0; ROW_SIZE_BYTES * BATCH_ROW_COUNT];
@@ -63,10 +62,16 @@ pub fn generate_initial_rows(seed: u64, first_row: u32, rows: &mut [Row]) {
             for (lane, pair) in row.iter_mut().zip(bytes.chunks_exact(2)) {
                 // The difference of two uniform bytes has a standard deviation of 104.5, so a decoded
                 // component has one of 0.019.
-                *lane = (i32::from(pair[0]) - i32::from(pair[1])) * 3 / 2;
+                *lane = (i32::from(pair[0]) - i32::from(pair[1])) * 3 * unit / (2 * MAX_UNIT as i32);
             }
         }
     }
+}
+
+/// Returns the row that decodes at [`MAX_UNIT`] as `row` does under `settings`.
+pub fn convert_to_max_unit(settings: &Settings, row: &Row) -> Row {
+    let factor = (MAX_UNIT / settings.get_effective_unit()) as i32;
+    std::array::from_fn(|lane| if lane <= BIAS_LANE { row[lane].saturating_mul(factor) } else { row[lane] })
 }
 
 impl Track {
@@ -74,7 +79,8 @@ impl Track {
     pub fn decode(settings: &Settings, row: &Row) -> Self {
         let rater_count = row[COUNT_LANE].max(0) as u32;
         let (embedding_weight, bias_weight) = Self::compute_weights(settings, rater_count);
-        let divide = |sum: i32, weight: f32| (sum as f32 / (SCALE * weight)).clamp(-MAX_COMPONENT, MAX_COMPONENT);
+        let unit = settings.get_effective_unit() as f32;
+        let divide = |sum: i32, weight: f32| (sum as f32 / (unit * weight)).clamp(-MAX_COMPONENT, MAX_COMPONENT);
         Self {
             embedding: std::array::from_fn(|lane| divide(row[lane], embedding_weight)),
             bias: divide(row[BIAS_LANE], bias_weight),
@@ -86,8 +92,9 @@ impl Track {
     pub fn encode(&self, settings: &Settings) -> Row {
         let rater_count = self.rater_count.min(MAX_RATER_COUNT);
         let (embedding_weight, bias_weight) = Self::compute_weights(settings, rater_count);
+        let unit = settings.get_effective_unit() as f32;
         let multiply =
-            |value: f32, weight: f32| ((value * SCALE * weight).round() as i32).clamp(-SATURATION, SATURATION);
+            |value: f32, weight: f32| ((value * unit * weight).round() as i32).clamp(-SATURATION, SATURATION);
         let mut row = [0; LANE_COUNT];
         row[..DIMENSION].copy_from_slice(&self.embedding.map(|value| multiply(value, embedding_weight)));
         row[BIAS_LANE] = multiply(self.bias, bias_weight);
@@ -104,10 +111,14 @@ impl Track {
 }
 
 /// Limits an increment to a lane whose fetched value is `sum`, as [`MAX_UPLOADS_IN_FLIGHT`] assumes.
-pub(crate) fn limit_increment(increment: i32, sum: i32) -> i32 {
-    let min = if sum <= -SATURATION { 0 } else { -MAX_INCREMENT };
-    let max = if sum >= SATURATION { 0 } else { MAX_INCREMENT };
+pub(crate) fn limit_increment(unit: u32, increment: i32, sum: i32) -> i32 {
+    let min = if sum <= -SATURATION { 0 } else { -get_max_increment(unit) };
+    let max = if sum >= SATURATION { 0 } else { get_max_increment(unit) };
     increment.clamp(min, max)
+}
+
+const fn get_max_increment(unit: u32) -> i32 {
+    MAX_COMPONENT as i32 * unit as i32 - 1
 }
 
 #[cfg(test)]
@@ -117,13 +128,26 @@ mod tests {
     #[test]
     fn initial_rows_match_a_known_answer_for_any_split() {
         let mut whole = vec![[1; LANE_COUNT]; 3_000];
-        generate_initial_rows(7, 0, &mut whole);
+        generate_initial_rows(&Settings::create_with_max_unit(), 7, 0, &mut whole);
         let bytes: Vec<u8> = whole.as_flattened().iter().flat_map(|lane| lane.to_le_bytes()).collect();
         assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "1937b7312e6492f6");
         for first_row in [1, 63, 1_024, 2_999] {
             let mut tail = vec![[1; LANE_COUNT]; whole.len() - first_row];
-            generate_initial_rows(7, first_row as u32, &mut tail);
+            generate_initial_rows(&Settings::create_with_max_unit(), 7, first_row as u32, &mut tail);
             assert_eq!(tail, whole[first_row..]);
+        }
+    }
+
+    #[test]
+    fn initial_rows_decode_alike_at_every_unit() {
+        let decode_row = |unit| {
+            let (settings, mut rows) = (Settings { unit, ..Settings::default() }, [[0; LANE_COUNT]]);
+            generate_initial_rows(&settings, 7, 0, &mut rows);
+            Track::decode(&settings, &rows[0]).embedding
+        };
+        for unit in [1, 8, 32] {
+            let step = 1.0 / (unit as f32 * EMBEDDING_PRIOR);
+            assert!(decode_row(unit).iter().zip(decode_row(MAX_UNIT)).all(|(left, right)| (left - right).abs() < step));
         }
     }
 
@@ -134,6 +158,8 @@ mod tests {
             let track =
                 Track { embedding: std::array::from_fn(|lane| lane as f32 / 8.0 - 4.0), bias: -1.25, rater_count };
             assert_eq!(Track::decode(&settings, &track.encode(&settings)), track);
+            let converted = convert_to_max_unit(&settings, &track.encode(&settings));
+            assert_eq!(Track::decode(&Settings::create_with_max_unit(), &converted), track);
         }
     }
 
@@ -145,7 +171,7 @@ mod tests {
         for sign in [1, -1] {
             let mut sums = vec![sign * (SATURATION - 1); STALENESS + 1];
             for round in STALENESS..100 {
-                let total = round_size * limit_increment(sign * i32::MAX, sums[round - STALENESS]);
+                let total = round_size * limit_increment(MAX_UNIT, sign * i32::MAX, sums[round - STALENESS]);
                 sums.push(sums[round].checked_add(total).expect("the lane overflowed"));
             }
             assert!(sums[100].abs() > i32::MAX - round_size * MAX_INCREMENT, "the bound is not tight");

@@ -12,7 +12,7 @@ use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm};
 use crate::participation::Role;
 use crate::regression::Regression;
-use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, SCALE, limit_increment};
+use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
 
 /// The most rows that one session fetches and updates.
@@ -68,7 +68,7 @@ pub struct Update {
     pub pending: PendingUpdate,
 }
 
-/// One row's update before rounding, in units of [`SCALE`].
+/// One row's update before it is multiplied by the unit and rounded.
 pub(crate) struct Contribution {
     pub embedding: Vector,
     pub bias: f32,
@@ -100,7 +100,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
                 if is_rated { regression.compute_gradient(index) } else { regression.sample_cover_gradient(rng) };
             let mut contribution = Contribution { embedding, bias, is_first: history.is_countable(row) };
             contribution.add_noise(disclosure.signal_share, rng);
-            contribution.scale_to_step(settings, row, disclosure, history.count_repeats(session));
+            contribution.scale_to_step(settings, row, disclosure);
             if contribution.is_first || history.role == Role::Cover {
                 history.role = if is_rated { Role::Rater } else { Role::Cover };
             }
@@ -117,6 +117,26 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
     let rows = (targets.into_iter().zip(&contributions))
         .map(|((row_index, row), contribution)| (row_index, contribution.quantize(settings, row, rng)));
     Update { rows: rows.collect(), pending }
+}
+
+/// Returns the divisor of the step on a frequent row after `repeat_count` repeats.
+pub fn compute_step_decay(repeat_count: u32) -> f32 {
+    1.0 + STEP_DECAY * repeat_count.min(MAX_DECAY_REPEAT_COUNT) as f32
+}
+
+/// Returns the typical norm of the embedding step, divided by the unit, that any phone adds to a rare row with
+/// `rater_count` raters. It is public knowledge, which the leakage evaluation compares lengths with.
+pub fn compute_rare_update_norm(settings: &Settings, rater_count: u32) -> f32 {
+    let disclosure = Disclosure::create_rare(settings);
+    if disclosure.signal_share == 0.0 {
+        return 0.0;
+    }
+    compute_step(disclosure, rater_count) * MAX_NOISY_GRADIENT_NORM * (1.0 / disclosure.signal_share - 1.0).sqrt()
+}
+
+fn compute_step(disclosure: Disclosure, rater_count: u32) -> f32 {
+    let gain = (disclosure.signal_share * (GAIN + rater_count as f32 / RATERS_PER_GAIN)).min(1.0);
+    gain * EMBEDDING_STEP / compute_step_decay(disclosure.repeat_count)
 }
 
 impl SessionInput<'_> {
@@ -145,10 +165,9 @@ impl Contribution {
     }
 
     /// Turns the gradient and the residual into increments to the sums of `fetched`.
-    fn scale_to_step(&mut self, settings: &Settings, fetched: &Row, disclosure: Disclosure, repeat_count: u32) {
+    fn scale_to_step(&mut self, settings: &Settings, fetched: &Row, disclosure: Disclosure) {
         let track = Track::decode(settings, fetched);
-        let gain = (disclosure.signal_share * (GAIN + track.rater_count as f32 / RATERS_PER_GAIN)).min(1.0);
-        let step = gain * EMBEDDING_STEP / (1.0 + STEP_DECAY * repeat_count.min(MAX_DECAY_REPEAT_COUNT) as f32);
+        let step = compute_step(disclosure, track.rater_count);
         if self.is_first {
             // The divisor grows by one, so the sums grow by the current parameters as well as by the step.
             self.embedding = self.embedding.map(|value| step * value);
@@ -164,11 +183,13 @@ impl Contribution {
 
     fn quantize(&self, settings: &Settings, fetched: &Row, rng: &mut impl Rng) -> Row {
         let has_operator_noise = settings.noise.is_some();
+        let unit = settings.get_effective_unit();
         let mut lanes = [0; LANE_COUNT];
         for (lane, value) in self.embedding.into_iter().enumerate().chain([(BIAS_LANE, self.bias)]) {
             // Random rounding keeps small steps unbiased. Truncation keeps a clipped norm within its bound.
-            let scaled = if has_operator_noise { SCALE * value } else { (SCALE * value + rng.random::<f32>()).floor() };
-            lanes[lane] = limit_increment(scaled as i32, fetched[lane]);
+            let scaled = unit as f32 * value;
+            let rounded = if has_operator_noise { scaled } else { (scaled + rng.random::<f32>()).floor() };
+            lanes[lane] = limit_increment(unit, rounded as i32, fetched[lane]);
         }
         lanes[COUNT_LANE] = self.is_first.into();
         lanes[ACTIVITY_LANE] = (!has_operator_noise).into();

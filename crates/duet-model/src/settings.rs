@@ -1,6 +1,5 @@
 //! Public training parameters, identical for phones and both operators.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::NoiseSettings;
@@ -10,8 +9,13 @@ use crate::row::MAX_UPLOADS_IN_FLIGHT;
 /// from rated rows alone in rounds of 500 (`docs/privacy.md`).
 pub const DEFAULT_MIN_ROUND_SIZE: u32 = 1_000;
 
+/// The `unit` of a new deployment. Most rows' round totals then fit in 8 bits (`journal/rule-unit.md`).
+pub const DEFAULT_UNIT: u32 = 8;
+/// The largest `unit`. It is that of the differential-privacy mode, and of every file that names no unit.
+pub const MAX_UNIT: u32 = 64;
+
 /// Public training parameters.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Mean of all ratings.
@@ -25,6 +29,11 @@ pub struct Settings {
     /// Number of rounds in which every phone uploads about once: active devices divided by the round size.
     /// Too low a value weakens the protection against naming devices; too high a value slows training.
     pub rounds_per_epoch: u32,
+    /// The lane value that stands for 1 in an embedding or bias sum: a power of two up to [`MAX_UNIT`]. A lower unit
+    /// makes the rounds' totals smaller, and so cheaper for the operators to compute, and adds rounding noise.
+    /// The differential-privacy mode always uses [`MAX_UNIT`], because it truncates instead of rounding at random.
+    #[serde(default = "get_max_unit", skip_serializing_if = "is_max_unit")]
+    pub unit: u32,
     /// Turns on the differential-privacy mode, which bounds what the sums reveal about any listener. It is off
     /// by default because it costs most of the model's quality unless rows have many thousands of raters.
     /// Turn it on when a formal guarantee is required. See `journal/differential-privacy.md`.
@@ -66,12 +75,23 @@ impl Default for Settings {
             min_rating: 1.0,
             max_rating: 5.0,
             rounds_per_epoch: 200,
+            unit: DEFAULT_UNIT,
             noise: None,
         }
     }
 }
 
 impl Settings {
+    /// Returns the default settings of data that names no unit.
+    pub fn create_with_max_unit() -> Self {
+        Self { unit: MAX_UNIT, ..Self::default() }
+    }
+
+    /// Returns the unit in which the rows are stored.
+    pub fn get_effective_unit(&self) -> u32 {
+        if self.noise.is_some() { MAX_UNIT } else { self.unit }
+    }
+
     /// Checks every setting, and that no lane can overflow when rounds have up to `max_round_size`
     /// uploads and an upload is up to `max_staleness` versions old.
     pub fn validate(&self, max_round_size: u32, max_staleness: u32) -> Result<(), Error> {
@@ -82,6 +102,8 @@ impl Settings {
         let deviation = self.rating_deviation;
         require(deviation.is_finite() && deviation > 0.0, "rating_deviation", deviation, "finite and positive")?;
         require(self.rounds_per_epoch > 0, "rounds_per_epoch", self.rounds_per_epoch.into(), "positive")?;
+        let unit = self.unit;
+        require(unit.is_power_of_two() && unit <= MAX_UNIT, "unit", unit.into(), "1, 2, 4, 8, 16, 32 or 64")?;
         if let Some(noise) = &self.noise {
             noise.validate()?;
         }
@@ -91,6 +113,11 @@ impl Settings {
         Ok(())
     }
 
+    /// Returns whether `value` is on the rating scale. A bound counts even if `f32` cannot represent it exactly.
+    pub fn is_valid_rating(&self, value: f32) -> bool {
+        value.is_finite() && (self.min_rating as f32..=self.max_rating as f32).contains(&value)
+    }
+
     /// Converts a rating to standard deviations from the mean. The result is finite for any `value`.
     pub(crate) fn standardize_rating(&self, value: f32) -> f32 {
         /// Keeps the sums of squares far inside the range of `f32`.
@@ -98,6 +125,14 @@ impl Settings {
         let clamped = f64::from(value).max(self.min_rating).min(self.max_rating);
         ((clamped - self.rating_mean) / self.rating_deviation).clamp(-LIMIT, LIMIT) as f32
     }
+}
+
+fn is_max_unit(unit: &u32) -> bool {
+    *unit == MAX_UNIT
+}
+
+fn get_max_unit() -> u32 {
+    MAX_UNIT
 }
 
 pub(crate) fn require(is_valid: bool, name: &'static str, value: f64, requirement: &'static str) -> Result<(), Error> {
@@ -121,6 +156,14 @@ mod tests {
     }
 
     #[test]
+    fn the_rating_scale_includes_bounds_that_f32_rounds_outward() {
+        let settings = Settings { min_rating: 0.7, max_rating: 4.3, ..Settings::default() };
+        assert!(f64::from(0.7_f32) < 0.7 && f64::from(4.3_f32) > 4.3);
+        assert!([0.7, 2.0, 4.3].into_iter().all(|value| settings.is_valid_rating(value)));
+        assert!(![0.69, 4.31, f32::NAN, f32::INFINITY].into_iter().any(|value| settings.is_valid_rating(value)));
+    }
+
+    #[test]
     fn validation_names_the_invalid_setting() {
         let noise = |noise_multiplier, max_session_count| Some(NoiseSettings { noise_multiplier, max_session_count });
         for (name, settings) in [
@@ -129,6 +172,9 @@ mod tests {
             ("rating_mean", Settings { rating_mean: 6.0, ..Settings::default() }),
             ("rating_deviation", Settings { rating_deviation: 0.0, ..Settings::default() }),
             ("rounds_per_epoch", Settings { rounds_per_epoch: 0, ..Settings::default() }),
+            ("unit", Settings { unit: 0, ..Settings::default() }),
+            ("unit", Settings { unit: 12, ..Settings::default() }),
+            ("unit", Settings { unit: 128, ..Settings::default() }),
             ("noise_multiplier", Settings { noise: noise(0.0, 10), ..Settings::default() }),
             ("max_session_count", Settings { noise: noise(1.0, 0), ..Settings::default() }),
         ] {

@@ -2,7 +2,7 @@
 
 use duet_model::{
     DIMENSION, LANE_COUNT, Listener, MAX_RATING_COUNT, NoiseSettings, Participation, Rating, Row, SessionInput,
-    Settings, Track, Update, generate_initial_rows, select_cover_rows, select_ratings, train,
+    Settings, Track, Update, compute_rare_update_norm, generate_initial_rows, select_cover_rows, select_ratings, train,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -41,7 +41,7 @@ impl Phone {
 
 fn create_rows(row_count: usize) -> Vec<Row> {
     let mut rows = vec![[0; LANE_COUNT]; row_count];
-    generate_initial_rows(1, 0, &mut rows);
+    generate_initial_rows(&Settings::default(), 1, 0, &mut rows);
     rows
 }
 
@@ -163,6 +163,24 @@ fn a_phone_that_joins_after_the_first_epoch_discloses_one_row() {
     }
 }
 
+/// The lists show a device's session count, so the length of a singleton update must not.
+#[test]
+fn the_length_of_a_rare_update_does_not_depend_on_the_session_count() {
+    const PHONE_COUNT: u64 = 50;
+    let (settings, rows) = (Settings::create_with_max_unit(), vec![[0; LANE_COUNT]; 40]);
+    let mut mean_norms = [0.0; 40];
+    for seed in 0..PHONE_COUNT {
+        let mut phone = Phone::new(settings.clone(), seed, rows.len());
+        for (session, mean_norm) in mean_norms.iter_mut().enumerate() {
+            let (_, lanes) = phone.run_session(200 + session as u64, &rows).rows[0];
+            let squared_norm: i32 = lanes[..DIMENSION].iter().map(|lane| lane * lane).sum();
+            *mean_norm += (squared_norm as f32).sqrt() / 64.0 / PHONE_COUNT as f32;
+        }
+    }
+    let expected = compute_rare_update_norm(&settings, 0);
+    assert!(mean_norms.iter().all(|norm| (norm / expected - 1.0).abs() < 0.05), "{mean_norms:?}, expected {expected}");
+}
+
 #[test]
 fn an_ack_takes_effect_once() {
     let mut phone = Phone::new(Settings::default(), 1, 5);
@@ -254,7 +272,7 @@ proptest! {
                 let update = phone.run_session(version, &rows).rows;
                 for (row, lanes) in &update {
                     for (increment, sum) in lanes[..=BIAS_LANE].iter().zip(rows[*row as usize]) {
-                        assert!(increment.abs() <= 255);
+                        assert!(increment.unsigned_abs() < 4 * phone.settings.unit);
                         assert!(sum.unsigned_abs() < 1 << 29 || increment * sum.signum() <= 0);
                     }
                 }
@@ -262,6 +280,24 @@ proptest! {
             })
         };
         assert_eq!(run_sessions(), run_sessions());
+    }
+
+    /// A fetch does not return the spare lane.
+    #[test]
+    fn the_spare_lane_is_neither_read_nor_written(seed: u64, spare: i32, has_noise: bool) {
+        let run_sessions = |spare| {
+            let noise = has_noise.then_some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 3 });
+            let mut phone = Phone::new(Settings { noise, ..Settings::default() }, seed, 20);
+            [0, 100, 300].map(|version| {
+                let mut rows = create_arbitrary_rows(&mut phone.rng, 40);
+                rows.iter_mut().for_each(|row| row[LANE_COUNT - 1] = spare);
+                let ranked = Listener::fit(&phone.settings, &phone.ratings, &rows).rank((0..).zip(&rows), 40);
+                let update = phone.run_session(version, &rows).rows;
+                assert!(update.iter().all(|(_, lanes)| lanes[LANE_COUNT - 1] == 0));
+                (ranked, update, borsh::to_vec(&phone.participation).unwrap())
+            })
+        };
+        assert_eq!(run_sessions(spare), run_sessions(0));
     }
 
     #[test]

@@ -36,7 +36,7 @@ pub struct Parameters {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_model_hash: Option<Digest>,
     /// The settings of the phones' training rule.
-    #[serde(default)]
+    #[serde(default = "duet_model::Settings::create_with_max_unit")]
     pub learning: duet_model::Settings,
 }
 

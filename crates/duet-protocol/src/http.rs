@@ -48,7 +48,8 @@ pub enum Outcome {
     Refused,
     /// These bytes are never applied.
     Rejected,
-    /// The attempt may have been committed. Send the same bytes again.
+    /// The attempt may have been committed. Send the same bytes again. An outcome of a later version reads as this.
+    #[serde(other)]
     Unknown,
 }
 
@@ -88,6 +89,9 @@ pub enum ErrorCode {
     NotFound,
     /// The request is for another deployment than this worker's.
     WrongDeployment,
+    /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
+    #[serde(other)]
+    Unrecognized,
 }
 
 impl ErrorCode {
@@ -104,6 +108,7 @@ impl ErrorCode {
             Self::WrongDeployment => 421,
             Self::InvalidProof => 422,
             Self::Overloaded => 429,
+            Self::Unrecognized => 500,
             Self::DiskFull | Self::Unavailable => 503,
             Self::NoVerdict => 504,
         }
@@ -113,7 +118,7 @@ impl ErrorCode {
     pub fn get_outcome(self) -> Outcome {
         match self {
             Self::Malformed | Self::TooLarge | Self::InvalidProof | Self::Expired => Outcome::Rejected,
-            Self::NoVerdict | Self::ListsDeleted => Outcome::Unknown,
+            Self::NoVerdict | Self::ListsDeleted | Self::Unrecognized => Outcome::Unknown,
             _ => Outcome::Refused,
         }
     }

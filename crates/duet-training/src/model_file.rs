@@ -60,7 +60,7 @@ pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_ro
 
         ensure!(row_count <= catalog_rows as usize, "the file has {row_count} rows, but catalog_rows={catalog_rows}");
         let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
-        generate_initial_rows(seed, 0, &mut rows);
+        generate_initial_rows(settings, seed, 0, &mut rows);
         rows.par_iter_mut().zip(embeddings.values.par_chunks(width)).enumerate().for_each(|(index, (row, values))| {
             let get_value = |tensor: &Option<Tensor>| tensor.as_ref().map_or(0.0, |tensor| tensor.values[index]);
             let mut embedding = Track::decode(settings, row).embedding;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 
 use duet_model::{
-    Participation, Rating, Row, SessionInput, Update, add_noise, generate_initial_rows, select_cover_rows,
+    NoiseSampler, Participation, Rating, Row, SessionInput, Update, generate_initial_rows, select_cover_rows,
     select_ratings, train,
 };
 use rand::rngs::ChaCha12Rng;
@@ -31,7 +31,7 @@ impl<'a> PlaintextBackend<'a> {
     /// Starts at version 0. Every phone trains on the latest version.
     pub fn new(plan: &'a Plan) -> Self {
         let mut rows = vec![[0; _]; plan.get_row_count() as usize];
-        generate_initial_rows(plan.seed, 0, &mut rows);
+        generate_initial_rows(&plan.settings, plan.seed, 0, &mut rows);
         let participations = vec![Participation::default(); plan.dataset.ratings.len()];
         Self { plan, participations, versions: [rows].into(), max_staleness: 0, noise_rng: rand::make_rng() }
     }
@@ -101,7 +101,7 @@ impl<'a> PlaintextBackend<'a> {
         let seeds: Vec<[[u8; 32]; 2]> = rows.chunks(SHARD_ROW_COUNT).map(|_| self.noise_rng.random()).collect();
         rows.par_chunks_mut(SHARD_ROW_COUNT).zip(seeds).for_each(|(rows, operator_seeds)| {
             for seed in operator_seeds {
-                add_noise(noise, seed, rows);
+                NoiseSampler::new(noise, seed).add_to_rows(0, rows);
             }
         });
     }

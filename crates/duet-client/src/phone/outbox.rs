@@ -43,19 +43,23 @@ impl Draft {
 
 impl Phone {
     /// Puts an upload that adds `rows` into the outbox, for a caller that computes its own update.
+    ///
+    /// It fails in the differential-privacy mode, whose bound holds only for the SDK's own updates.
     pub async fn prepare_rows(
         &mut self,
         base_version: Version,
         rows: Vec<(u32, Row)>,
     ) -> Result<PreparedUpload, Error> {
         let catalog = self.connection.get_deployment().get_catalog().clone();
-        self.fill_outbox(base_version, move |_| Draft::new(&catalog, rows, PendingUpdate::default())).await
+        self.prepare_supplied_update(base_version, move || Draft::new(&catalog, rows, PendingUpdate::default())).await
     }
 
     /// Puts an upload into the outbox, for a caller that generates its own update key.
+    ///
+    /// It fails in the differential-privacy mode, like [`Phone::prepare_rows`].
     pub async fn prepare_shares(&mut self, base_version: Version, shares: KeyShares) -> Result<UploadId, Error> {
         let draft = Draft { shares, rows: Vec::new(), dropped_rows: Vec::new(), pending: PendingUpdate::default() };
-        Ok(self.fill_outbox(base_version, |_| Ok(draft)).await?.upload_id)
+        Ok(self.prepare_supplied_update(base_version, || Ok(draft)).await?.upload_id)
     }
 
     /// Returns the upload in the outbox.
@@ -96,6 +100,19 @@ impl Phone {
     /// It has no effect unless the outbox holds the acked upload.
     pub async fn record_ack(&mut self, ack: &VerifiedAck) -> Result<(), Error> {
         self.clear_outbox(ack.get_upload_id(), Some(ack.get_round())).await
+    }
+
+    /// The only way into the outbox for an update that the training rule has neither clipped nor counted as a session.
+    async fn prepare_supplied_update(
+        &mut self,
+        base_version: Version,
+        create_draft: impl FnOnce() -> Result<Draft, Error> + Send + 'static,
+    ) -> Result<PreparedUpload, Error> {
+        if self.connection.get_deployment().get_parameters().learning.noise.is_some() {
+            let message = "an app-supplied update is not allowed in the differential-privacy mode: call run_session";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        self.fill_outbox(base_version, |_| create_draft()).await
     }
 
     pub(super) async fn fill_outbox(

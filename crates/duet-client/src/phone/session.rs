@@ -105,6 +105,8 @@ impl Phone {
     ) -> Result<PreparedUpload, Error> {
         let connection = self.connection.clone();
         let TrainingInput { version, ratings, rows, cover_rows, .. } = input;
+        // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
+        self.validate_ratings(&ratings)?;
         let upload = self.fill_outbox(version, move |participation| {
             let min_version = participation.get_min_version();
             if version.0 < min_version {
@@ -165,8 +167,12 @@ impl Phone {
     /// Returns the rated rows.
     fn validate_ratings(&self, ratings: &[Rating]) -> Result<HashSet<u32>, Error> {
         self.validate_row_indices(ratings.iter().map(|rating| rating.row))?;
-        if ratings.iter().any(|rating| !rating.value.is_finite()) {
-            return Err(Error::InvalidArgument("a rating's value is not finite".into()));
+        let settings = &self.connection.get_deployment().get_parameters().learning;
+        if ratings.iter().any(|rating| !settings.is_valid_rating(rating.value)) {
+            return Err(Error::InvalidArgument(format!(
+                "a rating's value is not finite, or not between min_rating={} and max_rating={}",
+                settings.min_rating, settings.max_rating
+            )));
         }
         let rated_rows: HashSet<u32> = ratings.iter().map(|rating| rating.row).collect();
         if rated_rows.len() < ratings.len() {

@@ -74,6 +74,33 @@ async fn only_final_errors_empty_the_outbox() {
 }
 
 #[tokio::test]
+async fn an_unrecognized_code_is_handled_by_its_outcome() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, log) = cluster.create_phone();
+    prepare_upload(&mut phone).await;
+    cluster.lock().faults.extend(["refused", "unknown", "a_later_outcome", "rejected"].map(Fault::UnrecognizedCode));
+    let error = phone.flush_outbox().await.unwrap_err();
+    assert!(error.ends_upload() && !error.is_transient() && error.to_string().contains("the cause"), "{error}");
+    let expected = [Outcome::Refused, Outcome::Unknown, Outcome::Unknown, Outcome::Rejected];
+    assert_eq!(log.list_results(RequestKind::Upload), expected.map(Err));
+    assert!(phone.get_outbox().await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn the_differential_privacy_mode_refuses_app_supplied_updates() {
+    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
+    let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });
+    let (mut phone, rows) = (cluster.create_phone().0, vec![(7, [5_000; 68])]);
+    let (shares, _) = duet_dpf::generate_update(cluster.deployment.get_catalog(), &rows, &mut rand::rng()).unwrap();
+    for error in
+        [phone.prepare_rows(Version(0), rows).await.err(), phone.prepare_shares(Version(0), shares).await.err()]
+    {
+        assert!(matches!(error, Some(Error::InvalidArgument(message)) if message.contains("differential-privacy")));
+    }
+    assert!(phone.get_outbox().await.unwrap().is_none());
+}
+
+#[tokio::test]
 async fn false_rejections_do_not_extend_max_session_count() {
     let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
     assert_eq!(list_changes_after_false_rejections(noise).await, [true, true, false, false]);

@@ -62,11 +62,6 @@ impl NoiseSampler {
     }
 }
 
-/// Adds the noise of `seed` to `rows`, whose indices start at 0.
-pub fn add_noise(settings: &NoiseSettings, seed: [u8; 32], rows: &mut [Row]) {
-    NoiseSampler::new(settings, seed).add_to_rows(0, rows);
-}
-
 /// Returns the process's table for these arguments, and builds it on first use.
 fn load_table(deviation: u32, sensitivity: u32) -> Arc<GaussianTable> {
     static TABLES: Mutex<BTreeMap<(u32, u32), Arc<GaussianTable>>> = Mutex::new(BTreeMap::new());

@@ -21,6 +21,7 @@ fn id_covers_parameters_and_keys_but_not_addresses() {
     assert_eq!(get_id(|profile| profile.authority_pem.push('x')), id);
     assert_ne!(get_id(|profile| profile.parameters.seed += 1), id);
     assert_ne!(get_id(|profile| profile.parameters.learning.rating_mean += 0.1), id);
+    assert_ne!(get_id(|profile| profile.parameters.learning.unit /= 2), id);
     assert_ne!(get_id(|profile| profile.keys.exchange[0] ^= 1), id);
     assert_ne!(Deployment::new(create_profile(Party::Helper), create_profile(Party::Leader)).unwrap().get_id(), id);
 }

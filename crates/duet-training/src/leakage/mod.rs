@@ -4,6 +4,7 @@
 //! stable pseudonyms, and the difference between consecutive versions. It then makes guesses from that
 //! record alone, and scores them against the true contributors. `docs/privacy.md` describes each method.
 
+mod length;
 mod linking;
 mod naming;
 mod transcript;
@@ -53,7 +54,7 @@ pub fn evaluate_leakage(plan: &Plan, report_progress: impl FnMut(Progress)) -> L
     let (transcript, rows) = Transcript::record(plan, report_progress);
     let mut naming = naming::name_devices(&transcript);
     let (linked, named) = linking::link_across_rounds(&transcript);
-    naming.push(named);
+    naming.extend([named, length::match_session_counts(&transcript)]);
     let links = linking::link_within_rounds(&transcript).into_iter().chain([linked]);
     let (mut linking, mut rated_linking) = links.map(|outcome| (outcome.all, outcome.rated)).unzip();
     for outcomes in [&mut linking, &mut rated_linking, &mut naming] {

@@ -98,7 +98,7 @@ fn score_device(evidence: &[Evidence], rounds: &[usize]) -> Scores {
 }
 
 /// Guesses uniformly among the devices of `list` with the highest score.
-fn guess_contributor(change: &Change, list: &[u32], get_score: impl Fn(u32) -> f32) -> Guess {
+pub(super) fn guess_contributor(change: &Change, list: &[u32], get_score: impl Fn(u32) -> f32) -> Guess {
     let best_score = list.iter().map(|&device| get_score(device)).fold(f32::NEG_INFINITY, f32::max);
     let count_best = |devices: &[u32]| devices.iter().filter(|&&device| get_score(device) == best_score).count() as f64;
     Guess {

@@ -31,6 +31,8 @@ pub(super) struct Change {
     pub direction: Vector,
     /// The length of the embedding change.
     pub norm: f32,
+    /// The row's rater count before the round.
+    pub previous_rater_count: u32,
     /// The sum of the contributors' bias residuals.
     pub residual: f32,
     /// The true contributors. The activity lane shows their number; their identities only score guesses.
@@ -89,6 +91,7 @@ impl Change {
             is_rated: contributors.iter().any(has_rated),
             direction: direction.map(|value| value / length),
             norm: length * embedding_weight,
+            previous_rater_count: before.rater_count,
             residual: (after.bias - before.bias) * bias_weight,
             contributors,
         }

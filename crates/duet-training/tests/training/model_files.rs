@@ -16,12 +16,12 @@ fn import_matrix(shape: &[usize], values: &[f32]) -> anyhow::Result<Vec<Row>> {
     let path = directory.path().join("matrix.safetensors");
     let tensor = TensorView::new(Dtype::F32, shape.to_vec(), bytemuck::cast_slice(values)).unwrap();
     safetensors::serialize_to_file([("item.weight", tensor)], None, &path).unwrap();
-    import_embeddings(&path, &Settings::default(), 9, 3)
+    import_embeddings(&path, &Settings::create_with_max_unit(), 9, 3)
 }
 
 #[test]
 fn rows_and_embeddings_round_trip() {
-    let (directory, settings) = (tempfile::tempdir().unwrap(), Settings::default());
+    let (directory, settings) = (tempfile::tempdir().unwrap(), Settings::create_with_max_unit());
     let rows = create_rows(&settings);
     let [rows_path, npy_path, safetensors_path] =
         ["rows.npy", "e.npy", "e.safetensors"].map(|name| directory.path().join(name));
@@ -44,7 +44,7 @@ fn rows_and_embeddings_round_trip() {
 fn missing_components_and_reserved_rows_take_initial_values() {
     let rows = import_matrix(&[1, 2], &[0.5, -1.0]).unwrap();
     let mut expected = [[0; LANE_COUNT]; 3];
-    generate_initial_rows(9, 0, &mut expected);
+    generate_initial_rows(&Settings::create_with_max_unit(), 9, 0, &mut expected);
     expected[0][..2].copy_from_slice(&[4_096, -8_192]);
     assert_eq!(rows, expected);
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use duet_model::{Row, Settings};
+use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{Parameters, Version};
 use duet_server::Admin;
 use duet_training::model_file::{export_embeddings, import_embeddings, read_rows};
@@ -43,15 +43,18 @@ enum Action {
         /// Convert this file of rows, trained without operator noise, instead of downloading a version
         #[arg(long, value_name = "FILE", conflicts_with = "model_version")]
         rows: Option<PathBuf>,
+        /// The unit of --rows. `duet train` always writes model.npy in the default unit of this option
+        #[arg(long, requires = "rows", default_value_t = MAX_UNIT, value_parser = clap::value_parser!(u32).range(1..=MAX_UNIT.into()))]
+        unit: u32,
     },
 }
 
 pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
     match action {
         Action::Import { file } => import_model(&config, &file),
-        Action::Export { file, model_version, rows } => {
+        Action::Export { file, model_version, rows, unit } => {
             let (settings, rows) = match rows {
-                Some(path) => (Settings::default(), read_rows(&path)?),
+                Some(path) => (Settings { unit, ..Settings::default() }, read_rows(&path)?),
                 None => (
                     config.open()?.get_config().parameters.learning.clone(),
                     runtime::block_on(download_rows(&config, model_version))?,

@@ -138,7 +138,10 @@ fn train_model(plan: &Arc<Plan>, is_plaintext: bool) -> Result<(Vec<CurvePoint>,
 }
 
 fn write_outputs(directory: &Path, plan: &Plan, rows: &[Row], report: &Report) -> Result<()> {
-    model_file::write_rows(&directory.join("model.npy"), rows)?;
+    model_file::write_rows(
+        &directory.join("model.npy"),
+        &Vec::from_iter(rows.iter().map(|row| duet_model::convert_to_max_unit(&plan.settings, row))),
+    )?;
     model_file::export_embeddings(&directory.join("embeddings.safetensors"), &plan.settings, rows)?;
     write_json(&directory.join("tracks.json"), &plan.dataset.track_ids)?;
     if !report.learning_curve.is_empty() {

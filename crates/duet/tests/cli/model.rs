@@ -53,7 +53,7 @@ async fn imported_embeddings_become_version_0_and_export_again() {
 
     run_duet(path, &format_command("export out.safetensors", &cluster, Party::Helper)).await;
     rows.resize(CATALOG_ROWS as usize, [0; _]);
-    generate_initial_rows(0, TRACK_COUNT, &mut rows[TRACK_COUNT as usize..]);
+    generate_initial_rows(&settings, 0, TRACK_COUNT, &mut rows[TRACK_COUNT as usize..]);
     assert!(import_embeddings(&path.join("out.safetensors"), &settings, 1, CATALOG_ROWS).unwrap() == rows);
     assert_failure(path, &format_command("export out.npy --model-version 7", &cluster, Party::Leader), "version 7")
         .await;

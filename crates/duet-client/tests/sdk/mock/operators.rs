@@ -18,6 +18,8 @@ const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 pub enum Fault {
     /// Answers with an error, and commits nothing.
     Error(ErrorCode),
+    /// Answers with a code of a later version and this outcome, and commits nothing.
+    UnrecognizedCode(&'static str),
     /// Commits, then breaks the connection.
     LostResponse,
     /// Commits, then answers that the upload has expired.
@@ -71,7 +73,7 @@ impl Operators {
             max_age_seconds: 3600,
         };
         let mut next_rows = vec![[0; LANE_COUNT]; CATALOG_ROWS as usize];
-        duet_model::generate_initial_rows(0, 0, &mut next_rows);
+        duet_model::generate_initial_rows(&deployment.get_parameters().learning, 0, 0, &mut next_rows);
         let evaluator = Evaluator::new(deployment.get_catalog().clone(), Backend::detect());
         let (faults, requests, lists, versions) = Default::default();
         let mut operators =

@@ -97,6 +97,13 @@ async fn answer_post(
         return create_problem(ErrorCode::Unauthorized);
     }
     let fault = operators.lock().faults.pop_front();
+    if let Some(Fault::UnrecognizedCode(outcome)) = fault {
+        let problem = serde_json::json!({
+            "type": "urn:duet:error:later", "status": 422, "title": "later", "detail": "the cause",
+            "code": "later", "outcome": outcome,
+        });
+        return (StatusCode::UNPROCESSABLE_ENTITY, Json(problem)).into_response();
+    }
     let mut body = match operators.lock().answer_request(kind, body, fault) {
         Ok(body) => body,
         Err(code) => return create_problem(code),

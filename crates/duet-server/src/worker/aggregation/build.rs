@@ -47,7 +47,7 @@ impl Aggregator {
         let parameters = self.identity.deployment.get_parameters();
         let range = parameters.get_shard_rows(index);
         let mut rows: Vec<Row> = bytemuck::zeroed_vec(range.len());
-        duet_model::generate_initial_rows(parameters.seed, range.start, &mut rows);
+        duet_model::generate_initial_rows(&parameters.learning, parameters.seed, range.start, &mut rows);
         bytemuck::cast_slice(&rows).to_vec()
     }
 

@@ -166,7 +166,7 @@ impl Aggregator {
         let seed = self.keyring.get_secrets()?.derive_noise_seed(&self.identity.deployment, round, shard_index);
         let add = move || {
             let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&total);
-            duet_model::add_noise(&settings, seed.0, &mut rows);
+            duet_model::NoiseSampler::new(&settings, seed.0).add_to_rows(0, &mut rows);
             bytemuck::cast_slice(&rows).to_vec().into()
         };
         Ok(self.compute.run(Priority::Evaluation, add).await)

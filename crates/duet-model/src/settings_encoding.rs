@@ -1,0 +1,65 @@
+//! The canonical encoding of [`Settings`], which the deployment ID hashes.
+//!
+//! It is the Borsh encoding of the fields in order, with one exception that keeps the IDs of deployments from before
+//! `unit` was a setting: [`MAX_UNIT`] is omitted, and any other unit follows a tag that no `Option` starts with.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{MAX_UNIT, Settings};
+
+const UNIT_TAG: u8 = 2;
+
+impl BorshSerialize for Settings {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rating_mean, rating_deviation, min_rating, max_rating, rounds_per_epoch, unit, noise } = self;
+        (rating_mean, rating_deviation, min_rating, max_rating, rounds_per_epoch).serialize(writer)?;
+        if *unit != MAX_UNIT {
+            (UNIT_TAG, unit).serialize(writer)?;
+        }
+        noise.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Settings {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (rating_mean, rating_deviation, min_rating, max_rating, rounds_per_epoch, tag) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (unit, noise) = match tag {
+            UNIT_TAG => BorshDeserialize::deserialize_reader(reader)?,
+            option_tag => (MAX_UNIT, Option::deserialize_reader(&mut [option_tag].chain(reader))?),
+        };
+        if tag == UNIT_TAG && unit == MAX_UNIT {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("unit={unit} must be omitted")));
+        }
+        Ok(Self { rating_mean, rating_deviation, min_rating, max_rating, rounds_per_epoch, unit, noise })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NoiseSettings;
+
+    const NOISES: [Option<NoiseSettings>; 2] =
+        [None, Some(NoiseSettings { noise_multiplier: 2.0, max_session_count: 3 })];
+
+    #[test]
+    fn unit_64_keeps_the_encoding_of_version_0_2_2() {
+        for noise in NOISES {
+            let expected = borsh::to_vec(&([3.5, 1.1, 1.0, 5.0], 200_u32, &noise)).unwrap();
+            assert_eq!(borsh::to_vec(&Settings { noise, ..Settings::create_with_max_unit() }).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn every_value_has_exactly_one_encoding() {
+        for (noise, unit) in NOISES.iter().flat_map(|noise| [1, 8, 64].map(|unit| (noise.clone(), unit))) {
+            let settings = Settings { unit, noise, ..Settings::default() };
+            assert_eq!(borsh::from_slice::<Settings>(&borsh::to_vec(&settings).unwrap()).unwrap(), settings);
+        }
+        let explicit = borsh::to_vec(&([3.5, 1.1, 1.0, 5.0], 200_u32, UNIT_TAG, MAX_UNIT, 0_u8)).unwrap();
+        assert!(borsh::from_slice::<Settings>(&explicit).is_err());
+    }
+}
