@@ -4,6 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::fetch::ROWS_PER_LEAF;
+use crate::narrow::PAYLOAD_BYTES;
+use crate::positions::LeafOrder;
 use crate::prg::{BLOCK_BYTES, Seed};
 use crate::proof::PROOF_BYTES;
 use crate::shares::HEADER_BYTES;
@@ -22,6 +24,8 @@ struct Parameters {
     row_count: u32,
     slot_hash: SlotHash,
     update_shape: Shape,
+    narrow_shape: Shape,
+    leaf_order: LeafOrder,
     fetch_shape: Shape,
 }
 
@@ -35,6 +39,8 @@ impl Catalog {
             row_count,
             slot_hash: SlotHash::new(&slot_seed),
             update_shape: Shape::new(row_count as usize, Arity::Four),
+            narrow_shape: Shape::with_bottom_arities(row_count as usize, &[Arity::Four; 2]),
+            leaf_order: LeafOrder::new(row_count, &slot_seed),
             fetch_shape: Shape::new((row_count as usize).div_ceil(ROWS_PER_LEAF), Arity::Two),
         })))
     }
@@ -47,6 +53,11 @@ impl Catalog {
     /// Returns the size of an update key's public share.
     pub fn update_public_bytes(&self) -> usize {
         HEADER_BYTES + self.update_shape().encoded_bytes() + SLOT_COUNT * ROW_BYTES
+    }
+
+    /// Returns the size of the public share of a [`narrow::UpdateKey`](crate::narrow::UpdateKey).
+    pub fn narrow_public_bytes(&self) -> usize {
+        HEADER_BYTES + self.narrow_shape().encoded_bytes() + SLOT_COUNT * PAYLOAD_BYTES
     }
 
     /// Returns the size of the secret share of an update key for `party`.
@@ -74,6 +85,14 @@ impl Catalog {
 
     pub(crate) fn slot_hash(&self) -> &SlotHash {
         &self.0.slot_hash
+    }
+
+    pub(crate) fn get_leaf_order(&self) -> &LeafOrder {
+        &self.0.leaf_order
+    }
+
+    pub(crate) fn narrow_shape(&self) -> &Shape {
+        &self.0.narrow_shape
     }
 
     pub(crate) fn update_shape(&self) -> &Shape {

@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use crate::field::multiply;
+use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
-use crate::kernels::{CheckTerms, ComputeWeights};
-use crate::prg::{context, derive_bytes};
-use crate::proof::DEGREE;
+use crate::kernels::{CheckTerms, ComputeWeights, EvaluateProof, TILE_LEAVES};
+use crate::prg::{Block, context, derive_bytes};
+use crate::proof::{DEGREE, Proof};
 use crate::{Backend, Party, UpdateKey};
 
 /// The secret point at which proofs are tested, with its table of 8 bytes a row. Phones must never learn it.
@@ -28,7 +28,8 @@ impl Challenge {
         let point = elements[0] | 1 << 63;
         let powers = std::iter::successors(Some(1), |&power| Some(multiply(power, point))).take(DEGREE + 1).collect();
         let mut weights = MappedBlocks::default();
-        let row_weights = &mut bytemuck::cast_slice_mut(weights.reserve(row_count.div_ceil(2)))[..row_count];
+        let row_weights =
+            &mut bytemuck::cast_slice_mut(weights.reserve(row_count.next_multiple_of(TILE_LEAVES) / 2))[..row_count];
         backend.run_kernel(ComputeWeights { point, weights: row_weights });
         Self { folding_coefficient: elements[1], powers, row_count, weights }
     }
@@ -36,6 +37,30 @@ impl Challenge {
     /// Returns `1 / (z - row)` for each row.
     pub(crate) fn get_weights(&self) -> &[u64] {
         &bytemuck::cast_slice(&self.weights)[..self.row_count]
+    }
+
+    pub(crate) fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Returns `1 / (z - position)` for each row's position, and then zeros, which exclude the leaves beyond the catalog.
+    pub(crate) fn get_padded_weights(&self) -> &[u64] {
+        bytemuck::cast_slice(&self.weights)
+    }
+
+    /// `leaf_sums` are the unreduced sums of the low and the high halves of the leaf states times their weights.
+    pub(crate) fn start_check(
+        &self,
+        backend: Backend,
+        party: Party,
+        proof: &Proof,
+        leaf_sums: [Block; 2],
+    ) -> CheckState {
+        let (numerators, denominator) = backend.run_kernel(EvaluateProof { proof, powers: &self.powers });
+        let leading_term = if party == Party::Leader { self.powers[DEGREE] } else { 0 };
+        let (sum, triple) = (self.fold_halves(leaf_sums.map(reduce)), proof.triple);
+        let masked_factors = [sum ^ triple[0], denominator ^ leading_term ^ triple[1]];
+        CheckState { party, masked_factors, numerator: self.fold_halves(numerators), triple }
     }
 
     fn fold_halves(&self, [low, high]: [u64; 2]) -> u64 {

@@ -6,6 +6,7 @@ use crate::kernels::{
     AccumulateUpdates, AnswerFetches, ComputeCheckTerms, FetchScratch, MAX_GROUP_NODES, Model, OrderCache,
     TreeExpander, UpdateScratch,
 };
+use crate::narrow::UpdateResources;
 use crate::pool::Pool;
 use crate::slots::Candidates;
 use crate::{
@@ -25,6 +26,7 @@ pub struct Evaluator {
     update_scratch: Pool<UpdateScratch>,
     fetch_scratch: Pool<FetchScratch>,
     check_scratch: Pool<TreeExpander>,
+    pub(crate) updates: UpdateResources,
 }
 
 impl Evaluator {
@@ -45,6 +47,7 @@ impl Evaluator {
             update_scratch: Pool::default(),
             fetch_scratch: Pool::default(),
             check_scratch: Pool::default(),
+            updates: UpdateResources::default(),
         }
     }
 

@@ -4,6 +4,7 @@ use aes::Aes128Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 
 use crate::ROW_BYTES;
+use crate::narrow::LEAF_BLOCKS;
 use crate::slots::TABLE_COUNT;
 
 /// An AES block as a little-endian integer. A node state is a block: control bits and a seed.
@@ -29,6 +30,7 @@ pub(crate) mod context {
     pub(crate) const TOP_STATES: &str = "duet-dpf v1 top states";
     pub(crate) const PROOF_SHARE: &str = "duet-dpf v1 proof share";
     pub(crate) const CHALLENGE: &str = "duet-dpf v1 challenge";
+    pub(crate) const PERMUTATION_KEY: &str = "duet-dpf v2 permutation key";
     pub(crate) const CHECKSUM_WEIGHTS: &str = "duet-dpf v2 checksum weights";
 }
 
@@ -65,12 +67,28 @@ pub(crate) const fn get_control_bit(table: usize) -> Block {
     spread_bits(1 << table)
 }
 
-/// Returns what is XORed into a state to form the AES input of output block `index`, for `index` up to 16.
+/// What is XORed into a state to form the AES input of each output block.
 ///
 /// The first 16 counters differ in bytes 3, 7, 11 and 15, which lie on distinct diagonals of the AES state. The
 /// update kernel relies on that to share the first two rounds between them.
+const COUNTERS: [Block; LEAF_BLOCKS] = {
+    let mut counters = [0; LEAF_BLOCKS];
+    let mut index = 0;
+    while index < LEAF_BLOCKS {
+        counters[index] = if index < 16 { spread_bits(index as u8) } else { index as Block - 15 };
+        let mut earlier = 0;
+        while earlier < index {
+            assert!(counters[earlier] != counters[index], "a repeated counter would mask two values with one block");
+            earlier += 1;
+        }
+        index += 1;
+    }
+    counters
+};
+
+/// Returns the counter of output block `index`, which is below [`LEAF_BLOCKS`].
 pub(crate) const fn get_counter(index: usize) -> Block {
-    if index < 16 { spread_bits(index as u8) } else { 1 }
+    COUNTERS[index]
 }
 
 /// Returns the round keys of the AES-128 key that [`Cipher::derive`] uses (FIPS 197, section 5.2).

@@ -13,6 +13,12 @@ pub(crate) const SLOT_COUNT: usize = TABLE_COUNT * TABLE_SIZE;
 pub(crate) struct Candidates([u8; TABLE_COUNT]);
 
 impl Candidates {
+    #[inline]
+    pub(crate) fn from_positions(positions: [usize; TABLE_COUNT]) -> Self {
+        assert!(positions.iter().all(|&position| position < TABLE_SIZE));
+        Self(positions.map(|position| position as u8))
+    }
+
     /// Returns the candidate slot in `table`, which is below [`SLOT_COUNT`].
     #[inline(always)]
     pub(crate) fn get_slot(&self, table: usize) -> usize {
@@ -33,11 +39,15 @@ impl SlotHash {
         Self(Cipher::derive(context::SLOT_KEY, slot_seed))
     }
 
-    pub(crate) fn hash_indices(&self, indices: impl IntoIterator<Item = u32>) -> Vec<Candidates> {
+    pub(crate) fn encrypt_indices(&self, indices: impl IntoIterator<Item = u32>) -> Vec<Block> {
         let mut blocks: Vec<Block> = indices.into_iter().map(Block::from).collect();
         self.0.encrypt(&mut blocks);
-        let scale_word = |word: u32| ((u64::from(word) * TABLE_SIZE as u64) >> 32) as u8;
         blocks
+    }
+
+    pub(crate) fn hash_indices(&self, indices: impl IntoIterator<Item = u32>) -> Vec<Candidates> {
+        let scale_word = |word: u32| ((u64::from(word) * TABLE_SIZE as u64) >> 32) as u8;
+        self.encrypt_indices(indices)
             .iter()
             .map(|block| Candidates(std::array::from_fn(|table| scale_word((block >> (32 * table)) as u32))))
             .collect()
@@ -58,15 +68,14 @@ impl Placement {
     }
 }
 
-/// Gives each of the distinct `indices` its own slot, and returns the placements sorted by index.
+/// Gives each of the distinct `indices` one of its `candidates`, and returns the placements sorted by index.
 ///
 /// The matching is complete: it fails only if no assignment exists, and then returns the first index that
 /// does not fit together with those before it.
-pub(crate) fn assign_slots(slot_hash: &SlotHash, indices: &[u32]) -> Result<Vec<Placement>, u32> {
-    let candidates = slot_hash.hash_indices(indices.iter().copied());
+pub(crate) fn assign_slots(indices: &[u32], candidates: &[Candidates]) -> Result<Vec<Placement>, u32> {
     let mut owners = [None; SLOT_COUNT];
     for (item, &index) in indices.iter().enumerate() {
-        if !insert_item(item, &candidates, &mut owners, &mut [false; SLOT_COUNT]) {
+        if !insert_item(item, candidates, &mut owners, &mut [false; SLOT_COUNT]) {
             return Err(index);
         }
     }

@@ -47,7 +47,13 @@ impl Width {
 
     /// Returns the size of one row's encoded total: 80, 144 or 280 bytes.
     pub const fn get_total_bytes(self) -> usize {
-        CHECKSUM_BYTES + SCALAR_LANE_COUNT * self.get_scalar_bytes() + EMBEDDING_LANE_COUNT * self.get_lane_bytes()
+        let [checksum_bytes, scalar_bytes, embedding_bytes] = self.get_field_bytes();
+        checksum_bytes + scalar_bytes + embedding_bytes
+    }
+
+    /// Returns the sizes of the checksum, of lanes 64 to 67, and of lanes 0 to 63.
+    pub(crate) const fn get_field_bytes(self) -> [usize; 3] {
+        [CHECKSUM_BYTES, SCALAR_LANE_COUNT * self.get_scalar_bytes(), EMBEDDING_LANE_COUNT * self.get_lane_bytes()]
     }
 
     const fn get_lane_bytes(self) -> usize {

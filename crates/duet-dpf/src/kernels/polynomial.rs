@@ -3,7 +3,7 @@
 use super::{Kernel, Vector};
 use crate::field::{invert, reduce};
 use crate::prg::Block;
-use crate::proof::DEGREE;
+use crate::proof::{DEGREE, Proof};
 
 /// Computes `sum(difference / (Z - row))` as two numerators over one monic denominator of degree [`DEGREE`].
 pub(crate) struct SumFractions<'a> {
@@ -59,6 +59,23 @@ impl Kernel for ComputeWeights<'_> {
             *weight = reduce(V::multiply_carryless(*weight, inverse));
             inverse = reduce(V::multiply_carryless(inverse, self.point ^ row as u64));
         }
+    }
+}
+
+/// Evaluates both numerators and the denominator, without its leading term, at the point whose `powers` are given.
+pub(crate) struct EvaluateProof<'a> {
+    pub(crate) proof: &'a Proof,
+    pub(crate) powers: &'a [u64],
+}
+
+impl Kernel for EvaluateProof<'_> {
+    type Output = ([u64; 2], u64);
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> Self::Output {
+        let Self { proof: Proof { numerators: [low, high], denominator, .. }, powers } = self;
+        let numerators = [evaluate_polynomial::<V>(low, powers), evaluate_polynomial::<V>(high, powers)];
+        (numerators, evaluate_polynomial::<V>(denominator, powers))
     }
 }
 

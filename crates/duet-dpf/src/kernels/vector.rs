@@ -80,6 +80,19 @@ pub(crate) trait Vector: Pod {
     /// Applies `matrix` to each byte. The bytes are public, and the matrix is secret.
     fn transform_bytes(self, matrix: &Self::BitMatrix) -> Self;
 
+    /// Repeats `half` in both halves of each block.
+    fn splat_half(half: u64) -> Self;
+    /// Adds the integers of `BYTES` bytes, which is 1, 2, 4 or 8.
+    fn add_integers<const BYTES: usize>(self, other: Self) -> Self;
+    /// Within each block, alternates the integers of `BYTES` bytes of both vectors: first of their low halves, then of
+    /// their high halves. `BYTES` is 1, 2, 4 or 8.
+    fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2];
+    /// Returns two vectors that take block `i` from `other` if `i & distance` is set and from `self` otherwise: the
+    /// first takes that vector's block `i`, and the second its block `i ^ distance`. `distance` is below the width.
+    fn exchange_blocks(self, _other: Self, _distance: usize) -> [Self; 2] {
+        unreachable!("a vector of one block has no distance")
+    }
+
     fn prefetch_line(address: *const u8);
 
     /// Hints that the cache line at `address`, which need not be valid, will be read soon.

@@ -9,8 +9,10 @@
 mod generate;
 mod plan;
 
-pub(crate) use generate::generate_tree;
-pub(crate) use plan::{TreePlan, plan_key};
+use std::ops::Range;
+
+pub(crate) use generate::{StatePair, generate_tree};
+pub(crate) use plan::{TreePlan, check_rows, plan_key, plan_tree};
 
 use crate::blocks::AlignedBlocks;
 use crate::prg::{
@@ -37,7 +39,7 @@ impl Arity {
     }
 
     /// All corrections of a word but the last, and one byte with the control bits of the last.
-    fn word_bytes(self) -> usize {
+    pub(crate) fn word_bytes(self) -> usize {
         (self.child_count() - 1) * BLOCK_BYTES + 1
     }
 }
@@ -52,13 +54,22 @@ pub(crate) struct Shape {
 impl Shape {
     /// The parents of the leaves have `bottom_arity` children, and all other nodes have two.
     pub(crate) fn new(leaf_count: usize, bottom_arity: Arity) -> Self {
+        Self::with_bottom_arities(leaf_count, &[bottom_arity])
+    }
+
+    /// The lowest levels have `bottom_arities`, from the parents of the leaves up, and all other nodes have two children.
+    pub(crate) fn with_bottom_arities(leaf_count: usize, bottom_arities: &[Arity]) -> Self {
         let mut shape = Self { top_count: leaf_count, arities: Vec::new() };
         while shape.arities.is_empty() || shape.top_count > MAX_TOP_NODES {
-            let arity = if shape.arities.is_empty() { bottom_arity } else { Arity::Two };
+            let arity = bottom_arities.get(shape.arities.len()).copied().unwrap_or(Arity::Two);
             shape.top_count = shape.top_count.div_ceil(arity.child_count());
             shape.arities.insert(0, arity);
         }
         shape
+    }
+
+    pub(crate) fn get_arities(&self) -> &[Arity] {
+        &self.arities
     }
 
     pub(crate) fn level_count(&self) -> usize {
@@ -71,7 +82,24 @@ impl Shape {
     }
 
     pub(crate) fn encoded_bytes(&self) -> usize {
-        (0..self.level_count()).map(|level| self.get_word_layout(level)).map(|(count, bytes)| count * bytes).sum()
+        self.locate_words(self.arities.len()).end
+    }
+
+    /// Returns the bytes of the encoded tree that correct the states of `level`.
+    pub(crate) fn locate_words(&self, level: usize) -> Range<usize> {
+        let layouts = (0..=level).map(|level| self.get_word_layout(level));
+        layouts.fold(0..0, |range, (count, bytes)| range.end..range.end + count * bytes)
+    }
+
+    /// Fails if a word of the encoded tree at the start of `bytes` has a spare bit set.
+    pub(crate) fn check_spare_bits(&self, bytes: &[u8]) -> Result<(), Error> {
+        for (level, arity) in (1..).zip(&self.arities) {
+            let words = bytes[self.locate_words(level)].chunks_exact(arity.word_bytes());
+            if words.fold(0, |bits, word| bits | word[word.len() - 1]) > gather_bits(CONTROL_MASK) {
+                return Err(Error::NonzeroSpareBits { level });
+            }
+        }
+        Ok(())
     }
 
     /// Returns the number and the size of the encoded words that correct the states of `level`.
@@ -107,21 +135,12 @@ impl Tree {
         root: &Seed,
         bytes: &'a [u8],
     ) -> Result<(Self, &'a [u8]), Error> {
-        let (top_words, mut remaining) = bytes.split_at(shape.top_count * BLOCK_BYTES);
-        let mut top_states = expand_root(shape, nonce, root);
-        if party == Party::Helper {
-            for (state, word) in top_states.iter_mut().zip(top_words.as_chunks().0) {
-                *state ^= Block::from_le_bytes(*word);
-            }
-        }
-        let mut levels = Vec::with_capacity(shape.arities.len());
-        for (parent_level, &arity) in shape.arities.iter().enumerate() {
-            let (words, rest) = remaining.split_at(SLOT_COUNT * arity.word_bytes());
-            levels.push(LevelWords::decode(arity, words).ok_or(Error::NonzeroSpareBits { level: parent_level + 1 })?);
-            remaining = rest;
-        }
+        shape.check_spare_bits(bytes)?;
+        let top_states = decode_top_states(shape, party, nonce, root, bytes);
+        let decode_level = |(level, &arity)| LevelWords::decode(arity, &bytes[shape.locate_words(level)]);
+        let levels = (1..).zip(&shape.arities).map(decode_level).collect();
         let [node_keys, leaf_keys] = [context::NODE_KEY, context::LEAF_KEY].map(|name| derive_round_keys(name, nonce));
-        Ok((Self { top_states, levels, node_keys, leaf_keys }, remaining))
+        Ok((Self { top_states, levels, node_keys, leaf_keys }, &bytes[shape.encoded_bytes()..]))
     }
 }
 
@@ -130,14 +149,13 @@ impl LevelWords {
         &self.blocks[slot * self.arity.child_count()..][..self.arity.child_count()]
     }
 
-    /// Returns `None` if a spare bit is set.
-    fn decode(arity: Arity, bytes: &[u8]) -> Option<Self> {
+    fn decode(arity: Arity, bytes: &[u8]) -> Self {
         let mut words = Self::new_zeroed(arity);
-        let is_canonical = match arity {
+        match arity {
             Arity::Two => decode_words::<2>(bytes, &mut words.blocks),
             Arity::Four => decode_words::<4>(bytes, &mut words.blocks),
-        };
-        is_canonical.then_some(words)
+        }
+        words
     }
 
     fn new_zeroed(arity: Arity) -> Self {
@@ -153,22 +171,35 @@ impl LevelWords {
     }
 }
 
-/// Restores the last seed correction of each word from the others, and returns whether all spare bits are zero.
-fn decode_words<const ARITY: usize>(bytes: &[u8], blocks: &mut [Block]) -> bool {
-    let mut all_controls = 0;
+fn decode_words<const ARITY: usize>(bytes: &[u8], blocks: &mut [Block]) {
     for (word, encoding) in
-        blocks.as_chunks_mut::<ARITY>().0.iter_mut().zip(bytes.chunks_exact((ARITY - 1) * BLOCK_BYTES + 1))
+        blocks.as_chunks_mut::<ARITY>().0.iter_mut().zip(bytes.chunks_exact(bytes.len() / SLOT_COUNT))
     {
-        let (corrections, last_controls) = encoding.as_chunks();
-        let mut sum = 0;
-        for (block, correction) in word.iter_mut().zip(corrections) {
-            *block = Block::from_le_bytes(*correction);
-            sum ^= *block;
-        }
-        word[ARITY - 1] = sum & !CONTROL_MASK | spread_bits(last_controls[0]);
-        all_controls |= last_controls[0];
+        *word = decode_word(encoding);
     }
-    all_controls <= gather_bits(CONTROL_MASK)
+}
+
+/// Returns the corrections of one word. The seed of the last is the XOR of the others.
+#[inline(always)]
+pub(crate) fn decode_word<const ARITY: usize>(encoding: &[u8]) -> [Block; ARITY] {
+    let (mut word, mut sum) = ([0; ARITY], 0);
+    for (block, correction) in word.iter_mut().zip(&encoding.as_chunks().0[..ARITY - 1]) {
+        *block = Block::from_le_bytes(*correction);
+        sum ^= *block;
+    }
+    word[ARITY - 1] = sum & !CONTROL_MASK | spread_bits(encoding[(ARITY - 1) * BLOCK_BYTES]);
+    word
+}
+
+/// Returns a party's states of the top level of the encoded tree at the start of `bytes`.
+pub(crate) fn decode_top_states(shape: &Shape, party: Party, nonce: &Nonce, root: &Seed, bytes: &[u8]) -> Vec<Block> {
+    let mut states = expand_root(shape, nonce, root);
+    if party == Party::Helper {
+        for (state, word) in states.iter_mut().zip(bytes.as_chunks().0) {
+            *state ^= Block::from_le_bytes(*word);
+        }
+    }
+    states
 }
 
 /// Returns a party's states of the top level before their correction.

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use rand::{CryptoRng, RngExt};
 
 use super::Shape;
-use crate::slots::{Placement, assign_slots};
+use crate::slots::{Candidates, Placement, assign_slots};
 use crate::{Catalog, Error, MAX_ROWS};
 
 /// The slots of a key. Each list is sorted by index.
@@ -23,10 +23,7 @@ impl TreePlan {
     }
 }
 
-/// Pads `requested_rows` with random rows, and assigns the slots of a tree with `rows_per_leaf` rows in a leaf.
-///
-/// The padding makes the phone's work independent of the number of requested rows. If a level has no
-/// assignment, the rows below one of its nodes are dropped, padding in preference to requested rows.
+/// Checks `requested_rows`, and plans a tree whose levels all use the catalog's slot hash.
 pub(crate) fn plan_key(
     catalog: &Catalog,
     shape: &Shape,
@@ -34,6 +31,13 @@ pub(crate) fn plan_key(
     requested_rows: &[u32],
     rng: &mut dyn CryptoRng,
 ) -> Result<TreePlan, Error> {
+    check_rows(catalog, requested_rows)?;
+    let hash_nodes = |_, nodes: &[u32]| catalog.slot_hash().hash_indices(nodes.iter().copied());
+    Ok(plan_tree(catalog.row_count(), shape, rows_per_leaf, requested_rows, &hash_nodes, rng))
+}
+
+/// Fails unless one key can hold `requested_rows`.
+pub(crate) fn check_rows(catalog: &Catalog, requested_rows: &[u32]) -> Result<(), Error> {
     let row_count = catalog.row_count();
     if requested_rows.len() > MAX_ROWS {
         return Err(Error::TooManyRows(requested_rows.len()));
@@ -41,6 +45,22 @@ pub(crate) fn plan_key(
     if requested_rows.iter().any(|&row| row >= row_count) {
         return Err(Error::RowOutOfRange { row_count });
     }
+    Ok(())
+}
+
+/// Pads `requested_rows` with random rows, and assigns the slots of a tree with `rows_per_leaf` rows in a leaf.
+/// `hash_nodes` takes the number of rows below each node of a level, and some of its nodes.
+///
+/// The padding makes the phone's work independent of the number of requested rows. If a level has no
+/// assignment, the rows below one of its nodes are dropped, padding in preference to requested rows.
+pub(crate) fn plan_tree(
+    row_count: u32,
+    shape: &Shape,
+    rows_per_leaf: usize,
+    requested_rows: &[u32],
+    hash_nodes: &dyn Fn(usize, &[u32]) -> Vec<Candidates>,
+    rng: &mut dyn CryptoRng,
+) -> TreePlan {
     let padding = std::iter::repeat_with(|| rng.random_range(0..row_count));
     let padded_count = MAX_ROWS.min(row_count as usize);
     let mut rows: Vec<u32> =
@@ -49,7 +69,7 @@ pub(crate) fn plan_key(
         let assign_level = |rows_per_node: usize| {
             let get_node = |row: u32| row / rows_per_node as u32;
             let nodes: Vec<u32> = remove_duplicates(rows.iter().copied().map(get_node)).collect();
-            assign_slots(catalog.slot_hash(), &nodes)
+            assign_slots(&nodes, &hash_nodes(rows_per_node, &nodes))
                 .map_err(|node| rows.iter().copied().filter(|&row| get_node(row) != node).collect())
         };
         let plan = assign_level(1).and_then(|row_placements| {
@@ -61,7 +81,7 @@ pub(crate) fn plan_key(
             Ok(TreePlan { levels: levels.collect::<Result<_, _>>()?, rows: row_placements })
         });
         match plan {
-            Ok(plan) => return Ok(plan),
+            Ok(plan) => return plan,
             Err(remaining_rows) => rows = remaining_rows,
         }
     }

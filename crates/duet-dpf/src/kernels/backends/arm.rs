@@ -40,6 +40,24 @@ impl Vector for Neon {
             [cast(vzip1q_u32(cast(self), cast(other))), cast(vzip2q_u32(cast(self), cast(other)))]
         }
 
+        fn splat_half(half: u64) -> Self { cast(vdupq_n_u64(half)) }
+        fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
+            match BYTES {
+                1 => Self(vaddq_u8(self.0, other.0)),
+                2 => cast(vaddq_u16(cast(self), cast(other))),
+                4 => cast(vaddq_u32(cast(self), cast(other))),
+                _ => cast(vaddq_u64(cast(self), cast(other))),
+            }
+        }
+        fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2] {
+            match BYTES {
+                1 => [Self(vzip1q_u8(self.0, other.0)), Self(vzip2q_u8(self.0, other.0))],
+                2 => [cast(vzip1q_u16(cast(self), cast(other))), cast(vzip2q_u16(cast(self), cast(other)))],
+                4 => [cast(vzip1q_u32(cast(self), cast(other))), cast(vzip2q_u32(cast(self), cast(other)))],
+                _ => [cast(vzip1q_u64(cast(self), cast(other))), cast(vzip2q_u64(cast(self), cast(other)))],
+            }
+        }
+
         fn start_aes(self, _: Self) -> Self { self }
         fn apply_aes_round(self, previous_key: Self, _: Self) -> Self {
             Self(vaesmcq_u8(vaeseq_u8(self.0, previous_key.0)))

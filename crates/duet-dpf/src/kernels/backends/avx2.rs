@@ -72,6 +72,28 @@ impl Vector for Avx2 {
             Self(low).xor(Self(high))
         }
 
+        fn splat_half(half: u64) -> Self { Self(_mm256_set1_epi64x(half as i64)) }
+        fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
+            Self(match BYTES {
+                1 => _mm256_add_epi8(self.0, other.0),
+                2 => _mm256_add_epi16(self.0, other.0),
+                4 => _mm256_add_epi32(self.0, other.0),
+                _ => _mm256_add_epi64(self.0, other.0),
+            })
+        }
+        fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2] {
+            let (Self(a), Self(b)) = (self, other);
+            match BYTES {
+                1 => [Self(_mm256_unpacklo_epi8(a, b)), Self(_mm256_unpackhi_epi8(a, b))],
+                2 => [Self(_mm256_unpacklo_epi16(a, b)), Self(_mm256_unpackhi_epi16(a, b))],
+                4 => [Self(_mm256_unpacklo_epi32(a, b)), Self(_mm256_unpackhi_epi32(a, b))],
+                _ => [Self(_mm256_unpacklo_epi64(a, b)), Self(_mm256_unpackhi_epi64(a, b))],
+            }
+        }
+        fn exchange_blocks(self, other: Self, _: usize) -> [Self; 2] {
+            [Self(_mm256_blend_epi32::<0xf0>(self.0, other.0)), Self(_mm256_permute2x128_si256::<0x21>(self.0, other.0))]
+        }
+
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
 }

@@ -132,6 +132,33 @@ impl Vector for Avx512 {
             Self(_mm512_gf2p8affine_epi64_epi8::<0>(self.0, _mm512_set1_epi64(*matrix)))
         }
 
+        fn splat_half(half: u64) -> Self { Self(_mm512_set1_epi64(half as i64)) }
+        fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
+            Self(match BYTES {
+                1 => _mm512_add_epi8(self.0, other.0),
+                2 => _mm512_add_epi16(self.0, other.0),
+                4 => _mm512_add_epi32(self.0, other.0),
+                _ => _mm512_add_epi64(self.0, other.0),
+            })
+        }
+        fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2] {
+            let (Self(a), Self(b)) = (self, other);
+            match BYTES {
+                1 => [Self(_mm512_unpacklo_epi8(a, b)), Self(_mm512_unpackhi_epi8(a, b))],
+                2 => [Self(_mm512_unpacklo_epi16(a, b)), Self(_mm512_unpackhi_epi16(a, b))],
+                4 => [Self(_mm512_unpacklo_epi32(a, b)), Self(_mm512_unpackhi_epi32(a, b))],
+                _ => [Self(_mm512_unpacklo_epi64(a, b)), Self(_mm512_unpackhi_epi64(a, b))],
+            }
+        }
+        fn exchange_blocks(self, other: Self, distance: usize) -> [Self; 2] {
+            let (Self(a), Self(b)) = (self, other);
+            if distance == 2 {
+                return [Self(_mm512_mask_blend_epi64(0xf0, a, b)), Self(_mm512_shuffle_i64x2::<0x4e>(a, b))];
+            }
+            let indices = _mm512_setr_epi64(2, 3, 8, 9, 6, 7, 12, 13);
+            [Self(_mm512_mask_blend_epi64(0xcc, a, b)), Self(_mm512_permutex2var_epi64(a, indices, b))]
+        }
+
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
 }

@@ -133,5 +133,22 @@ impl Vector for Portable {
         cast(cast::<_, [u8; 16]>(self).map(|byte| low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)]))
     }
 
+    fn splat_half(half: u64) -> Self {
+        cast([half; 2])
+    }
+
+    fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
+        // Without their top bits, the integers carry nothing into their neighbors.
+        let top_bits = (Block::MAX / ((1 << (8 * BYTES)) - 1)) << (8 * BYTES - 1);
+        let [a, b]: [Block; 2] = cast([self, other]);
+        cast(((a & !top_bits) + (b & !top_bits)) ^ (a ^ b) & top_bits)
+    }
+
+    fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2] {
+        let sources: [[u8; 16]; 2] = cast([self, other]);
+        let get_byte = |index: usize| sources[index / BYTES % 2][index / (2 * BYTES) * BYTES + index % BYTES];
+        cast::<[u8; 32], _>(std::array::from_fn(get_byte))
+    }
+
     fn prefetch_line(_: *const u8) {}
 }

@@ -1,0 +1,108 @@
+//! Expands the leaves of a group of keys as far as their widths need, and adds the group's sum to their totals.
+
+use super::expand::{Entry, GROUP_VECTORS, Source};
+use super::{Chunk, TILE_LEAVES};
+use crate::Width;
+use crate::kernels::vector::{Vector, unroll};
+use crate::narrow::{HEAD_BLOCK, PLANE_BLOCKS, TAIL_BLOCK};
+use crate::prg::BLOCK_BYTES;
+
+/// Blocks with 8 bytes of each leaf of a tile.
+const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
+
+#[inline(always)]
+pub(super) fn add_leaves<V: Vector>(source: &Source<V>, chunk: &Chunk, mut totals: &mut [V]) {
+    unroll!(index in [0, 1, 2] {
+        let width = Width::ALL[index];
+        for entries in chunk.leaves[index].as_chunks().0 {
+            let tile;
+            (tile, totals) = totals.split_at_mut(TILE_LEAVES * width.get_total_bytes() / size_of::<V>());
+            let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
+            add_heads(source, width, entries, heads);
+            add_embeddings(source, width, entries, embeddings);
+        }
+    });
+}
+
+/// Adds the checksums and lanes 64 to 67.
+#[inline(always)]
+fn add_heads<V: Vector>(source: &Source<V>, width: Width, entries: &[Entry; TILE_LEAVES], totals: &mut [V]) {
+    let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
+    let [checksums, low_halves] = separate_halves(source.expand_entries(entries, [HEAD_BLOCK]));
+    add_group_sums::<V, 8, _>(checksums, checksum_totals);
+    if width == Width::Bits32 {
+        let [high_halves, _] = separate_halves(source.expand_entries(entries, [TAIL_BLOCK]));
+        add_group_sums::<V, 4, _>(join_integers::<V, 2>(&low_halves, &high_halves), scalar_totals);
+    } else {
+        add_group_sums::<V, 2, _>(low_halves, scalar_totals);
+    }
+}
+
+/// Adds lanes 0 to 63, 8 blocks at a time.
+#[inline(always)]
+fn add_embeddings<V: Vector>(source: &Source<V>, width: Width, entries: &[Entry; TILE_LEAVES], totals: &mut [V]) {
+    const { assert!(PLANE_BLOCKS == 4 && BLOCK_BYTES == 16) };
+    let step_vectors = GROUP_VECTORS / V::WIDTH;
+    match width {
+        Width::Bits8 => {
+            for (entries, totals) in entries.chunks_exact(2).zip(totals.chunks_exact_mut(step_vectors)) {
+                add_group_sums::<V, 1, _>(source.expand_entries(entries, [0, 1, 2, 3]), totals);
+            }
+        }
+        Width::Bits16 => {
+            for (entries, totals) in entries.chunks_exact(1).zip(totals.chunks_exact_mut(step_vectors)) {
+                let planes = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7]);
+                add_group_sums::<V, 2, _>(join_integers::<V, 1>(&planes[..4], &planes[4..]), totals);
+            }
+        }
+        Width::Bits32 => {
+            for (entries, totals) in entries.chunks_exact(1).zip(totals.chunks_exact_mut(2 * step_vectors)) {
+                unroll!(half in [0, 1] {
+                    // Two blocks of each plane, which hold 32 lanes.
+                    let first = 2 * half;
+                    let blocks = [first, first + 1, first + 8, first + 9, first + 4, first + 5, first + 12, first + 13];
+                    let planes = source.expand_entries(entries, blocks);
+                    let halves = join_integers::<V, 1>(&planes[..4], &planes[4..]);
+                    let lanes = join_integers::<V, 2>(&halves[..4], &halves[4..]);
+                    add_group_sums::<V, 4, _>(lanes, &mut totals[half * step_vectors..]);
+                });
+            }
+        }
+    }
+}
+
+/// Returns the first halves of `blocks`, and their second halves.
+#[inline(always)]
+fn separate_halves<V: Vector>(blocks: [V; TILE_LEAVES]) -> [[V; FIELD_BLOCKS]; 2] {
+    let mut halves = [[V::zeroed(); FIELD_BLOCKS]; 2];
+    for index in 0..FIELD_BLOCKS {
+        [halves[0][index], halves[1][index]] = blocks[2 * index].interleave_integers::<8>(blocks[2 * index + 1]);
+    }
+    halves
+}
+
+/// Joins 4 blocks of `low` halves with 4 of `high` halves, which have `BYTES` bytes each.
+#[inline(always)]
+fn join_integers<V: Vector, const BYTES: usize>(low: &[V], high: &[V]) -> [V; GROUP_VECTORS] {
+    let mut integers = [V::zeroed(); GROUP_VECTORS];
+    for index in 0..GROUP_VECTORS / 2 {
+        [integers[2 * index], integers[2 * index + 1]] = low[index].interleave_integers::<BYTES>(high[index]);
+    }
+    integers
+}
+
+/// Sums each of `shares` over the keys of the group, in integers of `BYTES` bytes, and adds it to one block of `totals`.
+#[inline(always)]
+fn add_group_sums<V: Vector, const BYTES: usize, const COUNT: usize>(mut shares: [V; COUNT], totals: &mut [V]) {
+    unroll!(distance in [2, 1] {
+        for index in 0..COUNT {
+            if distance < V::WIDTH && index % V::WIDTH < distance {
+                let [kept, moved] = shares[index].exchange_blocks(shares[index + distance], distance);
+                shares[index] = kept.add_integers::<BYTES>(moved);
+            }
+        }
+    });
+    for index in 0..COUNT / V::WIDTH {
+        totals[index] = totals[index].add_integers::<BYTES>(shares[index * V::WIDTH]);
+    }
+}

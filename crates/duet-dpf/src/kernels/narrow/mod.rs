@@ -1,0 +1,136 @@
+//! Update evaluation and the sum of the sparsity check.
+//!
+//! A vector holds the same block of a **group** of keys, one key in each of its blocks. The slots are public and the
+//! same for all keys, so one load fetches a correction for the whole group, and any list of nodes fills whole vectors.
+//! `journal/narrow-evaluation.md` has the measurements behind the structure and the sizes.
+
+mod expand;
+mod leaves;
+mod pack;
+
+pub(crate) use self::expand::Entry;
+use self::expand::{GROUP_VECTORS, Source, WINDOW_VECTORS};
+pub(crate) use self::pack::{GroupFormat, PackKeys};
+use super::{Kernel, Vector};
+use crate::huge_pages::MappedBlocks;
+use crate::prg::Block;
+use crate::tree::Arity;
+use crate::{Sign, Width};
+
+/// The most parents of leaves in a chunk. Its states and its totals stay in the L2 cache while all keys pass by.
+pub(crate) const CHUNK_PARENTS: usize = 512;
+/// Leaves of one width whose totals are interleaved, so that their checksums fill whole vectors.
+pub(crate) const TILE_LEAVES: usize = GROUP_VECTORS;
+
+/// The selected leaves in a range of positions, and their ancestors. Every list is padded to whole groups of vectors.
+pub(crate) struct Chunk {
+    pub(crate) first_leaf: usize,
+    /// The nodes to expand, from the top level to the parents of the leaves.
+    pub(crate) levels: Vec<Vec<Entry>>,
+    /// The leaves of each of [`Width::ALL`].
+    pub(crate) leaves: [Vec<Entry>; 3],
+}
+
+impl Chunk {
+    /// Returns the size of the chunk's totals.
+    pub(crate) fn count_bytes(&self) -> usize {
+        Width::ALL.iter().zip(&self.leaves).map(|(width, leaves)| leaves.len() * width.get_total_bytes()).sum()
+    }
+}
+
+/// Expands one chunk for each group of keys.
+pub(crate) struct EvaluateChunk<'a> {
+    pub(crate) format: &'a GroupFormat<'a>,
+    /// The results of [`PackKeys`].
+    pub(crate) groups: &'a [Block],
+    pub(crate) chunk: &'a Chunk,
+    /// A reusable buffer.
+    pub(crate) states: &'a mut MappedBlocks,
+    /// The chunk's totals, unless only the check is computed.
+    pub(crate) totals: Option<(Sign, &'a mut [u8])>,
+    /// The weight of each position, if the check is computed. Then the chunk's leaves must be consecutive.
+    pub(crate) weights: Option<&'a [u64]>,
+    /// For each key, the unreduced sums of the low and the high halves of the leaves times their weights.
+    pub(crate) leaf_sums: &'a mut [[Block; 2]],
+}
+
+impl Kernel for EvaluateChunk<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { format, chunk, mut totals, .. } = self;
+        let states: &mut [V] = bytemuck::cast_slice_mut(self.states.reserve(2 * WINDOW_VECTORS * V::WIDTH));
+        let (mut parents, mut children) = states.split_at_mut(WINDOW_VECTORS);
+        complement_if_subtracting(&mut totals);
+        for (index, leaf_sums) in self.leaf_sums.chunks_mut(V::WIDTH).enumerate() {
+            let group: &[V] = bytemuck::cast_slice(&self.groups[index * format.count_group_blocks()..]);
+            for (level, entries) in chunk.levels.iter().enumerate() {
+                let states = if level == 0 { format.get_top_states(group) } else { &*parents };
+                let source = format.create_node_source(group, level, states);
+                match (format.get_arity(level), self.weights) {
+                    (Arity::Two, _) => expand_level(&source, [0, 1], entries, children),
+                    (Arity::Four, Some(weights)) if level + 1 == chunk.levels.len() => {
+                        expand_and_sum_leaves(&source, entries, children, &weights[chunk.first_leaf..], leaf_sums);
+                    }
+                    (Arity::Four, _) => expand_level(&source, [0, 1, 2, 3], entries, children),
+                }
+                std::mem::swap(&mut parents, &mut children);
+            }
+            if let Some((_, totals)) = &mut totals {
+                leaves::add_leaves(&format.create_leaf_source(group, parents), chunk, bytemuck::cast_slice_mut(totals));
+            }
+        }
+        complement_if_subtracting(&mut totals);
+    }
+}
+
+/// `total - share = !(!total + share)` at every width.
+#[inline(always)]
+fn complement_if_subtracting(totals: &mut Option<(Sign, &mut [u8])>) {
+    if let Some((Sign::Minus, totals)) = totals {
+        for byte in totals.iter_mut() {
+            *byte = !*byte;
+        }
+    }
+}
+
+/// Writes the children of `entries` to the start of `children`. `blocks` counts up to the arity.
+#[inline(always)]
+fn expand_level<V: Vector, const ARITY: usize>(
+    source: &Source<V>,
+    blocks: [usize; ARITY],
+    entries: &[Entry],
+    children: &mut [V],
+) {
+    for (entries, children) in entries.chunks_exact(GROUP_VECTORS / ARITY).zip(children.as_chunks_mut().0) {
+        *children = source.expand_entries(entries, blocks);
+    }
+}
+
+/// Expands the last level, and adds the products of its leaves with `weights` to each key's `leaf_sums`.
+#[inline(always)]
+fn expand_and_sum_leaves<V: Vector>(
+    source: &Source<V>,
+    entries: &[Entry],
+    leaves: &mut [V],
+    weights: &[u64],
+    leaf_sums: &mut [[Block; 2]],
+) {
+    let weights = weights[..4 * entries.len()].as_chunks::<GROUP_VECTORS>().0;
+    let mut sums = [V::zeroed(); 2];
+    for ((entries, leaves), weights) in
+        entries.chunks_exact(GROUP_VECTORS / 4).zip(leaves.as_chunks_mut().0).zip(weights)
+    {
+        let states = source.expand_entries(entries, [0, 1, 2, 3]);
+        *leaves = states;
+        for index in 0..GROUP_VECTORS {
+            let [low, high] = states[index].multiply_halves(V::splat_half(weights[index]));
+            sums = [sums[0].xor(low), sums[1].xor(high)];
+        }
+    }
+    let [low_sums, high_sums] = [sums[0].to_blocks(), sums[1].to_blocks()];
+    for (key, [low, high]) in leaf_sums.iter_mut().enumerate() {
+        (*low, *high) = (*low ^ low_sums[key], *high ^ high_sums[key]);
+    }
+}

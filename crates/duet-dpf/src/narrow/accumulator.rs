@@ -1,0 +1,83 @@
+//! One operator's running totals of the rows of a layout.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use super::Layout;
+use crate::huge_pages::PooledMemory;
+use crate::kernels::{Chunk, TILE_LEAVES};
+use crate::{Width, count_total_bytes};
+
+/// The sum of one party's shares of any number of keys, for each row at its width.
+///
+/// Rows of one width are kept in tiles of 8: first their checksums, then their lanes 64 to 67, then their lanes 0 to 63.
+pub struct Accumulator {
+    layout: Arc<Layout>,
+    memory: PooledMemory,
+}
+
+impl Accumulator {
+    /// Returns zero totals, which take 80, 144 or 280 bytes for each evaluated row.
+    pub fn new(layout: Arc<Layout>) -> io::Result<Self> {
+        Ok(Self { memory: layout.memory_pool.allocate_zeroed(layout.count_bytes())?, layout })
+    }
+
+    /// Returns the layout.
+    pub fn get_layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// Returns the encoded totals of the evaluated rows among `rows`; see [`RowTotal`](crate::RowTotal).
+    ///
+    /// # Panics
+    /// If `rows` extends beyond the catalog.
+    pub fn read_totals(&self, rows: Range<u32>) -> Vec<u8> {
+        let widths = &self.layout.get_widths()[rows.start as usize..rows.end as usize];
+        let mut totals = Vec::with_capacity(count_total_bytes(widths));
+        for (row, width) in (rows.start as usize..).zip(widths) {
+            let mut append_row = |width| {
+                for field in self.locate_fields(row, width) {
+                    totals.extend_from_slice(&self.memory[field]);
+                }
+            };
+            // With a constant width, the copies have constant sizes.
+            match width {
+                Some(Width::Bits8) => append_row(Width::Bits8),
+                Some(Width::Bits16) => append_row(Width::Bits16),
+                Some(Width::Bits32) => append_row(Width::Bits32),
+                None => {}
+            }
+        }
+        totals
+    }
+
+    /// Returns the memory of the totals, so that a test can simulate a hardware error. A few bytes belong to no row.
+    pub fn as_bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.memory
+    }
+
+    /// Returns each chunk of the layout with its totals.
+    pub(super) fn split_chunks(&mut self) -> Vec<(&Chunk, &mut [u8])> {
+        let mut memory = &mut *self.memory;
+        let take_totals = |chunk: &Chunk| memory.split_off_mut(..chunk.count_bytes()).expect("memory fits the layout");
+        self.layout.chunks.iter().zip(self.layout.chunks.iter().map(take_totals)).collect()
+    }
+
+    /// Returns the byte ranges of the checksum of `row`, of its lanes 64 to 67, and of its lanes 0 to 63.
+    #[inline(always)]
+    pub(super) fn locate_fields(&self, row: usize, width: Width) -> [Range<usize>; 3] {
+        let (mut offset, index) = self.layout.locate_row(row);
+        width.get_field_bytes().map(|field_bytes| {
+            let start = offset + index * field_bytes;
+            offset += TILE_LEAVES * field_bytes;
+            start..start + field_bytes
+        })
+    }
+}
+
+impl fmt::Debug for Accumulator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Accumulator").field("layout", &self.layout).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,119 @@
+//! The evaluator's methods for update keys, which distribute the chunks of a layout over the current thread pool.
+
+use std::sync::{Arc, OnceLock};
+
+use rayon::prelude::*;
+
+use super::layout::TreeIndex;
+use super::{Accumulator, Layout, UpdateKey};
+use crate::huge_pages::{MappedBlocks, MemoryPool};
+use crate::kernels::{Chunk, EvaluateChunk, GroupFormat, PackKeys};
+use crate::pool::Pool;
+use crate::prg::Block;
+use crate::{Challenge, CheckState, Evaluator, Sign, UPDATE_BATCH_SIZE, Width};
+
+/// What an [`Evaluator`] keeps between calls for update keys.
+#[derive(Default)]
+pub(crate) struct UpdateResources {
+    tree_index: OnceLock<TreeIndex>,
+    /// Selects every row, for checks without an accumulator.
+    check_layout: OnceLock<Layout>,
+    accumulator_memory: Arc<MemoryPool>,
+    packed_keys: Pool<MappedBlocks>,
+    node_states: Pool<MappedBlocks>,
+}
+
+impl Evaluator {
+    /// Plans a pass that evaluates each row at its width, or not at all if that is `None`.
+    ///
+    /// The cost of a pass is proportional to its rows. The first call also indexes the tree, in 10 bytes a row.
+    ///
+    /// # Panics
+    /// If `widths` does not have one element for each row of the catalog.
+    pub fn create_layout(&self, widths: Vec<Option<Width>>) -> Layout {
+        self.assert_row_count("widths", widths.len());
+        let index = self.updates.tree_index.get_or_init(|| TreeIndex::new(self.catalog()));
+        Layout::new(self.catalog().narrow_shape(), index, widths, self.updates.accumulator_memory.clone())
+    }
+
+    /// Adds the shares of `keys` to `accumulator`, or subtracts them, on the current `rayon` thread pool.
+    ///
+    /// Up to 4 keys share a vector, so a batch costs as much as the next multiple of 4.
+    pub fn accumulate(&self, keys: &[&UpdateKey], sign: Sign, accumulator: &mut Accumulator) {
+        self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
+        for keys in keys.chunks(UPDATE_BATCH_SIZE) {
+            self.evaluate_batch(keys, accumulator.split_chunks(), Some(sign), None);
+        }
+    }
+
+    /// Adds the shares of `keys` to `accumulator` and starts their sparsity checks, in one expansion of each tree.
+    ///
+    /// # Panics
+    /// If the layout of `accumulator` does not select every row.
+    pub fn accumulate_and_check(
+        &self,
+        challenge: &Challenge,
+        keys: &[&UpdateKey],
+        accumulator: &mut Accumulator,
+    ) -> Vec<CheckState> {
+        self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
+        assert!(accumulator.get_layout().selects_every_row, "the sparsity check needs a layout with every row");
+        let check_batch =
+            |keys| self.evaluate_batch(keys, accumulator.split_chunks(), Some(Sign::Plus), Some(challenge));
+        keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
+    }
+
+    /// Starts the sparsity check of each key, on the current `rayon` thread pool.
+    pub fn start_narrow_checks(&self, challenge: &Challenge, keys: &[&UpdateKey]) -> Vec<CheckState> {
+        let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.catalog().row_count() as usize]);
+        let chunks = &self.updates.check_layout.get_or_init(create_layout).chunks;
+        let list_chunks = || chunks.iter().map(|chunk| (chunk, &mut [][..])).collect();
+        let check_batch = |keys| self.evaluate_batch(keys, list_chunks(), None, Some(challenge));
+        keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
+    }
+
+    /// Changes the totals of `chunks` if there is a `sign`, and returns the checks if there is a `challenge`.
+    fn evaluate_batch(
+        &self,
+        keys: &[&UpdateKey],
+        chunks: Vec<(&Chunk, &mut [u8])>,
+        sign: Option<Sign>,
+        challenge: Option<&Challenge>,
+    ) -> Vec<CheckState> {
+        let weights = challenge.map(|challenge| {
+            self.assert_row_count("challenge", challenge.get_row_count());
+            challenge.get_padded_weights()
+        });
+        let (backend, key_count) = (self.backend(), keys.len());
+        let format = &GroupFormat::new(self.catalog().narrow_shape(), backend);
+        let create_sums = || vec![[0; 2]; key_count];
+        let leaf_sums = self.updates.packed_keys.lend_value(|memory| {
+            let groups = memory.reserve(format.count_batch_blocks(key_count));
+            (groups.par_chunks_mut(format.count_group_blocks()).zip(keys.par_chunks(format.get_key_count())))
+                .for_each(|(group, keys)| backend.run_kernel(PackKeys { format, keys, group }));
+            let evaluate_chunk = |mut leaf_sums: Vec<[Block; 2]>, (chunk, totals): (&Chunk, &mut [u8])| {
+                self.updates.node_states.lend_value(|states| {
+                    let (totals, leaf_sums) = (sign.map(|sign| (sign, totals)), &mut leaf_sums);
+                    backend.run_kernel(EvaluateChunk { format, groups, chunk, states, totals, weights, leaf_sums });
+                });
+                leaf_sums
+            };
+            chunks.into_par_iter().fold(create_sums, evaluate_chunk).reduce(create_sums, |mut sums, other_sums| {
+                sums.as_flattened_mut()
+                    .iter_mut()
+                    .zip(other_sums.as_flattened())
+                    .for_each(|(sum, other)| *sum ^= other);
+                sums
+            })
+        });
+        let Some(challenge) = challenge else { return Vec::new() };
+        let start_check =
+            |(key, sums): (&&UpdateKey, _)| challenge.start_check(backend, key.party, &key.load_proof(), sums);
+        keys.iter().zip(leaf_sums).map(start_check).collect()
+    }
+
+    fn assert_row_count(&self, argument: &str, actual: usize) {
+        let expected = self.catalog().row_count() as usize;
+        assert!(actual == expected, "{argument} has {actual} rows, but the catalog has row_count={expected}");
+    }
+}

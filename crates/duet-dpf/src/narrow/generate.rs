@@ -1,0 +1,151 @@
+//! The phone's side of an update key.
+
+use std::collections::HashMap;
+use std::num::Wrapping;
+use std::ops::{Add, BitXor};
+
+use bytemuck::Pod;
+use rand::{CryptoRng, RngExt};
+
+use super::payload::{decode_expansion, encode_payload};
+use super::{FORMAT_VERSION, LEAF_BLOCKS};
+use crate::prg::{Block, Cipher, Nonce, Seed, context, get_control_bit};
+use crate::proof::Proof;
+use crate::shares::{HEADER_BYTES, encode_header};
+use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
+use crate::tree::{StatePair, check_rows, generate_tree, plan_tree};
+use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal};
+
+/// Generates the key that adds each value in `rows` to its row, with their checksums and the sparsity proof.
+///
+/// Also returns the rows that the key omits because they have no slot assignment, which happens to fewer than
+/// one key in 2^38.
+pub fn generate_update(
+    catalog: &Catalog,
+    rows: &[(u32, Row)],
+    rng: &mut impl CryptoRng,
+) -> Result<(KeyShares, Vec<u32>), Error> {
+    let totals: Vec<_> = rows.iter().map(|&(row, lanes)| (row, RowTotal::new(lanes))).collect();
+    build_update(catalog, &totals, rng)
+}
+
+/// Like [`generate_update`], but takes the checksums as given, so that a test can send a false one.
+pub fn generate_update_from_totals(
+    catalog: &Catalog,
+    rows: &[(u32, RowTotal)],
+    rng: &mut impl CryptoRng,
+) -> Result<(KeyShares, Vec<u32>), Error> {
+    build_update(catalog, rows, rng)
+}
+
+/// Simulates a faulty phone: randomizes the words of tree level `level`, modulo the number of levels.
+///
+/// The key still decodes, but its shares no longer cancel below that level, so it fails the sparsity check.
+///
+/// # Panics
+/// If `shares` is not an update key for `catalog`.
+pub fn corrupt_update(catalog: &Catalog, shares: &mut KeyShares, level: usize, rng: &mut impl CryptoRng) {
+    let shape = catalog.narrow_shape();
+    let level = level % shape.level_count();
+    let words = &mut shares.public_share[HEADER_BYTES..][shape.locate_words(level)];
+    for word in words.chunks_exact_mut(shape.get_word_layout(level).1) {
+        rng.fill_bytes(word.as_chunks_mut::<16>().0.as_flattened_mut());
+    }
+}
+
+/// Not generic, so that it is compiled once and with this crate's optimization level.
+fn build_update(
+    catalog: &Catalog,
+    rows: &[(u32, RowTotal)],
+    rng: &mut dyn CryptoRng,
+) -> Result<(KeyShares, Vec<u32>), Error> {
+    let (shape, order) = (catalog.narrow_shape(), catalog.get_leaf_order());
+    let mut positions: Vec<u32> = rows.iter().map(|(row, _)| *row).collect();
+    check_rows(catalog, &positions)?;
+    order.permute_rows(&mut positions);
+    let values: HashMap<u32, &RowTotal> = positions.iter().copied().zip(rows.iter().map(|(_, value)| value)).collect();
+    if values.len() < rows.len() {
+        return Err(Error::DuplicateRow);
+    }
+    let hash_nodes = |leaves_per_node: usize, nodes: &[u32]| order.hash_nodes(leaves_per_node, nodes);
+    let plan = plan_tree(catalog.row_count(), shape, 1, &positions, &hash_nodes, rng);
+    let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
+    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.narrow_public_bytes());
+    let states = generate_tree(shape, &plan, &nonce, &roots, rng, &mut public_share);
+
+    let padding = RowTotal::new([0; LANE_COUNT]);
+    let values = plan.rows.iter().map(|leaf| *values.get(&leaf.index).copied().unwrap_or(&padding));
+    for payload in generate_payloads(&nonce, &plan.rows, &states, values, rng) {
+        public_share.extend_from_slice(&encode_payload(&payload));
+    }
+
+    let differences: Vec<(u32, Block)> =
+        plan.rows.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
+    let leader_proof = Proof::generate(&differences, rng).subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
+    let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof)].concat();
+    let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| plan.find_row(*position).is_none());
+    let shares = KeyShares { public_share, leader_share, helper_share: roots[1].to_vec() };
+    Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
+}
+
+/// Returns a payload for each slot, such that the parties' shares of each of `leaves` differ by its value.
+fn generate_payloads(
+    nonce: &Nonce,
+    leaves: &[Placement],
+    states: &[StatePair],
+    values: impl Iterator<Item = RowTotal>,
+    rng: &mut dyn CryptoRng,
+) -> impl Iterator<Item = RowTotal> {
+    let expansions = Cipher::derive(context::LEAF_KEY, nonce).expand_states(states.as_flattened(), LEAF_BLOCKS);
+    let expansions: &[[[Block; LEAF_BLOCKS]; 2]] = bytemuck::cast_slice(&expansions);
+    let terms: Vec<[RowTotal; 3]> = (expansions.iter().zip(values))
+        .map(|([leader, helper], value)| [decode_expansion(leader), decode_expansion(helper), value])
+        .collect();
+    let lanes = solve_payloads(leaves, states, &terms, |term| term.lanes.map(Wrapping), rng);
+    let checksums = solve_payloads(leaves, states, &terms, |term| [Wrapping(term.checksum)], rng);
+    let join_parts = |(lanes, [checksum]): ([Wrapping<i32>; LANE_COUNT], [Wrapping<u64>; 1])| RowTotal {
+        lanes: lanes.map(|lane| lane.0),
+        checksum: checksum.0,
+    };
+    lanes.into_iter().zip(checksums).map(join_parts)
+}
+
+/// Solves `leader's share = helper's share + value` at every leaf, for the integers that `select` takes from a row.
+///
+/// `terms` holds the leader's expansion, the helper's, and the value. A share is an expansion XOR the selected
+/// payloads, so the payloads that both parties apply do not cancel: they change the carries. But a carry depends only on
+/// lower bits. Each pass over the leaves therefore makes one more bit correct, and keeps the lower ones.
+fn solve_payloads<T, const COUNT: usize>(
+    leaves: &[Placement],
+    states: &[StatePair],
+    terms: &[[RowTotal; 3]],
+    select: impl Fn(&RowTotal) -> [T; COUNT],
+    rng: &mut dyn CryptoRng,
+) -> Vec<[T; COUNT]>
+where
+    T: Pod + Add<Output = T> + BitXor<Output = T>,
+{
+    let terms: Vec<[[T; COUNT]; 3]> = terms.iter().map(|terms| terms.each_ref().map(&select)).collect();
+    // A further, zero payload stands in for those that a party does not apply, so the work is the same for all keys.
+    let mut payloads = vec![[T::zeroed(); COUNT]; SLOT_COUNT + 1];
+    rng.fill_bytes(bytemuck::cast_slice_mut(&mut payloads[..SLOT_COUNT]));
+    for _ in 0..8 * size_of::<T>() {
+        for ((leaf, [leader_state, _]), [leader, helper, value]) in leaves.iter().zip(states).zip(&terms) {
+            let is_applied = |table: usize| leader_state & get_control_bit(table) != 0;
+            let [a, b, c] = std::array::from_fn(|offset| {
+                let table = (leaf.table + 1 + offset) % TABLE_COUNT;
+                &payloads[if is_applied(table) { leaf.candidates.get_slot(table) } else { SLOT_COUNT }]
+            });
+            let own = &payloads[if is_applied(leaf.table) { SLOT_COUNT } else { leaf.slot() }];
+            let mut payload = [T::zeroed(); COUNT];
+            for index in 0..COUNT {
+                // What the helper applies. The leader applies that XOR the leaf's own payload.
+                let correction = a[index] ^ b[index] ^ c[index] ^ own[index];
+                payload[index] = ((helper[index] ^ correction) + value[index]) ^ leader[index] ^ correction;
+            }
+            payloads[leaf.slot()] = payload;
+        }
+    }
+    payloads.truncate(SLOT_COUNT);
+    payloads
+}

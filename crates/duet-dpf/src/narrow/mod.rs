@@ -1,0 +1,20 @@
+//! Update keys: one leaf for each row, expanded to additive shares of its lanes and of their checksum.
+
+mod accumulator;
+mod evaluation;
+mod generate;
+mod key;
+mod layout;
+mod legacy;
+mod payload;
+
+pub use accumulator::Accumulator;
+pub(crate) use evaluation::UpdateResources;
+pub use generate::{corrupt_update, generate_update, generate_update_from_totals};
+pub use key::UpdateKey;
+pub use layout::Layout;
+pub use legacy::LegacyUpdateKey;
+pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, TAIL_BLOCK};
+
+/// The first byte of the public share.
+const FORMAT_VERSION: u8 = 2;

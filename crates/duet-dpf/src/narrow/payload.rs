@@ -1,0 +1,50 @@
+//! The order of the bytes in the expansion of a leaf, in which a narrow share needs only some of the blocks.
+
+use crate::prg::{BLOCK_BYTES, Block};
+use crate::{EMBEDDING_LANE_COUNT, LANE_COUNT, RowTotal};
+
+/// Blocks that hold one byte of each of lanes 0 to 63. An expansion starts with 4 such planes, least significant first.
+pub(crate) const PLANE_BLOCKS: usize = EMBEDDING_LANE_COUNT / BLOCK_BYTES;
+/// Holds the checksum, and then the low 16 bits of lanes 64 to 67.
+pub(crate) const HEAD_BLOCK: usize = size_of::<i32>() * PLANE_BLOCKS;
+/// Its first half holds the high 16 bits of lanes 64 to 67. Its second half is unused.
+pub(crate) const TAIL_BLOCK: usize = HEAD_BLOCK + 1;
+pub(crate) const LEAF_BLOCKS: usize = TAIL_BLOCK + 1;
+/// The used bytes of an expansion, and so the size of a payload.
+pub(crate) const PAYLOAD_BYTES: usize = LEAF_BLOCKS * BLOCK_BYTES - BLOCK_BYTES / 2;
+
+const CHECKSUM_OFFSET: usize = HEAD_BLOCK * BLOCK_BYTES;
+
+/// For each lane, the offset of each of its bytes, least significant first.
+const LANE_OFFSETS: [[usize; 4]; LANE_COUNT] = {
+    let mut offsets = [[0; 4]; LANE_COUNT];
+    let mut index = 0;
+    while index < 4 * LANE_COUNT {
+        let (lane, byte) = (index / 4, index % 4);
+        offsets[lane][byte] = match lane.checked_sub(EMBEDDING_LANE_COUNT) {
+            None => byte * EMBEDDING_LANE_COUNT + lane,
+            Some(scalar) => CHECKSUM_OFFSET + size_of::<u64>() * (1 + byte / 2) + 2 * scalar + byte % 2,
+        };
+        index += 1;
+    }
+    offsets
+};
+
+/// Returns the lanes and the checksum that `expansion` holds.
+pub(super) fn decode_expansion(expansion: &[Block; LEAF_BLOCKS]) -> RowTotal {
+    let bytes = bytemuck::bytes_of(expansion);
+    RowTotal {
+        lanes: LANE_OFFSETS.each_ref().map(|offsets| i32::from_le_bytes(offsets.map(|offset| bytes[offset]))),
+        checksum: expansion[HEAD_BLOCK] as u64,
+    }
+}
+
+/// The inverse of [`decode_expansion`], without the unused bytes.
+pub(super) fn encode_payload(payload: &RowTotal) -> [u8; PAYLOAD_BYTES] {
+    let mut bytes = [0; PAYLOAD_BYTES];
+    for (lane, offsets) in payload.lanes.iter().zip(&LANE_OFFSETS) {
+        lane.to_le_bytes().into_iter().zip(offsets).for_each(|(byte, &offset)| bytes[offset] = byte);
+    }
+    bytes[CHECKSUM_OFFSET..][..size_of::<u64>()].copy_from_slice(&payload.checksum.to_le_bytes());
+    bytes
+}

@@ -1,0 +1,89 @@
+//! The order of the leaves of an update key, and slots that follow that order.
+//!
+//! With independent slots, every few nodes read all words of a level, which do not fit in the L1 cache. Here
+//! consecutive nodes share a cell of 11 slots in each table. A public permutation sends any set of rows to random
+//! leaves, so their slots are still uniform. `docs/keys.md` derives the failure bound.
+
+use crate::prg::{Block, Cipher, context};
+use crate::slots::{Candidates, SlotHash, TABLE_COUNT, TABLE_SIZE};
+
+/// The smallest catalog with permuted rows and stratified slots. Here 300 independent positions are distinct with
+/// probability above 1/2, which is the factor that the failure bound loses.
+const MIN_STRATIFIED_ROWS: u32 = 1 << 16;
+/// Bits of a cell's index that belong to one table.
+const BITS_PER_TABLE: usize = 3;
+/// Slots of one table in a cell.
+const CELL_SLOTS: usize = TABLE_SIZE >> BITS_PER_TABLE;
+const _: () = assert!(CELL_SLOTS << BITS_PER_TABLE == TABLE_SIZE);
+/// As in FF1 (NIST SP 800-38G).
+const FEISTEL_ROUND_COUNT: usize = 10;
+
+/// Maps each row to the position of its leaf, and each node of the update tree to its slots.
+pub(crate) struct LeafOrder {
+    row_count: u32,
+    cipher: Cipher,
+    slot_hash: SlotHash,
+}
+
+impl LeafOrder {
+    pub(crate) fn new(row_count: u32, slot_seed: &[u8; 32]) -> Self {
+        let cipher = Cipher::derive(context::PERMUTATION_KEY, slot_seed);
+        Self { row_count, cipher, slot_hash: SlotHash::new(slot_seed) }
+    }
+
+    /// Replaces each of `rows`, which are in the catalog, with its position.
+    pub(crate) fn permute_rows(&self, rows: &mut [u32]) {
+        if self.row_count < MIN_STRATIFIED_ROWS {
+            return;
+        }
+        self.apply_feistel_network(rows);
+        for row in rows {
+            while *row >= self.row_count {
+                self.apply_feistel_network(std::slice::from_mut(row));
+            }
+        }
+    }
+
+    /// Returns the slots of `nodes`, on the level at which a node has `leaves_per_node` leaves.
+    pub(crate) fn hash_nodes(&self, leaves_per_node: usize, nodes: &[u32]) -> Vec<Candidates> {
+        if self.row_count < MIN_STRATIFIED_ROWS {
+            return self.slot_hash.hash_indices(nodes.iter().copied());
+        }
+        let (row_count, leaves_per_node) = (u64::from(self.row_count), leaves_per_node as u64);
+        let select_slots = |(&node, hash): (&u32, Block)| {
+            // A uniform point below the node, as a 32-bit fraction of the catalog.
+            let first_leaf = u64::from(node) * leaves_per_node;
+            let leaf_count = leaves_per_node.min(row_count - first_leaf);
+            let point = ((first_leaf << 32) + leaf_count * u64::from(hash as u32)) / row_count;
+            let cell = point as usize >> (32 - BITS_PER_TABLE * TABLE_COUNT);
+            let mut fraction = (hash >> 64) as u64;
+            Candidates::from_positions(std::array::from_fn(|table| {
+                let range: usize =
+                    (0..BITS_PER_TABLE).map(|bit| (cell >> (TABLE_COUNT * bit + table) & 1) << bit).sum();
+                let product = u128::from(fraction) * CELL_SLOTS as u128;
+                fraction = product as u64;
+                range * CELL_SLOTS + (product >> 64) as usize
+            }))
+        };
+        nodes.iter().zip(self.slot_hash.encrypt_indices(nodes.iter().copied())).map(select_slots).collect()
+    }
+
+    /// Permutes the integers below the smallest square that is at least `row_count`.
+    fn apply_feistel_network(&self, values: &mut [u32]) {
+        let radix = (self.row_count - 1).isqrt() + 1;
+        let (mut high_digits, mut low_digits): (Vec<u32>, Vec<u32>) =
+            values.iter().map(|value| (value / radix, value % radix)).unzip();
+        for round in 0..FEISTEL_ROUND_COUNT as Block {
+            let mut blocks: Vec<Block> = low_digits.iter().map(|&digit| round << 32 | Block::from(digit)).collect();
+            self.cipher.encrypt(&mut blocks);
+            for (digit, block) in high_digits.iter_mut().zip(blocks) {
+                let sum = *digit + ((u128::from(block as u64) * u128::from(radix)) >> 64) as u32;
+                *digit = sum.min(sum.wrapping_sub(radix));
+            }
+            std::mem::swap(&mut high_digits, &mut low_digits);
+        }
+        for ((value, high), low) in values.iter_mut().zip(high_digits).zip(low_digits) {
+            *value = high * radix + low;
+        }
+    }
+}
