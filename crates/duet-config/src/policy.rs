@@ -22,24 +22,33 @@ pub struct PolicySettings {
     pub round_deadline_ms: u64,
     /// The number of this operator's workers that store each file.
     pub copy_count: usize,
-    /// The number of model versions that stay on disk.
+    /// The number of latest model versions that stay on disk.
     pub retained_models: u64,
-    /// The number of rounds whose records and lists stay on disk, for audits and for phones that lost their ack.
+    /// The number of latest hours whose first version also stays on disk.
+    pub retained_hourly_models: u32,
+    /// The number of latest days whose first version also stays on disk.
+    pub retained_daily_models: u32,
+    /// The number of latest rounds whose records and lists stay on disk, for audits and for phones that lost their ack.
     pub retained_lists: u64,
+    /// Older records and lists also stay on disk, for at least this many days.
+    pub retained_list_days: u32,
     /// The work and the files of a worker are reassigned after this time without a report.
     pub worker_timeout_ms: u64,
 }
 
 impl Default for PolicySettings {
     fn default() -> Self {
-        let Policy { round_deadline, copy_count, retained_models, retained_lists, worker_timeout, .. } = Policy::new(0);
+        let policy = Policy::new(0);
         Self {
             round_size: None,
-            round_deadline_ms: round_deadline.as_millis() as u64,
-            copy_count,
-            retained_models,
-            retained_lists,
-            worker_timeout_ms: worker_timeout.as_millis() as u64,
+            round_deadline_ms: policy.round_deadline.as_millis() as u64,
+            copy_count: policy.copy_count,
+            retained_models: policy.retained_models,
+            retained_hourly_models: policy.retained_hourly_models,
+            retained_daily_models: policy.retained_daily_models,
+            retained_lists: policy.retained_lists,
+            retained_list_days: policy.retained_list_days,
+            worker_timeout_ms: policy.worker_timeout.as_millis() as u64,
         }
     }
 }
@@ -52,7 +61,10 @@ impl PolicySettings {
             round_deadline: Duration::from_millis(self.round_deadline_ms),
             copy_count: self.copy_count,
             retained_models: self.retained_models,
+            retained_hourly_models: self.retained_hourly_models,
+            retained_daily_models: self.retained_daily_models,
             retained_lists: self.retained_lists,
+            retained_list_days: self.retained_list_days,
             worker_timeout: Duration::from_millis(self.worker_timeout_ms),
         }
     }

@@ -26,7 +26,9 @@ impl StateMachine for Sink {
     type Output = ();
     type Snapshot = Arc<Vec<u8>>;
 
-    fn apply(&mut self, _: Vec<u8>) {}
+    fn apply(&mut self, _: Vec<u8>) -> Result<()> {
+        Ok(())
+    }
 
     fn take_snapshot(&self) -> Self::Snapshot {
         self.0.clone()

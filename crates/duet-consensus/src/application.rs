@@ -16,7 +16,9 @@ pub trait StateMachine: Send + Sync + 'static {
     type Snapshot: BorshSerialize + BorshDeserialize + Send;
 
     /// Applies a committed command. The result must depend on the state and `command` alone.
-    fn apply(&mut self, command: Self::Command) -> Self::Output;
+    ///
+    /// An error stops the replica. A command that is merely refused must report that in its output.
+    fn apply(&mut self, command: Self::Command) -> anyhow::Result<Self::Output>;
 
     /// Captures the state. No command is applied meanwhile, so this must be cheap; serialization happens afterwards.
     fn take_snapshot(&self) -> Self::Snapshot;
@@ -38,7 +40,7 @@ pub(crate) trait Application: Send + Sync {
 impl<S: StateMachine> Application for RwLock<S> {
     fn apply(&self, command: &[u8]) -> anyhow::Result<Box<dyn Any + Send>> {
         let command = borsh::from_slice(command).context("cannot decode a committed command")?;
-        Ok(Box::new(self.write().apply(command)))
+        Ok(Box::new(self.write().apply(command)?))
     }
 
     fn take_snapshot(&self) -> SnapshotWriter {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{BlobId, MultisetHash, SegmentId};
+use duet_ledger::{BlobId, Manifest, MultisetHash, SegmentId};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
@@ -155,7 +155,7 @@ pub struct ModelLocations {
     /// The version.
     pub version: Arc<SignedVersion>,
     /// The hash of each shard.
-    pub manifest: Arc<Vec<Digest>>,
+    pub manifest: Arc<Manifest>,
     /// The workers that stored each shard when the command was made.
     pub holders: Vec<Vec<WorkerId>>,
 }

@@ -5,11 +5,12 @@ use std::ops::AddAssign;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
     BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Round, Signable, Signed, UploadId,
-    UploadTree, Version,
+    UploadTree, Version, hash_value,
 };
 
-use crate::SegmentId;
 use crate::chain::Delta;
+use crate::format::v1;
+use crate::{Manifest, Rules, SegmentId};
 
 /// The width of [`Batch::mask`].
 pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
@@ -65,8 +66,8 @@ impl Signable for Attestation {
 /// A version that both operators have computed and stored durably.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Publication {
-    /// The hash of each shard, from which the chain derives the record.
-    pub manifest: Vec<Digest>,
+    /// The hashes from which the chain derives the record.
+    pub manifest: Manifest,
     /// Signed with the helper's identity key.
     pub attestation: Signed<Attestation>,
 }
@@ -74,9 +75,11 @@ pub struct Publication {
 /// The entries of one block, which are executed in the order of the fields. An invalid entry has no effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BlockBody {
+    /// The rules that execute the block, unless the chain has later ones.
+    pub rules: Rules,
     /// Publishes the next version.
     pub publication: Option<Publication>,
-    /// A round is sealed when it reaches this size, clamped to the deployment's minimum and maximum.
+    /// A round is sealed when it reaches this size, clamped to the chain's minimum and the deployment's maximum.
     pub round_size: u32,
     /// Adds uploads to the open round.
     pub submissions: Vec<Submission>,
@@ -86,12 +89,22 @@ pub struct BlockBody {
     pub advances_epoch: bool,
 }
 
+impl BlockBody {
+    /// Returns the header's `body_hash`.
+    pub(crate) fn compute_hash(&self) -> Digest {
+        match self.rules {
+            Rules::V1 => hash_value(Domain::BlockBody, &v1::BlockBody::from(self.clone())),
+            Rules::V2 => hash_value(Domain::VersionedBlockBody, self),
+        }
+    }
+}
+
 /// The ledger's answer for one submitted upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// The upload is in this round, by this submission or an earlier one.
     Included(Round),
-    /// The upload failed the helper's checks or the sparsity check.
+    /// The upload failed the helper's checks, or failed the sparsity check and is in no round.
     Invalid,
     /// This submission has no effect, and a later one may succeed.
     Declined(Decline),

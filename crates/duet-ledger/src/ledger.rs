@@ -8,104 +8,21 @@
 //!
 //! Signatures are made while a committed command is applied, so an operator signs only what it has committed, and its
 //! [`Chain`] only ever holds blocks that both operators have signed.
+//!
+//! The primary logs only commands that [`Ledger::validate`] accepts. Such a command can fail later only because another
+//! one got ahead of it. Any other failure shows that this replica no longer computes what was signed.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, CosignedHeader, Deployment, Party, SealingKeyId, Signature, Signed, SigningKey};
+use duet_protocol::{BlockHeader, CosignedHeader, Deployment, Party, Signature, Signed, SigningKey};
+use parking_lot::Mutex;
 
-use crate::{Block, BlockBody, Chain, Checkpoint, Policy};
-
-/// An entry of the Raft log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Command {
-    /// Leader: makes this the pending block, unless there is one.
-    Propose(BlockBody),
-    /// Helper: applies the leader's pending block.
-    Append(Box<Proposal>),
-    /// Leader: applies the pending block, given the helper's signature on its header.
-    Commit(Signature),
-    /// Replaces the chain with a longer one from the other operator, and drops the pending block.
-    Adopt(Box<Checkpoint>),
-    /// Changes the operator's settings.
-    Configure(Change),
-}
-
-/// A block that the leader has committed and signed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The entries.
-    pub body: BlockBody,
-    /// The header that the leader computed.
-    pub header: Signed<BlockHeader>,
-}
-
-/// The helper's answer to a [`Proposal`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum CosignReply {
-    /// The helper has committed the block.
-    Signed(Signature),
-    /// The helper lacks earlier blocks and must adopt the leader's checkpoint.
-    HelperIsBehind,
-    /// The helper has a co-signed block that the leader lacks. The leader must adopt the helper's checkpoint.
-    LeaderIsBehind,
-}
-
-/// An administrator's change to [`Settings`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Change {
-    /// Stops or resumes taking uploads and sealing rounds.
-    SetPaused(bool),
-    /// Advertises another HPKE key. Uploads that are sealed to earlier keys stay valid.
-    RotateSealingKey(SealingKeyId),
-    /// Starts or stops moving all work and data off a worker.
-    SetDraining {
-        /// The worker's advertised address.
-        address: String,
-        /// Whether the worker is drained.
-        is_draining: bool,
-    },
-}
-
-/// The settings that an administrator changes at run time. The other operator does not sign them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Settings {
-    /// Whether uploads are refused and rounds stay open.
-    pub is_paused: bool,
-    /// The HPKE key that phones seal to.
-    pub sealing_key_id: SealingKeyId,
-    /// The addresses of the workers that are being drained.
-    pub draining_addresses: BTreeSet<String>,
-}
-
-/// Why a command had no effect.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message documents it")]
-pub enum LedgerError {
-    #[error("the command is not for the {0:?}")]
-    WrongParty(Party),
-    #[error("block {0} still awaits the helper's signature")]
-    BlockPending(u64),
-    #[error("no block awaits the helper's signature")]
-    NoBlockPending,
-    #[error("the leader's header for block {actual} differs from the helper's header for block {expected}")]
-    HeaderMismatch { expected: u64, actual: u64 },
-    #[error("the checkpoint has height {actual}, expected more than {current}")]
-    StaleCheckpoint { current: u64, actual: u64 },
-    #[error("the checkpoint's {0} is not what the operators signed")]
-    Checkpoint(&'static str),
-    #[error(transparent)]
-    Protocol(#[from] duet_protocol::Error),
-}
-
-/// The serializable form of a [`Ledger`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LedgerSnapshot {
-    checkpoint: Checkpoint,
-    pending: Option<BlockBody>,
-    settings: Settings,
-}
+use crate::format::{Snapshot, Stored, v1};
+use crate::{
+    Block, BlockBody, Chain, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry, Policy, Proposal,
+    Settings,
+};
 
 /// One replica of one operator's ledger.
 #[derive(Clone)]
@@ -115,6 +32,10 @@ pub struct Ledger {
     chain: Chain,
     pending: Option<Arc<(Proposal, Block)>>,
     settings: Settings,
+    /// The block that [`Ledger::validate`] executed last, so that the helper's primary executes each block once.
+    validated_block: Arc<Mutex<Option<Block>>>,
+    /// The helper's signatures of the blocks that entries of format 1 have committed.
+    format_1_signatures: HashSet<Signature>,
 }
 
 impl Ledger {
@@ -126,6 +47,8 @@ impl Ledger {
             chain: Chain::new(deployment, policy),
             pending: None,
             settings: Settings::default(),
+            validated_block: Arc::default(),
+            format_1_signatures: HashSet::new(),
         }
     }
 
@@ -154,103 +77,164 @@ impl Ledger {
         }
     }
 
-    /// Applies a command that Raft has committed. A command that fails changes nothing.
-    pub fn apply(&mut self, command: Command) -> Result<(), LedgerError> {
-        match (self.party, command) {
-            (Party::Leader, Command::Propose(body)) => self.propose_block(body),
-            (Party::Helper, Command::Append(proposal)) => self.append_block(&proposal),
-            (Party::Leader, Command::Commit(helper_signature)) => self.commit_block(helper_signature),
-            (_, Command::Adopt(checkpoint)) => self.adopt_checkpoint(*checkpoint),
-            (_, Command::Configure(change)) => {
-                self.change_settings(change);
+    /// Returns the error that `command` would have now. A command must pass this check before it is logged.
+    pub fn validate(&self, command: &Command) -> Result<(), LedgerError> {
+        self.check_party(command)?;
+        match command {
+            Command::Propose(_) => self.check_no_pending(),
+            Command::Append(proposal) => {
+                let block = self.execute_proposal(proposal)?;
+                *self.validated_block.lock() = Some(block);
                 Ok(())
             }
-            (party, _) => Err(LedgerError::WrongParty(party)),
+            Command::Commit(head) => self.match_pending(head).map(drop),
+            Command::Adopt(checkpoint) => self.check_checkpoint(checkpoint),
+            Command::Configure(_) => Ok(()),
+            Command::Backfill(versions) => self.chain.check_records(versions),
         }
+    }
+
+    /// Applies an entry that Raft has committed. An entry that fails changes nothing.
+    pub fn apply(&mut self, entry: impl Into<LogEntry>) -> Result<(), LedgerError> {
+        let height = self.chain.get_height() + 1;
+        let (result, is_divergence) = match entry.into().0 {
+            Stored::Format1(command) => self.apply_format_1(command),
+            Stored::Format2(command) => (self.apply_command(command), true),
+        };
+        result.map_err(|error| match is_divergence && !error.is_superseded() {
+            true => LedgerError::Diverged { height, cause: Box::new(error) },
+            false => error,
+        })
     }
 
     /// Returns the state without its lookup tables.
     pub fn take_snapshot(&self) -> LedgerSnapshot {
-        LedgerSnapshot {
-            checkpoint: self.chain.get_checkpoint().clone(),
-            pending: self.pending.as_ref().map(|pending| pending.0.body.clone()),
-            settings: self.settings.clone(),
-        }
+        let pending = self.pending.as_ref().map(|pending| (pending.0.body.clone(), Some(pending.1.header.clone())));
+        let (checkpoint, settings) = (self.chain.get_checkpoint().clone(), self.settings.clone());
+        LedgerSnapshot(Stored::Format2(Snapshot { checkpoint, pending, settings }))
     }
 
-    /// Replaces the state with one of this operator's snapshots.
-    pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) {
-        self.chain.restore_checkpoint(snapshot.checkpoint);
-        self.pending = snapshot.pending.map(|body| self.sign_block(body));
-        self.settings = snapshot.settings;
-    }
-
-    fn propose_block(&mut self, body: BlockBody) -> Result<(), LedgerError> {
-        if self.pending.is_some() {
-            return Err(LedgerError::BlockPending(self.chain.get_height() + 1));
-        }
-        self.pending = Some(self.sign_block(body));
+    /// Replaces the state with one of this operator's snapshots, if that matches its signed headers.
+    pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<(), LedgerError> {
+        let Snapshot { checkpoint, pending, settings } = snapshot.into_current();
+        let height = checkpoint.get_height();
+        let diverge = |cause| LedgerError::Diverged { height, cause: Box::new(cause) };
+        checkpoint.verify_stored(self.chain.get_deployment()).map_err(diverge)?;
+        let chain = self.chain.restore_checkpoint(checkpoint);
+        let pending = pending.map(|(body, header)| {
+            let pending = self.sign_block(&chain, body);
+            header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
+        });
+        (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
         Ok(())
     }
 
-    fn sign_block(&self, body: BlockBody) -> Arc<(Proposal, Block)> {
-        let block = self.chain.execute(&body);
-        let header = Signed::new(&self.identity_key, self.chain.get_deployment().get_id(), block.header.clone());
+    fn apply_command(&mut self, command: Command) -> Result<(), LedgerError> {
+        self.check_party(&command)?;
+        match command {
+            Command::Propose(body) => {
+                self.check_no_pending()?;
+                self.pending = Some(self.sign_block(&self.chain, body));
+            }
+            Command::Append(proposal) => {
+                self.check_height(proposal.header.value.height)?;
+                let validated =
+                    self.validated_block.lock().take().filter(|block| block.header == proposal.header.value);
+                let block = validated.map_or_else(|| self.execute_proposal(&proposal), Ok)?;
+                let helper_signature = self.identity_key.sign(self.chain.get_deployment().get_id(), &block.header);
+                self.chain.apply(&block, proposal.attach_signature(helper_signature));
+            }
+            Command::Commit(head) => {
+                let pending = self.match_pending(&head)?;
+                self.chain.apply(&pending.1, *head);
+                self.pending = None;
+            }
+            Command::Adopt(checkpoint) => {
+                self.check_checkpoint(&checkpoint)?;
+                self.chain.adopt_checkpoint(*checkpoint);
+                self.pending = None;
+            }
+            Command::Configure(change) => self.settings.apply_change(change),
+            Command::Backfill(versions) => {
+                self.chain.check_records(&versions)?;
+                self.chain.add_records(versions);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the result of `command`, and whether a failure shows a divergence. Format 1 was logged without
+    /// validation, so its logs also hold whatever a faulty peer sent.
+    fn apply_format_1(&mut self, command: v1::Command) -> (Result<(), LedgerError>, bool) {
+        self.format_1_signatures.extend(self.chain.get_head().map(|head| head.helper_signature));
+        let (command, is_divergence) = match command {
+            v1::Command::Propose(body) => (Command::Propose(body.into()), true),
+            v1::Command::Append(body, header) => {
+                // A proposal was logged only once the chain had the block before it.
+                let skips_block = header.value.height > self.chain.get_height() + 1;
+                (Command::Append(Box::new(Proposal { body: body.into(), header })), skips_block)
+            }
+            v1::Command::Commit(signature) => {
+                let Some(pending) = &self.pending else { return (Err(LedgerError::NoBlockPending), false) };
+                // A signature was verified before it was logged, so it is for the pending block or an earlier one.
+                let is_repeated = self.format_1_signatures.contains(&signature);
+                (Command::Commit(Box::new(pending.0.attach_signature(signature))), !is_repeated)
+            }
+            v1::Command::Adopt(checkpoint) => (Command::Adopt(Box::new((*checkpoint).into())), false),
+            v1::Command::Configure(change) => (Command::Configure(change), true),
+        };
+        let is_for_other_party = self.check_party(&command).is_err();
+        (self.apply_command(command), is_divergence || is_for_other_party)
+    }
+
+    fn sign_block(&self, chain: &Chain, body: BlockBody) -> Arc<(Proposal, Block)> {
+        let block = chain.execute(&body);
+        let header = Signed::new(&self.identity_key, chain.get_deployment().get_id(), block.header.clone());
         Arc::new((Proposal { body, header }, block))
     }
 
-    fn append_block(&mut self, proposal: &Proposal) -> Result<(), LedgerError> {
+    /// Returns the next block, if the leader signed the header that it has here.
+    fn execute_proposal(&self, proposal: &Proposal) -> Result<Block, LedgerError> {
         let deployment = self.chain.get_deployment();
         let header =
             proposal.header.verify(&deployment.get_profile(Party::Leader).keys.identity, deployment.get_id())?;
+        self.check_height(header.height)?;
         let block = self.chain.execute(&proposal.body);
-        if block.header != *header {
-            return Err(LedgerError::HeaderMismatch { expected: block.header.height, actual: header.height });
-        }
-        let helper_signature = self.identity_key.sign(deployment.get_id(), header);
-        self.chain.apply(&block, proposal.attach_signature(helper_signature));
-        Ok(())
+        check_header(&block, header).map(|()| block)
     }
 
-    fn commit_block(&mut self, helper_signature: Signature) -> Result<(), LedgerError> {
+    /// Returns the pending block, if both operators signed it in `head`.
+    fn match_pending(&self, head: &CosignedHeader) -> Result<Arc<(Proposal, Block)>, LedgerError> {
+        self.check_height(head.header.height)?;
         let pending = self.pending.clone().ok_or(LedgerError::NoBlockPending)?;
-        let (proposal, block) = &*pending;
-        let deployment = self.chain.get_deployment();
-        let helper_key = deployment.get_profile(Party::Helper).keys.identity;
-        helper_key.verify(deployment.get_id(), &block.header, &helper_signature)?;
-        self.chain.apply(block, proposal.attach_signature(helper_signature));
-        self.pending = None;
-        Ok(())
+        check_header(&pending.1, head.verify(self.chain.get_deployment())?).map(|()| pending)
     }
 
-    fn adopt_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), LedgerError> {
-        if checkpoint.get_height() <= self.chain.get_height() {
-            return Err(LedgerError::StaleCheckpoint {
-                current: self.chain.get_height(),
-                actual: checkpoint.get_height(),
-            });
-        }
-        checkpoint.verify(self.chain.get_deployment())?;
-        self.chain.restore_checkpoint(checkpoint);
-        self.pending = None;
-        Ok(())
+    fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), LedgerError> {
+        self.check_height(checkpoint.get_height())?;
+        checkpoint.verify(self.chain.get_deployment())
     }
 
-    fn change_settings(&mut self, change: Change) {
-        match change {
-            Change::SetPaused(is_paused) => self.settings.is_paused = is_paused,
-            Change::RotateSealingKey(id) => self.settings.sealing_key_id = id,
-            Change::SetDraining { address, is_draining: true } => _ = self.settings.draining_addresses.insert(address),
-            Change::SetDraining { address, is_draining: false } => {
-                _ = self.settings.draining_addresses.remove(&address)
+    fn check_party(&self, command: &Command) -> Result<(), LedgerError> {
+        match (self.party, command) {
+            (Party::Leader, Command::Append(_)) | (Party::Helper, Command::Propose(_) | Command::Commit(_)) => {
+                Err(LedgerError::WrongParty(self.party))
             }
+            _ => Ok(()),
         }
+    }
+
+    fn check_no_pending(&self) -> Result<(), LedgerError> {
+        self.pending.as_ref().map_or(Ok(()), |pending| Err(LedgerError::BlockPending(pending.1.header.height)))
+    }
+
+    fn check_height(&self, actual: u64) -> Result<(), LedgerError> {
+        let current = self.chain.get_height();
+        if actual > current { Ok(()) } else { Err(LedgerError::Stale { current, actual }) }
     }
 }
 
-impl Proposal {
-    /// Returns the header with both signatures, without checking `helper_signature`.
-    pub fn attach_signature(&self, helper_signature: Signature) -> CosignedHeader {
-        CosignedHeader { header: self.header.value.clone(), leader_signature: self.header.signature, helper_signature }
-    }
+fn check_header(block: &Block, signed: &BlockHeader) -> Result<(), LedgerError> {
+    let error = LedgerError::HeaderMismatch { expected: block.header.height, actual: signed.height };
+    if block.header == *signed { Ok(()) } else { Err(error) }
 }

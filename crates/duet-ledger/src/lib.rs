@@ -7,16 +7,26 @@
 mod blob;
 mod block;
 mod chain;
+mod command;
+mod error;
+mod format;
 mod ledger;
 mod policy;
 mod proposer;
+mod rules;
+mod time;
 
-pub use blob::{BlobId, SegmentId};
+pub use blob::{BlobId, Manifest, SegmentId};
 pub use block::{
     Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, MultisetHash,
     Publication, Receipt, Submission, SubmissionResult, Verdict,
 };
-pub use chain::{Chain, Checkpoint, SealedRound};
-pub use ledger::{Change, Command, CosignReply, Ledger, LedgerError, LedgerSnapshot, Proposal, Settings};
+pub use chain::{Chain, Checkpoint, SealedRound, compute_min_round_size};
+pub use command::{Change, Command, CosignReply, Proposal, Settings};
+pub use error::LedgerError;
+pub use format::{LedgerSnapshot, LogEntry};
+pub use ledger::Ledger;
 pub use policy::Policy;
-pub use proposer::{EPOCH_DURATION, NextBlock, Proposer};
+pub use proposer::{NextBlock, Proposer};
+pub use rules::Rules;
+pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard};

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// An operator's own settings. None of them affects whether a block is valid, so they may change at any restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
-    /// The leader seals a round at this many uploads. It is clamped to the deployment's minimum and maximum.
+    /// The leader seals a round at this many uploads. It is clamped to the chain's minimum and the deployment's maximum.
     pub round_size: u32,
     /// The leader seals a round that has been open this long, if it has the minimum size.
     pub round_deadline: Duration,
@@ -13,8 +13,14 @@ pub struct Policy {
     pub copy_count: usize,
     /// The number of latest versions whose models stay on disk. At least 2 are kept.
     pub retained_models: u64,
+    /// The number of latest hours whose first version also stays on disk. Hours without a publication do not count.
+    pub retained_hourly_models: u32,
+    /// The number of latest days whose first version also stays on disk. Days without a publication do not count.
+    pub retained_daily_models: u32,
     /// The number of latest rounds whose records and lists are kept. More than `max_staleness` are always kept.
     pub retained_lists: u64,
+    /// Older records and lists are also kept, for at least this many days after their publication.
+    pub retained_list_days: u32,
     /// A worker that is silent for this long loses its work, and its copies are restored elsewhere.
     pub worker_timeout: Duration,
 }
@@ -27,7 +33,10 @@ impl Policy {
             round_deadline: Duration::from_secs(600),
             copy_count: 2,
             retained_models: 2,
+            retained_hourly_models: 24,
+            retained_daily_models: 7,
             retained_lists: 4096,
+            retained_list_days: 30,
             worker_timeout: Duration::from_secs(4),
         }
     }

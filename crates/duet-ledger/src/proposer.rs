@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use duet_protocol::Round;
 
-use crate::{BlockBody, Chain, Policy, Publication, Submission};
+use crate::{BlockBody, Chain, EPOCH_DURATION, Policy, Publication, Submission};
 
-/// With three open epochs, a worker has 20 to 30 s to submit a segment, and an orphan is deleted after that.
-pub const EPOCH_DURATION: Duration = Duration::from_secs(10);
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
 const MAX_BLOCK_UPLOADS: usize = 16_384;
 const MAX_QUEUED_UPLOADS: usize = 8 * MAX_BLOCK_UPLOADS;
@@ -31,7 +29,8 @@ pub struct Proposer<T> {
     policy: Policy,
     queue: VecDeque<(Duration, Submission, T)>,
     queued_upload_count: usize,
-    next_epoch_time: Duration,
+    /// The current epoch, and when this primary first saw it.
+    epoch: Option<(u64, Duration)>,
     /// The open round, and when this primary first saw it.
     open_round: Option<(Round, Duration)>,
     /// When a block last took a submission.
@@ -48,7 +47,7 @@ impl<T> Proposer<T> {
             policy,
             queue: VecDeque::new(),
             queued_upload_count: 0,
-            next_epoch_time: now + EPOCH_DURATION,
+            epoch: None,
             open_round: None,
             submission_time: now,
             are_disks_full: false,
@@ -112,21 +111,17 @@ impl<T> Proposer<T> {
             }
             body.seal = self.requested_seal.take().or_else(|| self.find_overdue_round(now, chain));
         }
-        if now >= self.next_epoch_time {
-            body.advances_epoch = true;
-            self.next_epoch_time = now + EPOCH_DURATION;
-        }
+        body.advances_epoch = measure_age(&mut self.epoch, chain.get_epoch(), now) >= EPOCH_DURATION;
         let has_entries = body != BlockBody { round_size: body.round_size, ..BlockBody::default() };
         (std::mem::take(&mut self.is_block_requested) || has_entries).then_some(NextBlock { body, responders })
     }
 
     fn find_overdue_round(&mut self, now: Duration, chain: &Chain) -> Option<Round> {
         let round = chain.get_open_round();
-        let opening_time = self.open_round.filter(|(known, _)| *known == round).map_or(now, |(_, time)| time);
-        self.open_round = Some((round, opening_time));
-        let has_minimum = chain.get_open_upload_count() >= chain.get_deployment().get_parameters().min_round_size;
+        let age = measure_age(&mut self.open_round, round, now);
+        let has_minimum = chain.get_open_upload_count() >= chain.get_min_round_size();
         let cannot_grow = self.are_disks_full && now - self.submission_time >= FULL_DISK_TIMEOUT;
-        (has_minimum && (cannot_grow || now - opening_time >= self.policy.round_deadline)).then_some(round)
+        (has_minimum && (cannot_grow || age >= self.policy.round_deadline)).then_some(round)
     }
 
     fn pop_submission(&mut self) -> Option<(Submission, T)> {
@@ -134,4 +129,10 @@ impl<T> Proposer<T> {
         self.queued_upload_count -= submission.leader_shares.len();
         Some((submission, responder))
     }
+}
+
+/// Returns the time since `value` was first passed, which `first_seen` remembers.
+fn measure_age<T: PartialEq>(first_seen: &mut Option<(T, Duration)>, value: T, now: Duration) -> Duration {
+    first_seen.take_if(|(known, _)| *known != value);
+    now - first_seen.get_or_insert((value, now)).1
 }

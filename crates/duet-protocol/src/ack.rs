@@ -10,8 +10,8 @@ use crate::{CosignedHeader, Deployment, Digest, Domain, Error, Round, UploadId, 
 /// Uploads share a leaf so that the ledger hashes once for many of them.
 const UPLOADS_PER_LEAF: usize = 16;
 
-/// The length of every encoded ack: 296 bytes of header, 206 of record, 272 of leaf and 33 for each of at most 28
-/// levels, rounded up and padded with zeros.
+/// The length of every encoded ack: 296 bytes of header, 238 of record, 272 of leaf and 33 for each of the 27 levels
+/// of a round of 2^31 uploads, rounded up and padded with zeros.
 pub const ACK_BYTES: usize = 1728;
 
 /// Shows that some uploads are in one round.

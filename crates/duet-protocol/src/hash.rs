@@ -36,6 +36,9 @@ pub enum Domain {
     NoiseSeed = 24,
     NoiseCommitment = 25,
     NoiseContribution = 26,
+    VersionedBlockBody = 64,
+    VersionedLedgerState = 65,
+    LedgerHour = 66,
 }
 
 /// Hashes the domain byte followed by the Borsh encoding of `value`.

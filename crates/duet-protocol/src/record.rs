@@ -1,5 +1,7 @@
 //! What both operators sign: block headers, and through them the records of published versions.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +102,10 @@ pub fn decode_list(bytes: &[u8]) -> Result<Vec<UploadId>, Error> {
 }
 
 /// Defines one published version. The records form a hash chain of their own.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+///
+/// One byte of flags follows `list` in the binary encoding, and tells which optional fields are present. A record
+/// without `serving_hash` thus has the encoding and the hash that it had before that field existed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VersionRecord {
     /// The version that this record defines.
     pub version: Version,
@@ -112,6 +117,35 @@ pub struct VersionRecord {
     pub noise_contributions: Option<[Digest; 2]>,
     /// See [`VersionRecord::compute_model_hash`].
     pub model_hash: Digest,
+    /// The same function of the serving shards' hashes, if the version has serving shards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serving_hash: Option<Digest>,
+}
+
+const NOISE_FLAG: u8 = 1;
+const SERVING_FLAG: u8 = 2;
+
+impl BorshSerialize for VersionRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash } = self;
+        let flags = noise_contributions.map_or(0, |_| NOISE_FLAG) | serving_hash.map_or(0, |_| SERVING_FLAG);
+        BorshSerialize::serialize(&(version, previous_hash, list, flags), writer)?;
+        let mut hashes = noise_contributions.iter().flatten().chain([model_hash]).chain(serving_hash);
+        hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))
+    }
+}
+
+impl BorshDeserialize for VersionRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, previous_hash, list, flags): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !(NOISE_FLAG | SERVING_FLAG) != 0 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a record has unknown flags={flags}")));
+        }
+        let noise_contributions = (flags & NOISE_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
+        let model_hash = Digest::deserialize_reader(reader)?;
+        let serving_hash = (flags & SERVING_FLAG != 0).then(|| Digest::deserialize_reader(reader)).transpose()?;
+        Ok(Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash })
+    }
 }
 
 impl VersionRecord {

@@ -97,7 +97,9 @@ mod tests {
         type Output = ();
         type Snapshot = ();
 
-        fn apply(&mut self, (): ()) {}
+        fn apply(&mut self, (): ()) -> Result<()> {
+            Ok(())
+        }
         fn take_snapshot(&self) {}
         fn restore_snapshot(&mut self, (): ()) -> Result<()> {
             Ok(())

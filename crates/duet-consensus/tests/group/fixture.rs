@@ -34,12 +34,12 @@ impl StateMachine for History {
     type Output = usize;
     type Snapshot = (Vec<u64>, Vec<u8>);
 
-    fn apply(&mut self, (value, padding): Self::Command) -> usize {
+    fn apply(&mut self, (value, padding): Self::Command) -> anyhow::Result<usize> {
         self.values.push(value);
         if !padding.is_empty() {
             self.padding = padding;
         }
-        self.values.len() - 1
+        Ok(self.values.len() - 1)
     }
 
     fn take_snapshot(&self) -> Self::Snapshot {

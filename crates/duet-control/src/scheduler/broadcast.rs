@@ -58,8 +58,9 @@ impl Scheduler {
             return;
         }
         let manifest = chain.get_manifest(number).expect("the latest model is retained").clone();
-        let holders =
-            BlobId::list_shards(number, &manifest).map(|blob| self.storage.get_holders(&blob).to_vec()).collect();
+        let holders = BlobId::list_shards(number, &manifest.shards)
+            .map(|blob| self.storage.get_holders(&blob).to_vec())
+            .collect();
         self.broadcast_command(WorkerCommand::LoadModel(Arc::new(ModelLocations {
             version: version.clone(),
             manifest,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use duet_ledger::{BlobId, Chain};
+use duet_ledger::{BlobId, Chain, Manifest};
 use duet_protocol::{Digest, Version};
 
 use super::membership::Membership;
@@ -33,8 +33,11 @@ impl Build {
         let in_progress = membership.list_tasks();
         let base_manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
         for index in 0..chain.get_deployment().get_parameters().get_shard_count() {
-            let task =
-                Task::Build { version, index, base_hash: base_manifest.map(|manifest| manifest[index as usize]) };
+            let task = Task::Build {
+                version,
+                index,
+                base_hash: base_manifest.map(|manifest| manifest.shards[index as usize]),
+            };
             let previous = self.attempts.get(&index).copied();
             if stored.contains(&index)
                 || in_progress.contains(&task)
@@ -59,7 +62,7 @@ pub(super) fn find_stored_manifest(
     storage: &Storage,
     membership: &Membership,
     copy_count: usize,
-) -> Option<Vec<Digest>> {
+) -> Option<Manifest> {
     let version = chain.get_next_version();
     let is_stored = |blob: &BlobId| storage.count_copies(blob, membership) >= copy_count;
     if let Some(round) = version.get_source_round()
@@ -71,6 +74,7 @@ pub(super) fn find_stored_manifest(
         BlobId::Shard { index, hash, .. } if index == expected_index && is_stored(&blob) => Some(hash),
         _ => None,
     };
-    let manifest: Vec<Digest> = (0..).zip(storage.list_shards(version)).map(get_hash).collect::<Option<_>>()?;
-    (manifest.len() == chain.get_deployment().get_parameters().get_shard_count() as usize).then_some(manifest)
+    let shards: Vec<Digest> = (0..).zip(storage.list_shards(version)).map(get_hash).collect::<Option<_>>()?;
+    (shards.len() == chain.get_deployment().get_parameters().get_shard_count() as usize)
+        .then(|| Manifest::from_shards(shards))
 }

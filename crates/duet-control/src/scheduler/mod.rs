@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use build::{Build, find_stored_manifest};
-use duet_ledger::{BlobId, Chain, Policy};
-use duet_protocol::{Digest, Round, SealingKeys, Version};
+use duet_ledger::{BlobId, Chain, Manifest, Policy};
+use duet_protocol::{Round, SealingKeys, Version};
 use evaluation::Evaluation;
 use isolation::Isolation;
 use membership::{Membership, Worker};
@@ -219,7 +219,7 @@ impl Scheduler {
     }
 
     /// Returns the manifest of the next version once this operator has stored it durably.
-    pub fn find_stored_manifest(&self, chain: &Chain) -> Option<Vec<Digest>> {
+    pub fn find_stored_manifest(&self, chain: &Chain) -> Option<Manifest> {
         find_stored_manifest(chain, &self.storage, &self.membership, self.policy.copy_count)
     }
 

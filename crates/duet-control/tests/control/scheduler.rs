@@ -264,7 +264,7 @@ fn a_manifest_needs_two_copies_of_the_list_and_of_one_result_for_each_shard() {
     let mut harness = Harness::new(1);
     let manifest = create_manifest(Version(1));
     let list = harness.pair.get_chain().list_required_blobs().next().unwrap();
-    let blobs: Vec<_> = BlobId::list_shards(Version(1), &manifest).chain([list]).collect();
+    let blobs: Vec<_> = BlobId::list_shards(Version(1), &manifest.shards).chain([list]).collect();
     for number in 0..2 {
         harness.add_worker(number, Registration { blobs: blobs.clone(), ..create_registration(number) });
     }
@@ -347,7 +347,8 @@ fn a_worker_is_drained_once_its_copies_and_its_accumulators_are_unneeded() {
     assert!(!is_drained(&harness), "the accumulator is needed");
 
     harness.pair.publish_version();
-    let shards = Vec::from_iter(BlobId::list_shards(Version(1), &create_manifest(Version(1))).map(Event::Stored));
+    let shards =
+        Vec::from_iter(BlobId::list_shards(Version(1), &create_manifest(Version(1)).shards).map(Event::Stored));
     for number in 0..3 {
         harness.report_events(number, shards.clone());
         harness.run_for(SETTLING_MS);

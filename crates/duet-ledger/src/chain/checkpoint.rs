@@ -1,68 +1,33 @@
 //! The serializable state of a chain, and the proof that both operators signed it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
-    CosignedHeader, Deployment, Digest, Domain, Round, SignedVersion, UploadId, Version, VersionRecord, encode_list,
-    hash_bytes, hash_value,
+    CosignedHeader, Deployment, Digest, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes,
 };
 
-use crate::{Batch, LedgerError};
+use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
+use crate::{Batch, LedgerError, Manifest};
 
 /// The state of a chain after a co-signed block. Cloning it copies pointers, not lists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
-    pub(super) head: Option<CosignedHeader>,
-    pub(super) summary: Summary,
+    pub(crate) head: Option<CosignedHeader>,
+    pub(crate) summary: Summary,
     /// The batches of each unpublished round.
-    pub(super) batches: BTreeMap<Round, Vec<Arc<Batch>>>,
+    pub(crate) batches: BTreeMap<Round, Vec<Arc<Batch>>>,
     /// The hashes of the submitted segments of each open epoch.
-    pub(super) segments: BTreeMap<u64, Vec<Digest>>,
+    pub(crate) segments: BTreeMap<u64, Vec<Digest>>,
     /// The lists of the latest `max_staleness` published rounds.
-    pub(super) lists: BTreeMap<Round, Arc<Vec<UploadId>>>,
-    /// The retained versions, oldest first.
-    pub(super) history: VecDeque<Arc<SignedVersion>>,
+    pub(crate) lists: BTreeMap<Round, Arc<Vec<UploadId>>>,
+    /// One mark for each hour that had a publication, oldest first. They take 140 KB a year, and are never deleted.
+    pub(crate) hour_marks: Vec<HourMark>,
+    /// The retained records. Those of old models, and an adoption, leave gaps.
+    pub(crate) history: BTreeMap<Version, Arc<SignedVersion>>,
     /// The manifests of the retained models.
-    pub(super) manifests: BTreeMap<Version, Arc<Vec<Digest>>>,
-}
-
-/// The part of the state that each header hashes. It commits to the rest, which is too large to hash for each block.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(super) struct Summary {
-    pub(super) epoch: u64,
-    pub(super) open_round: Round,
-    pub(super) open_upload_count: u32,
-    pub(super) next_version: Version,
-    pub(super) record_hash: Digest,
-    /// The running hash of each element of [`Checkpoint::batches`].
-    pub(super) round_hashes: BTreeMap<Round, Digest>,
-    /// The running hash of each element of [`Checkpoint::segments`].
-    pub(super) epoch_hashes: BTreeMap<u64, Digest>,
-}
-
-impl Summary {
-    pub(super) fn compute_hash(&self) -> Digest {
-        hash_value(Domain::LedgerState, self)
-    }
-
-    /// Returns the oldest round whose list the chain holds.
-    pub(super) fn get_oldest_listed_round(&self, max_staleness: u32) -> Round {
-        Round(self.get_oldest_unpublished_round().0.saturating_sub(max_staleness.into()))
-    }
-
-    pub(super) fn get_oldest_unpublished_round(&self) -> Round {
-        self.next_version.get_source_round().unwrap_or_default()
-    }
-}
-
-pub(super) fn extend_round_hash(hash: Digest, batch: &Batch) -> Digest {
-    hash_value(Domain::LedgerRound, &(hash, batch))
-}
-
-pub(super) fn extend_epoch_hash(hash: Digest, segment_hash: &Digest) -> Digest {
-    hash_value(Domain::LedgerEpoch, &(hash, segment_hash))
+    pub(crate) manifests: BTreeMap<Version, Arc<Manifest>>,
 }
 
 impl Checkpoint {
@@ -73,6 +38,18 @@ impl Checkpoint {
 
     /// Checks that both operators signed exactly this state, so that adopting it takes nothing on trust.
     pub fn verify(&self, deployment: &Deployment) -> Result<(), LedgerError> {
+        self.verify_state(deployment)?;
+        let is_signed = self.history.values().all(|version| version.verify(deployment).is_ok());
+        if is_signed { Ok(()) } else { Err(LedgerError::Checkpoint("history")) }
+    }
+
+    /// Checks a state that this operator stored, which may be the initial one. The hash chain authenticates its records,
+    /// whose own signatures would take most of a minute to verify.
+    pub(crate) fn verify_stored(&self, deployment: &Deployment) -> Result<(), LedgerError> {
+        if *self == Self::default() { Ok(()) } else { self.verify_state(deployment) }
+    }
+
+    fn verify_state(&self, deployment: &Deployment) -> Result<(), LedgerError> {
         let head = self.head.as_ref().ok_or(LedgerError::Checkpoint("head"))?.verify(deployment)?;
         let round_hashes = self.batches.iter().map(|(round, batches)| {
             (*round, batches.iter().fold(Digest::default(), |hash, batch| extend_round_hash(hash, batch)))
@@ -81,47 +58,49 @@ impl Checkpoint {
             .segments
             .iter()
             .map(|(epoch, hashes)| (*epoch, hashes.iter().fold(Digest::default(), extend_epoch_hash)));
-        let checks = [
-            ("summary", head.state_hash == self.summary.compute_hash()),
-            ("batches", round_hashes.eq(self.summary.round_hashes.clone())),
-            ("segments", epoch_hashes.eq(self.summary.epoch_hashes.clone())),
-            ("history", self.has_valid_history(deployment)),
-            ("lists", self.has_valid_lists(deployment)),
-            ("manifests", self.has_valid_manifests()),
+        let hour_hash = self.hour_marks.iter().fold(Digest::default(), extend_hour_hash);
+        let checks: [(_, &dyn Fn() -> bool); _] = [
+            ("summary", &|| head.state_hash == self.summary.compute_hash()),
+            ("batches", &|| round_hashes.clone().eq(self.summary.counters.round_hashes.clone())),
+            ("segments", &|| epoch_hashes.clone().eq(self.summary.counters.epoch_hashes.clone())),
+            ("hour marks", &|| hour_hash == self.summary.extension.hour_hash),
+            ("history", &|| self.has_valid_history(deployment)),
+            ("lists", &|| self.has_valid_lists(deployment)),
+            ("manifests", &|| self.has_valid_manifests()),
         ];
-        checks.iter().find(|(_, is_valid)| !is_valid).map_or(Ok(()), |(name, _)| Err(LedgerError::Checkpoint(name)))
+        checks.iter().find(|(_, is_valid)| !is_valid()).map_or(Ok(()), |(name, _)| Err(LedgerError::Checkpoint(name)))
     }
 
-    pub(super) fn get_version(&self, version: Version) -> Option<&Arc<SignedVersion>> {
-        let offset = version.0.checked_sub(self.history.front()?.record.version.0)?;
-        self.history.get(usize::try_from(offset).ok()?)
-    }
-
+    /// Each record must have the hash that its successor names or, before a gap, both operators' signatures.
     fn has_valid_history(&self, deployment: &Deployment) -> bool {
-        let mut expected_hash = self.summary.record_hash;
-        let is_chained = self.history.iter().rev().all(|version| {
-            let is_valid = version.record.compute_hash() == expected_hash && version.verify(deployment).is_ok();
-            expected_hash = version.record.previous_hash;
-            is_valid
+        let counters = &self.summary.counters;
+        let (mut successor, mut expected_hash) = (counters.next_version, counters.record_hash);
+        let is_chained = self.history.iter().rev().all(|(&number, version)| {
+            let is_authentic = match successor.0.checked_sub(number.0) {
+                Some(1) => version.record.compute_hash() == expected_hash,
+                _ => version.verify(deployment).is_ok(),
+            };
+            (successor, expected_hash) = (number, version.record.previous_hash);
+            is_authentic && version.record.version == number
         });
-        is_chained && self.history.is_empty() == (self.summary.next_version == Version(0))
+        is_chained && self.history.keys().next_back().map(|latest| latest.0) == counters.next_version.0.checked_sub(1)
     }
 
     fn has_valid_lists(&self, deployment: &Deployment) -> bool {
-        let first_round = self.summary.get_oldest_listed_round(deployment.get_parameters().max_staleness);
-        let expected_rounds = (first_round.0..self.summary.get_oldest_unpublished_round().0).map(Round);
+        let counters = &self.summary.counters;
+        let first_round = counters.get_oldest_listed_round(deployment.get_parameters().max_staleness);
+        let expected_rounds = (first_round.0..counters.get_oldest_unpublished_round().0).map(Round);
         self.lists.keys().copied().eq(expected_rounds)
             && self.lists.iter().all(|(round, list)| {
-                let version = self.get_version(round.get_output_version());
+                let version = self.history.get(&round.get_output_version());
                 version.is_some_and(|version| version.record.list.hash == hash_bytes(&encode_list(list)))
             })
     }
 
     fn has_valid_manifests(&self) -> bool {
-        self.history.back().is_none_or(|latest| self.manifests.contains_key(&latest.record.version))
+        self.history.keys().next_back() == self.manifests.keys().next_back()
             && self.manifests.iter().all(|(version, manifest)| {
-                let model_hash = VersionRecord::compute_model_hash(manifest);
-                self.get_version(*version).is_some_and(|version| version.record.model_hash == model_hash)
+                self.history.get(version).is_some_and(|version| manifest.matches(&version.record))
             })
     }
 }

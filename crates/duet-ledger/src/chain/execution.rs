@@ -4,16 +4,15 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use duet_protocol::{
-    BlockHeader, DeviceId, Digest, Domain, Party, Round, UploadId, UploadTree, Version, VersionRecord, hash_value,
-};
+use duet_protocol::{BlockHeader, DeviceId, Party, Round, UploadId, UploadTree, Version, VersionRecord};
 use rayon::prelude::*;
 
-use super::checkpoint::{Summary, extend_epoch_hash, extend_round_hash};
+use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
 use super::{Chain, MAX_UNPUBLISHED_ROUNDS, OPEN_EPOCH_COUNT};
+use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{
-    Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Publication, SegmentId,
-    Submission, Verdict,
+    Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Manifest, Publication, Rules,
+    SegmentId, Submission, Verdict,
 };
 
 /// About 2 ms of work, so that a small block stays on the calling thread.
@@ -22,7 +21,8 @@ const MIN_RECEIPTS_PER_THREAD: usize = 32;
 /// The changes that a block makes.
 #[derive(Clone, Debug)]
 pub(crate) struct Delta {
-    pub(super) publication: Option<(VersionRecord, Arc<Vec<Digest>>)>,
+    pub(super) publication: Option<(VersionRecord, Arc<Manifest>)>,
+    pub(super) hour_mark: Option<HourMark>,
     pub(super) summary: Summary,
     pub(super) segments: Vec<SegmentId>,
     pub(super) batches: Vec<(Round, Arc<Batch>)>,
@@ -34,13 +34,14 @@ impl Chain {
         let summary = self.state.summary.clone();
         let mut execution = Execution {
             chain: self,
-            round_size: self.clamp_round_size(body.round_size),
-            delta: Delta { publication: None, summary, segments: Vec::new(), batches: Vec::new() },
+            round_size: body.round_size,
+            delta: Delta { publication: None, hour_mark: None, summary, segments: Vec::new(), batches: Vec::new() },
             segments: HashSet::new(),
             uploads: HashMap::new(),
             devices: HashSet::new(),
             acks: Vec::new(),
         };
+        execution.upgrade_rules(body.rules);
         if let Some(publication) = &body.publication {
             execution.execute_publication(publication);
         }
@@ -52,8 +53,8 @@ impl Chain {
             false => vec![Verdict::Declined(Decline::VoidSegment); submission.leader_shares.len()],
         };
         let verdicts = body.submissions.iter().zip(validities).map(get_verdicts).collect();
-        if body.seal == Some(execution.delta.summary.open_round) {
-            execution.seal_if_at_least(self.deployment.get_parameters().min_round_size);
+        if body.seal == Some(execution.delta.summary.counters.open_round) {
+            execution.seal_if_at_least(0);
         }
         if body.advances_epoch {
             execution.advance_epoch();
@@ -63,10 +64,10 @@ impl Chain {
         let header = BlockHeader {
             height: self.get_height() + 1,
             previous_hash: self.get_head().map(|head| head.header.compute_hash()).unwrap_or_default(),
-            body_hash: hash_value(Domain::BlockBody, body),
+            body_hash: body.compute_hash(),
             state_hash: delta.summary.compute_hash(),
             ack_root: ack_tree.get_root(),
-            record_hash: delta.summary.record_hash,
+            record_hash: delta.summary.counters.record_hash,
         };
         Block { header, verdicts, ack_tree, delta }
     }
@@ -91,7 +92,29 @@ struct Execution<'a> {
 }
 
 impl Execution<'_> {
+    /// Moves the state to `rules` if they are later than its own.
+    fn upgrade_rules(&mut self, rules: Rules) {
+        let (state, summary) = (&self.chain.state, &mut self.delta.summary);
+        if summary.rules < Rules::V2 && rules >= Rules::V2 {
+            let extension = &mut summary.extension;
+            extension.legacy_end = state.batches.keys().next_back().map_or(Round(0), |round| Round(round.0 + 1));
+            // Both operators hold exactly these lists, whatever else they retain.
+            let sealed_lists = self.chain.index.sealed_rounds.values().map(|sealed| &sealed.list);
+            for list in state.lists.values().chain(sealed_lists) {
+                extension.round_sizes.record_round(list.len() as u32);
+            }
+        }
+        summary.rules = summary.rules.max(rules);
+    }
+
+    fn has_rules(&self, rules: Rules) -> bool {
+        self.delta.summary.rules >= rules
+    }
+
     fn execute_publication(&mut self, Publication { manifest, attestation }: &Publication) {
+        if !self.has_rules(Rules::V2) && !manifest.serving_shards.is_empty() {
+            return;
+        }
         let deployment = &self.chain.deployment;
         let Some(record) = self.chain.derive_next_record(manifest) else { return };
         let record_hash = record.compute_hash();
@@ -99,13 +122,26 @@ impl Execution<'_> {
         if attested.ok() != Some(&Attestation(record_hash)) {
             return;
         }
-        let summary = &mut self.delta.summary;
+        if self.has_rules(Rules::V2) {
+            self.mark_hour(record.version);
+        }
+        let summary = &mut self.delta.summary.counters;
         if let Some(round) = record.version.get_source_round() {
             summary.round_hashes.remove(&round);
         }
         summary.next_version = Version(record.version.0 + 1);
         summary.record_hash = record_hash;
         self.delta.publication = Some((record, Arc::new(manifest.clone())));
+    }
+
+    /// Adds a mark if `version` is the first of its hour.
+    fn mark_hour(&mut self, version: Version) {
+        let mark = HourMark { hour: self.delta.summary.counters.get_hour(), version };
+        if self.chain.state.hour_marks.last().is_none_or(|last| last.hour < mark.hour) {
+            let hash = &mut self.delta.summary.extension.hour_hash;
+            *hash = extend_hour_hash(*hash, &mark);
+            self.delta.hour_mark = Some(mark);
+        }
     }
 
     /// Executes a submission whose receipt is valid.
@@ -115,12 +151,15 @@ impl Execution<'_> {
         let mut batches: Vec<(Round, Batch)> = Vec::new();
         let mut verdicts = Vec::with_capacity(leader_shares.len());
         for (position, (upload, leader_share)) in receipt.uploads.iter().zip(leader_shares).enumerate() {
-            let Some(upload) = upload.as_ref().filter(|upload| upload.helper_share == *leader_share) else {
+            let Some(upload) = upload else {
                 verdicts.push(Verdict::Invalid);
                 continue;
             };
-            let verdict =
-                self.find_final_verdict(upload).or_else(|| self.find_decline(upload, is_open).map(Verdict::Declined));
+            let verdict = if upload.helper_share == *leader_share {
+                self.find_final_verdict(upload).or_else(|| self.find_decline(upload, is_open).map(Verdict::Declined))
+            } else {
+                Some(self.get_failed_check_verdict(upload))
+            };
             let verdict = verdict.unwrap_or_else(|| {
                 let round = self.include_upload(upload);
                 if batches.last().is_none_or(|(last_round, _)| *last_round != round) {
@@ -137,7 +176,7 @@ impl Execution<'_> {
             verdicts.push(verdict);
         }
         for (round, batch) in batches {
-            let hash = self.delta.summary.round_hashes.entry(round).or_default();
+            let hash = self.delta.summary.counters.round_hashes.entry(round).or_default();
             *hash = extend_round_hash(*hash, &batch);
             self.delta.batches.push((round, Arc::new(batch)));
         }
@@ -147,11 +186,11 @@ impl Execution<'_> {
     /// Returns whether `segment` was open. Only its first submission can add uploads, so a submission that is delayed
     /// in the network cannot commit an attempt that has already been refused.
     fn close_segment(&mut self, segment: SegmentId) -> bool {
-        let is_open = segment.epoch <= self.delta.summary.epoch
+        let is_open = segment.epoch <= self.delta.summary.counters.epoch
             && !self.chain.is_closed(segment)
             && self.segments.insert(segment);
         if is_open {
-            let hash = self.delta.summary.epoch_hashes.entry(segment.epoch).or_default();
+            let hash = self.delta.summary.counters.epoch_hashes.entry(segment.epoch).or_default();
             *hash = extend_epoch_hash(*hash, &segment.hash);
             self.delta.segments.push(segment);
         }
@@ -167,18 +206,24 @@ impl Execution<'_> {
         if let Some(round) = listed_round.or_else(|| self.uploads.get(&upload.id)) {
             return Some(Verdict::Included(*round));
         }
-        if self.delta.summary.open_round < window.end {
+        if self.delta.summary.counters.open_round < window.end {
             return None;
         }
-        let oldest_listed_round = self.chain.state.summary.get_oldest_listed_round(max_staleness);
+        let oldest_listed_round = self.chain.state.summary.counters.get_oldest_listed_round(max_staleness);
         if window.start < oldest_listed_round {
             return Some(Verdict::Archived { end: window.end.min(oldest_listed_round) });
         }
         Some(Verdict::Expired)
     }
 
+    /// A hardware error can fail the check of an upload that an earlier submission has listed.
+    fn get_failed_check_verdict(&self, upload: &CheckedUpload) -> Verdict {
+        let may_be_listed = |verdict: &Verdict| self.has_rules(Rules::V2) && *verdict != Verdict::Expired;
+        self.find_final_verdict(upload).filter(may_be_listed).unwrap_or(Verdict::Invalid)
+    }
+
     fn find_decline(&self, upload: &CheckedUpload, is_segment_open: bool) -> Option<Decline> {
-        let summary = &self.delta.summary;
+        let summary = &self.delta.summary.counters;
         let is_device_busy = self.devices.contains(&(summary.open_round, upload.device))
             || summary.open_round == self.chain.get_open_round()
                 && self.chain.index.open_devices.contains(&upload.device);
@@ -194,27 +239,35 @@ impl Execution<'_> {
     }
 
     fn include_upload(&mut self, upload: &CheckedUpload) -> Round {
-        let round = self.delta.summary.open_round;
+        let round = self.delta.summary.counters.open_round;
         self.uploads.insert(upload.id, round);
         self.devices.insert((round, upload.device));
-        self.delta.summary.open_upload_count += 1;
+        self.delta.summary.counters.open_upload_count += 1;
         self.seal_if_at_least(self.round_size);
         round
     }
 
-    /// A device has at most one upload in a round, so `upload_count` also counts distinct devices.
-    fn seal_if_at_least(&mut self, upload_count: u32) {
-        let summary = &mut self.delta.summary;
-        if summary.open_upload_count >= upload_count {
-            summary.open_round.0 += 1;
-            summary.open_upload_count = 0;
+    /// Seals the open round if it has `round_size` uploads, after clamping. This is the only path to a seal. A device has
+    /// at most one upload in a round, so the size also counts distinct devices.
+    fn seal_if_at_least(&mut self, round_size: u32) {
+        let upload_count = self.delta.summary.counters.open_upload_count;
+        if upload_count < self.delta.summary.clamp_round_size(self.chain.deployment.get_parameters(), round_size) {
+            return;
         }
+        if self.has_rules(Rules::V2) {
+            self.delta.summary.extension.round_sizes.record_round(upload_count);
+        }
+        let counters = &mut self.delta.summary.counters;
+        (counters.open_round, counters.open_upload_count) = (Round(counters.open_round.0 + 1), 0);
     }
 
     fn advance_epoch(&mut self) {
-        let summary = &mut self.delta.summary;
-        summary.epoch += 1;
-        let epoch = summary.epoch;
-        summary.epoch_hashes.retain(|open_epoch, _| open_epoch + OPEN_EPOCH_COUNT > epoch);
+        let counters = &mut self.delta.summary.counters;
+        counters.epoch += 1;
+        let epoch = counters.epoch;
+        counters.epoch_hashes.retain(|open_epoch, _| open_epoch + OPEN_EPOCH_COUNT > epoch);
+        if self.has_rules(Rules::V2) && epoch.is_multiple_of(HOURS_PER_DAY * EPOCHS_PER_HOUR) {
+            self.delta.summary.extension.round_sizes.start_day();
+        }
     }
 }

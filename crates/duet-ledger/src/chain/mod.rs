@@ -2,6 +2,9 @@
 
 mod checkpoint;
 mod execution;
+mod retention;
+mod round_size;
+mod summary;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -12,8 +15,11 @@ use duet_protocol::{
     VersionRecord, hash_value,
 };
 pub(crate) use execution::Delta;
+use retention::Retention;
+pub use round_size::compute_min_round_size;
+pub(crate) use summary::Counters;
 
-use crate::{Batch, BlobId, Block, MultisetHash, Policy, SegmentId};
+use crate::{Batch, Block, Manifest, MultisetHash, Policy, Rules, SegmentId};
 
 /// Each unpublished round costs every worker an accumulator of the size of the table.
 const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
@@ -35,8 +41,7 @@ pub struct SealedRound {
 #[derive(Clone)]
 pub struct Chain {
     deployment: Arc<Deployment>,
-    retained_models: u64,
-    retained_lists: u64,
+    retention: Retention,
     state: Checkpoint,
     index: Index,
 }
@@ -55,10 +60,8 @@ struct Index {
 impl Chain {
     /// Returns a chain without blocks.
     pub fn new(deployment: Arc<Deployment>, policy: &Policy) -> Self {
-        let retained_models = policy.retained_models.max(2);
-        let min_retained_lists = retained_models.max(u64::from(deployment.get_parameters().max_staleness) + 1);
-        let retained_lists = policy.retained_lists.max(min_retained_lists);
-        Self { deployment, retained_models, retained_lists, state: Checkpoint::default(), index: Index::default() }
+        let retention = Retention::new(policy, deployment.get_parameters().max_staleness);
+        Self { deployment, retention, state: Checkpoint::default(), index: Index::default() }
     }
 
     /// Returns the deployment that the chain belongs to.
@@ -66,7 +69,12 @@ impl Chain {
         &self.deployment
     }
 
-    /// Returns the whole state.
+    /// Returns the rules of the last block.
+    pub fn get_rules(&self) -> Rules {
+        self.state.summary.rules
+    }
+
+    /// Returns the whole state, whose history may be too long for one message. See [`Chain::export_checkpoint`].
     pub fn get_checkpoint(&self) -> &Checkpoint {
         &self.state
     }
@@ -83,17 +91,33 @@ impl Chain {
 
     /// Returns the epoch that new segments name.
     pub fn get_epoch(&self) -> u64 {
-        self.state.summary.epoch
+        self.state.summary.counters.epoch
     }
 
     /// Returns the round that takes uploads. All earlier rounds are sealed.
     pub fn get_open_round(&self) -> Round {
-        self.state.summary.open_round
+        self.state.summary.counters.open_round
     }
 
     /// Returns the number of uploads in the open round.
     pub fn get_open_upload_count(&self) -> u32 {
-        self.state.summary.open_upload_count
+        self.state.summary.counters.open_upload_count
+    }
+
+    /// Returns the fewest uploads with which the open round can be sealed.
+    pub fn get_min_round_size(&self) -> u32 {
+        self.state.summary.get_min_round_size(self.deployment.get_parameters())
+    }
+
+    /// Returns the size at which the open round is sealed if the blocks ask for `round_size`.
+    pub fn clamp_round_size(&self, round_size: u32) -> u32 {
+        self.state.summary.clamp_round_size(self.deployment.get_parameters(), round_size)
+    }
+
+    /// Returns whether `round` is unpublished and holds an upload that was listed under [`Rules::V1`].
+    pub fn holds_legacy_uploads(&self, round: Round) -> bool {
+        let summary = &self.state.summary;
+        self.state.batches.contains_key(&round) && (summary.rules == Rules::V1 || round < summary.extension.legacy_end)
     }
 
     /// Returns how many more uploads fit before a version must be published, if rounds are sealed at `round_size`.
@@ -106,21 +130,21 @@ impl Chain {
 
     /// Returns the first version that is not published.
     pub fn get_next_version(&self) -> Version {
-        self.state.summary.next_version
+        self.state.summary.counters.next_version
     }
 
     /// Returns the latest published version.
     pub fn get_latest_version(&self) -> Option<&Arc<SignedVersion>> {
-        self.state.history.back()
+        self.state.history.values().next_back()
     }
 
     /// Returns a published version whose record is retained.
     pub fn get_version(&self, version: Version) -> Option<&Arc<SignedVersion>> {
-        self.state.get_version(version)
+        self.state.history.get(&version)
     }
 
-    /// Returns the shard hashes of a published version whose model is retained.
-    pub fn get_manifest(&self, version: Version) -> Option<&Arc<Vec<Digest>>> {
+    /// Returns the manifest of a published version whose model is retained.
+    pub fn get_manifest(&self, version: Version) -> Option<&Arc<Manifest>> {
         self.state.manifests.get(&version)
     }
 
@@ -141,20 +165,22 @@ impl Chain {
 
     /// Returns the record that the next version has if its shards have the hashes in `manifest`, or `None` if that
     /// cannot be the next version.
-    pub fn derive_next_record(&self, manifest: &[Digest]) -> Option<VersionRecord> {
+    pub fn derive_next_record(&self, manifest: &Manifest) -> Option<VersionRecord> {
         let parameters = self.deployment.get_parameters();
-        let model_hash = VersionRecord::compute_model_hash(manifest);
-        if manifest.len() != parameters.get_shard_count() as usize {
+        let model_hash = manifest.compute_model_hash();
+        let shard_count = parameters.get_shard_count() as usize;
+        if manifest.shards.len() != shard_count || ![0, shard_count].contains(&manifest.serving_shards.len()) {
             return None;
         }
         let version = self.get_next_version();
-        let previous_hash = self.state.summary.record_hash;
+        let previous_hash = self.state.summary.counters.record_hash;
         let record = VersionRecord {
             version,
             previous_hash,
             list: ListSummary::default(),
             noise_contributions: None,
             model_hash,
+            serving_hash: manifest.compute_serving_hash(),
         };
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);
@@ -167,36 +193,6 @@ impl Chain {
         Some(VersionRecord { list: self.get_sealed_round(round)?.summary, noise_contributions, ..record })
     }
 
-    /// Returns every blob that the chain depends on, the irreplaceable ones first.
-    pub fn list_required_blobs(&self) -> impl Iterator<Item = BlobId> {
-        let sealed_lists =
-            self.index.sealed_rounds.iter().map(|(&round, sealed)| BlobId::List { round, hash: sealed.summary.hash });
-        let shards =
-            self.state.manifests.iter().rev().flat_map(|(&version, manifest)| BlobId::list_shards(version, manifest));
-        let segments = self.state.batches.values().flatten().map(|batch| BlobId::Segment(batch.segment));
-        let published_lists = self.state.history.iter().filter_map(|version| {
-            Some(BlobId::List { round: version.record.version.get_source_round()?, hash: version.record.list.hash })
-        });
-        sealed_lists.chain(shards).chain(segments).chain(published_lists)
-    }
-
-    /// Returns whether `blob` will never be needed. Once true, this stays true for every later state of the chain, so
-    /// it is safe to act on the answer of a coordinator that is out of date.
-    pub fn is_garbage(&self, blob: &BlobId) -> bool {
-        match *blob {
-            BlobId::Segment(segment) => self.is_closed(segment) && !self.index.needed_segments.contains_key(&segment),
-            BlobId::Shard { version, index, hash } => {
-                let expected_hash = self.get_manifest(version).and_then(|manifest| manifest.get(index as usize));
-                version < self.get_next_version() && expected_hash != Some(&hash)
-            }
-            BlobId::List { round, hash } => {
-                let expected_hash =
-                    self.get_version(round.get_output_version()).map(|version| version.record.list.hash);
-                round.get_output_version() < self.get_next_version() && expected_hash != Some(hash)
-            }
-        }
-    }
-
     /// Applies `block`, which was executed on this very state and which both operators signed in `head`.
     pub(crate) fn apply(&mut self, block: &Block, head: CosignedHeader) {
         assert_eq!((&block.header, block.header.height), (&head.header, self.get_height() + 1));
@@ -205,14 +201,16 @@ impl Chain {
             self.publish_version(SignedVersion { record: record.clone(), header: head.clone() }, manifest.clone());
         }
         let first_open_round = self.get_open_round();
+        let is_pruning_due = delta.publication.is_some() || delta.summary.counters.epoch != self.get_epoch();
         self.state.head = Some(head);
+        self.state.hour_marks.extend(delta.hour_mark);
         self.state.summary = delta.summary.clone();
         for segment in &delta.segments {
             self.state.segments.entry(segment.epoch).or_default().push(segment.hash);
             self.index.submitted_segments.entry(segment.epoch).or_default().insert(segment.hash);
         }
-        self.state.segments.retain(|epoch, _| delta.summary.epoch_hashes.contains_key(epoch));
-        self.index.submitted_segments.retain(|epoch, _| delta.summary.epoch_hashes.contains_key(epoch));
+        self.state.segments.retain(|epoch, _| delta.summary.counters.epoch_hashes.contains_key(epoch));
+        self.index.submitted_segments.retain(|epoch, _| delta.summary.counters.epoch_hashes.contains_key(epoch));
         for (round, batch) in &delta.batches {
             self.state.batches.entry(*round).or_default().push(batch.clone());
         }
@@ -220,20 +218,32 @@ impl Chain {
             self.index.open_devices.clear();
         }
         self.index.add_batches(&self.state, delta.batches.iter().map(|(round, batch)| (*round, batch)));
+        if is_pruning_due {
+            self.retention.prune_state(&mut self.state);
+        }
     }
 
-    /// Replaces the state with a checkpoint that is verified or was written by this operator.
-    pub(crate) fn restore_checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.state = checkpoint;
-        let uploads = self.state.lists.iter().map(|(round, list)| (*round, list.iter().copied().collect()));
-        let segments = self.state.segments.iter().map(|(epoch, hashes)| (*epoch, hashes.iter().copied().collect()));
-        self.index = Index { uploads: uploads.collect(), submitted_segments: segments.collect(), ..Index::default() };
-        let batches =
-            self.state.batches.iter().flat_map(|(round, batches)| batches.iter().map(|batch| (*round, batch)));
-        self.index.add_batches(&self.state, batches);
+    /// Returns a chain with this one's policy and the state in the verified `checkpoint`.
+    pub(crate) fn restore_checkpoint(&self, mut state: Checkpoint) -> Self {
+        let mut retention = self.retention.clone();
+        retention.prune_state(&mut state);
+        let uploads = state.lists.iter().map(|(round, list)| (*round, list.iter().copied().collect()));
+        let segments = state.segments.iter().map(|(epoch, hashes)| (*epoch, hashes.iter().copied().collect()));
+        let mut index =
+            Index { uploads: uploads.collect(), submitted_segments: segments.collect(), ..Index::default() };
+        let batches = state.batches.iter().flat_map(|(round, batches)| batches.iter().map(|batch| (*round, batch)));
+        index.add_batches(&state, batches);
+        Self { deployment: self.deployment.clone(), retention, state, index }
     }
 
-    fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Vec<Digest>>) {
+    /// Continues from a later, verified `checkpoint`, and keeps the records and the manifests that it lacks.
+    pub(crate) fn adopt_checkpoint(&mut self, mut checkpoint: Checkpoint) {
+        checkpoint.history.append(&mut self.state.history);
+        checkpoint.manifests.append(&mut self.state.manifests);
+        *self = self.restore_checkpoint(checkpoint);
+    }
+
+    fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Manifest>) {
         let number = version.record.version;
         if let Some(round) = number.get_source_round() {
             let sealed = self.index.sealed_rounds.remove(&round).expect("only a sealed round is published");
@@ -244,10 +254,8 @@ impl Chain {
             self.state.lists.retain(|listed, _| listed.0 + max_staleness > round.0);
             self.index.uploads.retain(|listed, _| listed.0 + max_staleness > round.0);
         }
-        self.state.history.push_back(Arc::new(version));
-        self.state.history.retain(|retained| number.0 - retained.record.version.0 < self.retained_lists);
+        self.state.history.insert(number, Arc::new(version));
         self.state.manifests.insert(number, manifest);
-        self.state.manifests.retain(|retained, _| number.0 - retained.0 < self.retained_models);
     }
 
     /// Returns whether a submission of `segment` is void now and for ever.
@@ -255,17 +263,12 @@ impl Chain {
         segment.epoch.saturating_add(OPEN_EPOCH_COUNT) <= self.get_epoch()
             || self.index.submitted_segments.get(&segment.epoch).is_some_and(|hashes| hashes.contains(&segment.hash))
     }
-
-    fn clamp_round_size(&self, round_size: u32) -> u32 {
-        let parameters = self.deployment.get_parameters();
-        round_size.clamp(parameters.min_round_size, parameters.max_round_size)
-    }
 }
 
 impl Index {
     /// Indexes `batches`, which `state` already holds, and summarizes the rounds that are newly sealed.
     fn add_batches<'a>(&mut self, state: &Checkpoint, batches: impl Iterator<Item = (Round, &'a Arc<Batch>)>) {
-        let open_round = state.summary.open_round;
+        let open_round = state.summary.counters.open_round;
         for (round, batch) in batches {
             self.uploads.entry(round).or_default().extend(batch.uploads.iter().map(|(id, _)| *id));
             self.needed_segments.insert(batch.segment, round);

@@ -1,10 +1,10 @@
 //! The rules of block execution, one at a time.
 
 use duet_ledger::{
-    Attestation, BlobId, BlockBody, CheckedUpload, Decline, MultisetHash, Policy, Publication, Receipt, SegmentId,
-    Verdict,
+    Attestation, BlobId, BlockBody, CheckedUpload, Decline, Manifest, MultisetHash, Policy, Publication, Receipt,
+    SegmentId, Verdict,
 };
-use duet_protocol::{Ack, Party, Round, Signed, Version};
+use duet_protocol::{Ack, Party, Round, Signed, Version, VersionRecord};
 
 use crate::fixture::{Keys, LedgerPair, MAX_ROUND_SIZE, create_digest, create_manifest, create_upload};
 
@@ -125,6 +125,25 @@ fn an_upload_that_failed_a_check_is_invalid() {
 }
 
 #[test]
+fn a_failed_check_never_rejects_a_listed_upload() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let [listed, unlisted] = [0, 1].map(|number| CheckedUpload { helper_share: [0; 8], ..create_upload(number, 0) });
+    let uploads = [create_upload(0, 0), listed.clone(), unlisted.clone()];
+    assert_eq!(pair.submit_uploads(&uploads), [IN_ROUND_0, IN_ROUND_0, Verdict::Invalid]);
+    for _ in 0..2 {
+        pair.complete_rounds(1);
+        let submissions = vec![pair.create_submission(&[listed.clone(), unlisted.clone()])];
+        let block = pair.commit_block(BlockBody { submissions, ..pair.create_body() });
+        let mut result = block.list_results(pair.get_chain().get_head().unwrap()).remove(0);
+        assert_eq!(result.verdicts, [IN_ROUND_0, Verdict::Invalid]);
+        let ack = Ack { header: result.header, record: None, proof: result.proofs.remove(0) };
+        assert_eq!(ack.verify(&pair.keys.deployment, listed.id).unwrap(), Round(0));
+    }
+    pair.complete_rounds(1);
+    assert_eq!(pair.submit_uploads(&[listed]), [Verdict::Archived { end: Round(1) }]);
+}
+
+#[test]
 fn a_malformed_submission_is_void_and_leaves_its_segment_open() {
     let mut pair = LedgerPair::with_initial_version(100);
     let valid = pair.create_submission(&create_uploads(0..2));
@@ -191,7 +210,11 @@ fn a_publication_needs_the_helpers_attestation_of_a_sealed_round() {
         Publication { attestation: sign(Party::Leader, valid.attestation.value.clone()), ..valid.clone() },
         Publication { attestation: sign(Party::Helper, Attestation(create_digest(0))), ..valid.clone() },
         Publication { manifest: create_manifest(Version(7)), ..valid.clone() },
-        Publication { manifest: Vec::new(), ..valid.clone() },
+        Publication { manifest: Manifest::default(), ..valid.clone() },
+        Publication {
+            manifest: Manifest { serving_shards: valid.manifest.shards.clone(), ..valid.manifest.clone() },
+            ..valid.clone()
+        },
     ];
     let mut try_publish = |publication| {
         let version = pair.get_chain().get_next_version();
@@ -204,19 +227,27 @@ fn a_publication_needs_the_helpers_attestation_of_a_sealed_round() {
 }
 
 #[test]
-fn retention_keeps_two_models_and_the_lists_of_the_staleness_window() {
-    let mut pair = LedgerPair::new(Keys::new(2, 2), Policy { retained_models: 0, retained_lists: 0, ..Policy::new(2) });
+fn serving_shards_are_in_the_record_and_are_kept_for_two_versions() {
+    let mut pair = LedgerPair::new(Keys::new(2, 2), Policy { retained_models: 10, ..Policy::new(2) });
     pair.publish_version();
-    pair.complete_rounds(5);
-    let chain = pair.get_chain();
-    let list_versions = |is_retained: &dyn Fn(Version) -> bool| -> Vec<u64> {
-        (0..10).filter(|number| is_retained(Version(*number))).collect()
-    };
-    assert_eq!(list_versions(&|version| chain.get_manifest(version).is_some()), [4, 5]);
-    assert_eq!(list_versions(&|version| chain.get_version(version).is_some()), [3, 4, 5]);
-    let is_kept =
-        |version| BlobId::list_shards(version, &create_manifest(version)).all(|shard| !chain.is_garbage(&shard));
-    assert_eq!(list_versions(&is_kept), [4, 5, 6, 7, 8, 9]);
+    let get_hashes = |version: u64| create_manifest(Version(100 + version)).shards;
+    for version in 1..=4 {
+        pair.fill_round();
+        let mut manifest = Manifest { serving_shards: get_hashes(version), ..create_manifest(Version(version)) };
+        let publication = pair.keys.sign_publication(pair.get_chain(), manifest.clone());
+        manifest.serving_shards.pop();
+        assert_eq!(pair.get_chain().derive_next_record(&manifest), None);
+        pair.commit_block(BlockBody { publication, ..pair.create_body() });
+    }
+    let chain = pair.helper.get_chain();
+    let get_serving_hash = |version| chain.get_version(Version(version)).unwrap().record.serving_hash;
+    assert_eq!([0, 4].map(get_serving_hash), [None, Some(VersionRecord::compute_model_hash(&get_hashes(4)))]);
+    for version in 1..=5 {
+        let blob = BlobId::list_serving_shards(Version(version), &get_hashes(version)).last().unwrap();
+        assert_eq!(chain.list_required_blobs().any(|required| required == blob), (3..=4).contains(&version));
+        assert_eq!(chain.is_garbage(&blob), version < 3);
+    }
+    assert!(chain.is_garbage(&BlobId::ServingShard { version: Version(4), index: 0, hash: create_digest(0) }));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Batch, Checkpoint, Command, LedgerError};
+use duet_ledger::{Batch, Checkpoint, Command, LedgerError, Manifest, Rules};
 use duet_protocol::{CosignedHeader, Digest, Party, Round, SignedVersion, UploadId, Version, decode, encode};
 use rayon::prelude::*;
 
@@ -14,13 +14,16 @@ use crate::fixture::{Keys, create_populated_pair};
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct CheckpointFields {
     head: Option<CosignedHeader>,
+    rules: Rules,
     counters: (u64, Round, u32, Version, Digest),
     running_hashes: [BTreeMap<u64, Digest>; 2],
+    extension: (Round, [u32; 2], Digest),
     batches: BTreeMap<Round, Vec<Batch>>,
     segments: BTreeMap<u64, Vec<Digest>>,
     lists: BTreeMap<Round, Vec<UploadId>>,
-    history: Vec<SignedVersion>,
-    manifests: BTreeMap<Version, Vec<Digest>>,
+    hour_marks: Vec<(u64, Version)>,
+    history: BTreeMap<Version, SignedVersion>,
+    manifests: BTreeMap<Version, Manifest>,
 }
 
 #[test]
@@ -40,18 +43,22 @@ fn a_change_to_any_byte_is_refused() {
 #[test]
 fn a_removed_added_or_reordered_element_is_refused() {
     type Alteration = fn(&mut CheckpointFields);
-    let alterations: [(&str, Alteration); 15] = [
+    let alterations: [(&str, Alteration); _] = [
         ("head", |fields| fields.head = None),
-        ("summary", |fields| fields.head = Some(fields.history[3].header.clone())),
+        ("summary", |fields| fields.head = Some(fields.history[&Version(3)].header.clone())),
         ("batches", |fields| _ = fields.batches.pop_last()),
         ("batches", |fields| _ = fields.batches.insert(Round(9), Vec::new())),
         ("batches", |fields| fields.batches.get_mut(&Round(3)).unwrap().reverse()),
         ("segments", |fields| _ = fields.segments.pop_first()),
         ("segments", |fields| _ = fields.segments.get_mut(&1).unwrap().pop()),
         ("history", |fields| fields.history.clear()),
-        ("history", |fields| _ = fields.history.pop()),
-        ("history", |fields| _ = fields.history.remove(1)),
-        ("lists", |fields| _ = fields.history.drain(..3)),
+        ("history", |fields| _ = fields.history.pop_last()),
+        ("history", |fields| fields.history.get_mut(&Version(1)).unwrap().record.list.upload_count += 1),
+        ("history", |fields| _ = fields.history.insert(Version(0), fields.history[&Version(1)].clone())),
+        ("hour marks", |fields| fields.hour_marks.clear()),
+        ("summary", |fields| fields.rules = Rules::V1),
+        ("manifests", |fields| fields.manifests.get_mut(&Version(3)).unwrap().serving_shards.push(Digest::default())),
+        ("lists", |fields| _ = fields.history.remove(&Version(2))),
         ("lists", |fields| _ = fields.lists.pop_first()),
         ("lists", |fields| fields.lists.get_mut(&Round(2)).unwrap().reverse()),
         ("manifests", |fields| _ = fields.manifests.pop_last()),
@@ -67,6 +74,14 @@ fn a_removed_added_or_reordered_element_is_refused() {
         assert!(matches!(error, LedgerError::Checkpoint(name) if name == expected), "alteration {index}: {error}");
         let mut ledger = pair.keys.create_ledger(Party::Helper, &pair.policy);
         apply_invalid_command(&mut ledger, Command::Adopt(Box::new(checkpoint)));
+
+        // A snapshot holds two bytes of format, the checkpoint, and then the pending block and the settings.
+        let (snapshot, length) =
+            (borsh::to_vec(&pair.helper.take_snapshot()).unwrap(), borsh::object_length(&original));
+        let altered = [&snapshot[..2], &borsh::to_vec(&fields).unwrap(), &snapshot[2 + length.unwrap()..]].concat();
+        let error = ledger.restore_snapshot(borsh::from_slice(&altered).unwrap()).unwrap_err();
+        assert!(matches!(error, LedgerError::Diverged { .. }), "alteration {index}: {error}");
+        assert_eq!(ledger.get_chain().get_height(), 0);
     }
 }
 

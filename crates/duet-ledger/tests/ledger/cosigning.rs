@@ -5,10 +5,11 @@ use duet_protocol::{BlockHeader, Party, Round, SealingKeyId, Signed};
 
 use crate::fixture::{LedgerPair, create_digest, create_upload};
 
-/// Returns the error of a command that must fail and change nothing.
+/// Returns the error of a command that must fail validation, and must change nothing if it is applied anyway.
 pub fn apply_invalid_command(ledger: &mut Ledger, command: Command) -> LedgerError {
     let snapshot = ledger.take_snapshot();
-    let error = ledger.apply(command).unwrap_err();
+    let error = ledger.validate(&command).unwrap_err();
+    ledger.apply(command).unwrap_err();
     assert_eq!(ledger.take_snapshot(), snapshot);
     error
 }
@@ -22,16 +23,16 @@ fn propose_upload(pair: &mut LedgerPair, number: u64) -> Box<Proposal> {
 #[test]
 fn a_pending_block_has_no_effect_until_the_helper_signs_it() {
     let mut pair = LedgerPair::with_initial_version(2);
-    let earlier_signature = pair.get_chain().get_head().unwrap().helper_signature;
-    let error = apply_invalid_command(&mut pair.leader, Command::Commit(earlier_signature));
-    assert!(matches!(error, LedgerError::NoBlockPending));
+    let head = pair.get_chain().get_head().unwrap().clone();
+    let error = apply_invalid_command(&mut pair.leader, Command::Commit(Box::new(head.clone())));
+    assert!(matches!(error, LedgerError::Stale { current: 1, actual: 1 }));
     let proposal = propose_upload(&mut pair, 0);
     assert_eq!(pair.get_chain().get_open_upload_count(), 0);
     let error = apply_invalid_command(&mut pair.leader, Command::Propose(BlockBody::default()));
     assert!(matches!(error, LedgerError::BlockPending(2)));
-    for signature in [earlier_signature, proposal.header.signature] {
+    for signature in [head.helper_signature, proposal.header.signature] {
         assert!(matches!(
-            apply_invalid_command(&mut pair.leader, Command::Commit(signature)),
+            apply_invalid_command(&mut pair.leader, Command::Commit(Box::new(proposal.attach_signature(signature)))),
             LedgerError::Protocol(_)
         ));
     }
@@ -43,7 +44,10 @@ fn each_operator_refuses_the_commands_of_the_other() {
     let proposal = propose_upload(&mut pair, 0);
     let errors = [
         apply_invalid_command(&mut pair.helper, Command::Propose(proposal.body.clone())),
-        apply_invalid_command(&mut pair.helper, Command::Commit(proposal.header.signature)),
+        apply_invalid_command(
+            &mut pair.helper,
+            Command::Commit(Box::new(proposal.attach_signature(proposal.header.signature))),
+        ),
         apply_invalid_command(&mut pair.leader, Command::Append(proposal)),
     ];
     assert!(errors.iter().all(|error| matches!(error, LedgerError::WrongParty(_))), "{errors:?}");
@@ -83,7 +87,7 @@ fn the_helper_signs_one_block_for_each_height() {
     assert_eq!(pair.helper.get_cosign_reply(&rival.header.value), Some(CosignReply::LeaderIsBehind));
     for proposal in [rival, proposal] {
         let error = apply_invalid_command(&mut pair.helper, Command::Append(proposal));
-        assert!(matches!(error, LedgerError::HeaderMismatch { expected: 3, actual: 2 }));
+        assert!(matches!(error, LedgerError::Stale { current: 2, actual: 2 }));
     }
 }
 
@@ -104,7 +108,7 @@ fn an_emptied_ledger_adopts_the_other_and_still_deduplicates() {
             assert_eq!(emptied.get_cosign_reply(&header), Some(CosignReply::HelperIsBehind));
         }
         emptied.apply(adoption.clone()).unwrap();
-        assert!(matches!(apply_invalid_command(&mut emptied, adoption), LedgerError::StaleCheckpoint { .. }));
+        assert!(matches!(apply_invalid_command(&mut emptied, adoption), LedgerError::Stale { .. }));
         *(if party == Party::Leader { &mut pair.leader } else { &mut pair.helper }) = emptied;
         assert_eq!(pair.submit_uploads(&[create_upload(0, 0)]), expected);
     }
@@ -116,7 +120,7 @@ fn a_shorter_checkpoint_is_refused() {
     let adoption = Command::Adopt(Box::new(pair.get_chain().get_checkpoint().clone()));
     pair.fill_round();
     let error = apply_invalid_command(&mut pair.helper, adoption);
-    assert!(matches!(error, LedgerError::StaleCheckpoint { current: 2, actual: 1 }));
+    assert!(matches!(error, LedgerError::Stale { current: 2, actual: 1 }));
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use duet_ledger::{
-    Attestation, Block, BlockBody, Chain, CheckedUpload, Command, CosignReply, Ledger, Policy, Publication, Receipt,
-    SegmentId, Submission, Verdict,
+    Attestation, Block, BlockBody, Chain, CheckedUpload, Command, CosignReply, Ledger, Manifest, Policy, Publication,
+    Receipt, SegmentId, Submission, Verdict,
 };
 use duet_protocol::{
     Deployment, DeviceId, Digest, OperatorSecret, Parameters, Party, Profile, Secret, Signed, SigningKey, UploadId,
@@ -27,8 +27,11 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(min_round_size: u32, max_staleness: u32) -> Self {
+        Self::with_parameters(Parameters { max_staleness, ..Parameters::new(2000, min_round_size, MAX_ROUND_SIZE) })
+    }
+
+    pub fn with_parameters(parameters: Parameters) -> Self {
         let secrets = [1, 2].map(|byte| OperatorSecret(Secret([byte; 32])));
-        let parameters = Parameters { max_staleness, ..Parameters::new(2000, min_round_size, MAX_ROUND_SIZE) };
         assert_eq!(parameters.get_shard_count(), SHARD_COUNT);
         let [leader, helper] =
             secrets.each_ref().map(|secret| Profile::new(secret.derive_public_keys(), parameters.clone()));
@@ -48,7 +51,7 @@ impl Keys {
     /// Returns what a replica holds after it has installed a serialized snapshot of `ledger`.
     pub fn restore_ledger(&self, party: Party, policy: &Policy, ledger: &Ledger) -> Ledger {
         let mut restored = self.create_ledger(party, policy);
-        restored.restore_snapshot(decode(&encode(&ledger.take_snapshot())).unwrap());
+        restored.restore_snapshot(decode(&encode(&ledger.take_snapshot())).unwrap()).unwrap();
         restored
     }
 
@@ -62,7 +65,7 @@ impl Keys {
     }
 
     /// Returns the helper's publication of `manifest`, if that can be the next version of `chain`.
-    pub fn sign_publication(&self, chain: &Chain, manifest: Vec<Digest>) -> Option<Publication> {
+    pub fn sign_publication(&self, chain: &Chain, manifest: Manifest) -> Option<Publication> {
         let attestation = Attestation(chain.derive_next_record(&manifest)?.compute_hash());
         let attestation = Signed::new(self.get_identity_key(Party::Helper), self.deployment.get_id(), attestation);
         Some(Publication { manifest, attestation })
@@ -117,12 +120,17 @@ impl LedgerPair {
     /// Runs the three commits of one block.
     pub fn commit_block(&mut self, body: BlockBody) -> Block {
         self.leader.apply(Command::Propose(body)).unwrap();
+        self.cosign_pending_block()
+    }
+
+    /// Runs the last two commits of the leader's pending block.
+    pub fn cosign_pending_block(&mut self) -> Block {
         let (proposal, block) = (**self.leader.get_pending().unwrap()).clone();
-        self.helper.apply(Command::Append(Box::new(proposal))).unwrap();
+        self.helper.apply(Command::Append(Box::new(proposal.clone()))).unwrap();
         let Some(CosignReply::Signed(signature)) = self.helper.get_cosign_reply(&block.header) else {
             panic!("the helper did not sign block {}", block.header.height);
         };
-        self.leader.apply(Command::Commit(signature)).unwrap();
+        self.leader.apply(Command::Commit(Box::new(proposal.attach_signature(signature)))).unwrap();
         block
     }
 
@@ -183,8 +191,8 @@ pub fn create_upload(number: u64, base_version: u64) -> CheckedUpload {
     }
 }
 
-pub fn create_manifest(version: Version) -> Vec<Digest> {
-    (0..SHARD_COUNT).map(|index| hash_bytes(&encode(&(version, index)))).collect()
+pub fn create_manifest(version: Version) -> Manifest {
+    Manifest::from_shards((0..SHARD_COUNT).map(|index| hash_bytes(&encode(&(version, index)))).collect())
 }
 
 pub fn create_digest(number: u64) -> Digest {

@@ -9,3 +9,4 @@ mod fuzzer;
 mod model_check;
 mod proposer;
 mod reference;
+mod replay;

@@ -101,7 +101,7 @@ impl TwoLedgers {
                 Command::Propose(BlockBody { publication, ..body })
             }
             Action::Append(id) => Command::Append(Box::new(self.get_ledger(id).get_pending()?.0.clone())),
-            Action::Commit(id) => Command::Commit(self.get_ledger(id).get_chain().get_head()?.helper_signature),
+            Action::Commit(id) => Command::Commit(Box::new(self.get_ledger(id).get_chain().get_head()?.clone())),
             Action::Adopt(_, id) => Command::Adopt(Box::new(self.get_ledger(id).get_chain().get_checkpoint().clone())),
             Action::RollBack(..) => return None,
         })

@@ -28,10 +28,11 @@ fn queue_uploads(proposer: &mut Proposer<u64>, pair: &mut LedgerPair, upload_cou
 
 #[test]
 fn an_idle_proposer_only_advances_the_epoch_and_serves_requests() {
-    let pair = LedgerPair::with_initial_version(2);
+    let mut pair = LedgerPair::with_initial_version(2);
     let mut proposer = create_idle_proposer(&pair);
     assert!(poll_block(&mut proposer, &pair, 9999).is_none());
     assert!(poll_block(&mut proposer, &pair, 10_000).unwrap().body.advances_epoch);
+    pair.advance_epoch();
     proposer.request_block();
     assert_eq!(poll_block(&mut proposer, &pair, 10_000).unwrap().body, pair.create_body());
     proposer.request_seal(Round(0));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use duet_ledger::{BlobId, BlockBody, CheckedUpload, Decline, Policy, SegmentId, Submission, Verdict};
+use duet_ledger::{BlobId, BlockBody, CheckedUpload, Decline, Policy, Rules, SegmentId, Submission, Verdict};
 use duet_protocol::{DeviceId, Party, Round};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -76,7 +76,7 @@ impl Reference {
 }
 
 /// Draws from small sets of segments, uploads and devices, so that repetitions are frequent.
-fn generate_body(rng: &mut ChaCha8Rng, pair: &LedgerPair) -> BlockBody {
+pub fn generate_body(rng: &mut ChaCha8Rng, pair: &LedgerPair) -> BlockBody {
     let chain = pair.get_chain();
     let generate_submission = |rng: &mut ChaCha8Rng| {
         let epoch = (chain.get_epoch() + 1).saturating_sub(rng.random_range(0..5));
@@ -93,6 +93,7 @@ fn generate_body(rng: &mut ChaCha8Rng, pair: &LedgerPair) -> BlockBody {
         pair.keys.sign_submission(segment, &uploads)
     };
     BlockBody {
+        rules: Rules::LATEST,
         publication: pair.create_publication().filter(|_| rng.random_bool(0.4)),
         round_size: rng.random_range(0..7),
         submissions: (0..rng.random_range(0..4)).map(|_| generate_submission(rng)).collect(),
@@ -106,7 +107,7 @@ fn random_blocks_match_the_reference_and_garbage_stays_garbage() {
     for seed in 0..60 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (min_round_size, max_staleness) = (rng.random_range(1..4), rng.random_range(1..4));
-        let policy = Policy { retained_lists: rng.random_range(0..8), ..Policy::new(4) };
+        let policy = Policy { retained_lists: rng.random_range(0..8), retained_list_days: 0, ..Policy::new(4) };
         let mut pair = LedgerPair::new(Keys::new(min_round_size, max_staleness), policy);
         let mut reference = Reference {
             min_round_size: min_round_size as usize,

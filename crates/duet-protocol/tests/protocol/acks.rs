@@ -78,7 +78,8 @@ fn ack_from_the_largest_possible_round_has_the_fixed_length() {
     let list = create_list(16);
     let [_, mut ack] = Fixture::new().create_acks(Round(0), &list, list[0]);
     ack.record.as_mut().unwrap().noise_contributions = Some(Default::default());
-    let level_count = u32::MAX.div_ceil(16).next_power_of_two().ilog2();
+    ack.record.as_mut().unwrap().serving_hash = Some(Default::default());
+    let level_count = ((1u32 << 31) / 16).ilog2();
     ack.proof.path = vec![(true, Digest([1; 32])); level_count as usize];
     assert_eq!(ack.encode().len(), ACK_BYTES);
     assert_eq!(Ack::decode(&ack.encode()).unwrap(), ack);

@@ -119,18 +119,19 @@ impl PrimaryState {
                     &signature,
                 )?;
                 // Both ledgers hold the block now, so its acks need not wait for the third commit.
-                let results = block.list_results(&proposal.attach_signature(signature));
+                let head = proposal.attach_signature(signature);
+                let results = block.list_results(&head);
                 for (responder, result) in
                     std::mem::take(responders).into_responders(block.header.height).into_iter().zip(results)
                 {
                     let _ = responder.send(Ok(result));
                 }
-                self.commit_command(Command::Commit(signature)).await?;
+                self.commit_command(Command::Commit(Box::new(head))).await?;
                 self.is_synchronized.store(true, Ordering::Relaxed);
             }
             CosignReply::HelperIsBehind => {
                 tracing::warn!("the helper's ledger is behind; sending it the co-signed checkpoint");
-                let checkpoint = coordinator.read_chain(|chain| chain.get_checkpoint().clone());
+                let checkpoint = coordinator.read_chain(|chain| chain.export_checkpoint());
                 coordinator.peer.call(PutCheckpoint { checkpoint }, CHECKPOINT_TIMEOUT).await?;
             }
             CosignReply::LeaderIsBehind => {
@@ -154,7 +155,10 @@ impl PrimaryState {
         let header = proposal.header.value.clone();
         let get_reply = || self.coordinator.read_ledger(|ledger| ledger.get_cosign_reply(&header));
         match get_reply() {
-            None => self.commit_command(Command::Append(Box::new(proposal))).await?,
+            None => {
+                self.proposal_guard.lock().check_proposal(self.get_time(), &proposal)?;
+                self.commit_command(Command::Append(Box::new(proposal))).await?;
+            }
             Some(_) => self.coordinator.replica.confirm_primary().await?,
         }
         let reply = get_reply().context("the ledger changed during the call")?;
@@ -163,7 +167,7 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_get_checkpoint(self: Arc<Self>, _: GetCheckpoint) -> Result<Checkpoint> {
-        Ok(self.coordinator.read_chain(|chain| chain.get_checkpoint().clone()))
+        Ok(self.coordinator.read_chain(|chain| chain.export_checkpoint()))
     }
 
     pub(super) async fn handle_put_checkpoint(self: Arc<Self>, request: PutCheckpoint) -> Result<()> {

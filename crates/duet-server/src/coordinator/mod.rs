@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use duet_consensus::{Replica, StateMachine};
-use duet_ledger::{Chain, Command, Ledger, LedgerError, LedgerSnapshot, Policy};
+use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
 pub use ownership::bind_coordinator_directory;
@@ -161,12 +161,15 @@ impl Coordinator {
 struct ReplicatedLedger(Ledger);
 
 impl StateMachine for ReplicatedLedger {
-    type Command = Command;
+    type Command = LogEntry;
     type Output = Result<(), LedgerError>;
     type Snapshot = LedgerSnapshot;
 
-    fn apply(&mut self, command: Command) -> Self::Output {
-        self.0.apply(command)
+    fn apply(&mut self, entry: LogEntry) -> Result<Self::Output> {
+        match self.0.apply(entry) {
+            Err(error @ LedgerError::Diverged { .. }) => Err(error.into()),
+            result => Ok(result),
+        }
     }
 
     fn take_snapshot(&self) -> LedgerSnapshot {
@@ -174,7 +177,6 @@ impl StateMachine for ReplicatedLedger {
     }
 
     fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<()> {
-        self.0.restore_snapshot(snapshot);
-        Ok(())
+        Ok(self.0.restore_snapshot(snapshot)?)
     }
 }

@@ -33,7 +33,9 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_get_manifest(self: Arc<Self>, request: GetManifest) -> Result<Option<Vec<Digest>>> {
-        Ok(self.coordinator.read_chain(|chain| chain.get_manifest(request.version).map(|manifest| manifest.to_vec())))
+        Ok(self
+            .coordinator
+            .read_chain(|chain| chain.get_manifest(request.version).map(|manifest| manifest.shards.clone())))
     }
 
     pub(super) async fn handle_read_list(self: Arc<Self>, request: ReadList) -> Result<Option<Payload>> {

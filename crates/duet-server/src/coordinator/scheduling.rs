@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_control::{Admission, WorkerCommand, WorkerId, WorkerInfo};
-use duet_ledger::{Attestation, Publication};
+use duet_ledger::{Attestation, Manifest, Publication};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Digest, Signed, WorkerSecrets};
+use duet_protocol::{Signed, WorkerSecrets};
 use scopeguard::ScopeGuard;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -105,7 +105,7 @@ impl PrimaryState {
     }
 
     /// Attests to the next version while the workers hold all its copies.
-    fn update_stored_version(&self, stored: Option<(Attestation, Vec<Digest>)>) {
+    fn update_stored_version(&self, stored: Option<(Attestation, Manifest)>) {
         let mut current = self.stored_version.lock();
         if current.as_ref().map(|current| &current.attestation.value)
             != stored.as_ref().map(|(attestation, _)| attestation)

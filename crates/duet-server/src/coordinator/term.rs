@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{Scheduler, WorkerId};
-use duet_ledger::{Command, Proposer, Publication, SubmissionResult};
+use duet_ledger::{Command, ProposalGuard, Proposer, Publication, SubmissionResult};
 use duet_protocol::Party;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -27,6 +27,7 @@ pub(super) struct PrimaryState {
     start_time: Instant,
     pub(super) scheduler: Mutex<Scheduler>,
     pub(super) proposer: Mutex<Proposer<Responder>>,
+    pub(super) proposal_guard: Mutex<ProposalGuard>,
     pub(super) peer: Mutex<PeerState>,
     pub(super) throughput: Mutex<Throughput>,
     /// The next version once this operator has stored it, with this operator's own attestation.
@@ -48,6 +49,7 @@ impl PrimaryState {
             start_time: Instant::now(),
             scheduler: Mutex::new(Scheduler::new(coordinator.policy.clone(), Duration::ZERO)),
             proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO)),
+            proposal_guard: Mutex::default(),
             peer: Mutex::default(),
             throughput: Mutex::default(),
             stored_version: Mutex::default(),
@@ -74,9 +76,12 @@ impl PrimaryState {
         self.start_time.elapsed()
     }
 
-    /// Commits and applies `command`.
+    /// Validates, commits and applies `command`. A replica stops at a logged command that is invalid.
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
-        self.coordinator.replica.propose(command).await??;
+        let coordinator = self.coordinator.clone();
+        let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
+        let command = tokio::task::spawn_blocking(validate).await??;
+        self.coordinator.replica.propose(command.into()).await??;
         self.scheduler_signal.notify_one();
         Ok(())
     }

@@ -145,6 +145,7 @@ async fn only_the_own_administrator_can_change_a_setting() {
 async fn retention_deletes_old_rounds_and_the_audit_covers_the_rest() {
     let (directory, cluster) = start_cluster_with(|options| {
         (options.parameters.max_staleness, options.retained_lists, options.round_size) = (3, 4, 1);
+        options.retained_list_days = 0;
     })
     .await;
     let phones = Phones::open(directory.path());
@@ -156,6 +157,8 @@ async fn retention_deletes_old_rounds_and_the_audit_covers_the_rest() {
     wait_until("only 4 rounds are left", async || audit().await.contains("versions: 4 to 7")).await;
     let admin = cluster.get_admin(Party::Helper).unwrap();
     admin.download_model(Version(6)).await.unwrap();
+    // The first version of the current hour outlives its record's retention.
+    run_duet(directory.path(), "model --config helper/duet.toml export old.npy --model-version 0").await;
     assert!(admin.download_model(Version(5)).await.unwrap_err().to_string().contains("retained_models"));
 }
 

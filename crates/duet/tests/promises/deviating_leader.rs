@@ -94,10 +94,10 @@ impl DeviatingLeader {
 
     async fn commit_block(&mut self, submissions: Vec<Submission>) -> anyhow::Result<Vec<Verdict>> {
         let (mut ledger, proposal) = self.propose_block(submissions);
-        let reply = self.call_primary(Cosign { proposal }).await?;
+        let reply = self.call_primary(Cosign { proposal: proposal.clone() }).await?;
         let CosignReply::Signed(signature) = reply else { anyhow::bail!("the helper answered {reply:?}") };
         let verdicts = ledger.get_pending().unwrap().1.verdicts.concat();
-        ledger.apply(Command::Commit(signature))?;
+        ledger.apply(Command::Commit(Box::new(proposal.attach_signature(signature))))?;
         self.ledger = ledger;
         Ok(verdicts)
     }

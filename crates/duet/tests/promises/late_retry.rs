@@ -7,8 +7,10 @@ use crate::support::{TestCluster, Upload};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_retry_gets_its_original_round_or_is_rejected() {
-    let cluster =
-        TestCluster::start(2, |options| (options.parameters.max_staleness, options.retained_lists) = (2, 6)).await;
+    let cluster = TestCluster::start(2, |options| {
+        (options.parameters.max_staleness, options.retained_lists, options.retained_list_days) = (2, 6, 0)
+    })
+    .await;
     let create_upload = async || cluster.create_upload(&cluster.create_device(), 0).await;
     let (in_round_0, in_round_1, unsent) = (create_upload().await, create_upload().await, create_upload().await);
     let get_failure = async |upload: &Upload| {

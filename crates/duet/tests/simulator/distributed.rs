@@ -138,6 +138,6 @@ async fn a_deleted_version_fails_the_check_with_the_required_retention() {
     let fixture = Fixture::start_with_retention("", 2).await;
     let output = fixture.run_check(&fixture.run_load(0, 1));
     let text = describe_output(&output);
-    let expected = "version 0 is past retained_models; set policy.retained_models at both operators to at least 5";
+    let expected = "version 1 is past retained_models; set policy.retained_models at both operators to at least 5";
     assert!(!output.status.success() && text.contains(expected), "{text}");
 }

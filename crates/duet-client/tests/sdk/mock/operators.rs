@@ -103,6 +103,7 @@ impl Operators {
             list: list.unwrap_or_default(),
             noise_contributions: None,
             model_hash: hash_bytes(&encode_rows(&self.next_rows)),
+            serving_hash: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());
         self.versions.push((SignedVersion { record, header }, self.next_rows.clone()));

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use duet_control::{Conditions, Scheduler};
-use duet_ledger::{Change, Command, CosignReply, Ledger, NextBlock, Policy, Proposer, SegmentId};
+use duet_ledger::{Change, Command, CosignReply, Ledger, LedgerError, NextBlock, Policy, Proposer, SegmentId};
 use duet_protocol::{Party, Signature};
 use rand::RngExt;
 
@@ -86,6 +86,7 @@ impl World {
         let command = primary.uncommitted.pop_front().expect("each timer has an entry");
         let (snapshot, result) = (primary.ledger.take_snapshot(), primary.ledger.apply(command.clone()));
         assert!(result.is_ok() || snapshot == primary.ledger.take_snapshot(), "{result:?} changed the ledger");
+        assert!(!matches!(result, Err(LedgerError::Diverged { .. })), "a validated command failed: {result:?}");
         self.checker.observe_ledger(self.network.now, &primary.ledger, &self.contents);
         if self.network.draw_event(0.3) {
             operator.backups.push(primary.ledger.clone());
@@ -135,7 +136,7 @@ impl Primary {
     }
 
     pub fn write_entry(&mut self, network: &mut Network, command: Command) {
-        if network.now >= self.start_time {
+        if network.now >= self.start_time && self.ledger.validate(&command).is_ok() {
             self.uncommitted.push_back(command);
             network.set_timer(self.node, 1..100, Message::Replicated);
         }
@@ -161,11 +162,12 @@ impl Primary {
             },
             Message::Cosigned(CosignReply::Signed(signature)) => {
                 self.send_results(network, signature);
-                return self.write_entry(network, Command::Commit(signature));
+                let Some(pending) = self.ledger.get_pending() else { return };
+                return self.write_entry(network, Command::Commit(Box::new(pending.0.attach_signature(signature))));
             }
             Message::Cosigned(CosignReply::LeaderIsBehind) => Message::GetCheckpoint,
             Message::Cosigned(CosignReply::HelperIsBehind) | Message::GetCheckpoint => {
-                Message::Checkpoint(Box::new(chain.get_checkpoint().clone()))
+                Message::Checkpoint(Box::new(chain.export_checkpoint()))
             }
             Message::Checkpoint(checkpoint) => return self.write_entry(network, Command::Adopt(checkpoint)),
             Message::PeerState(state) => return self.peer = Some((now, state)),

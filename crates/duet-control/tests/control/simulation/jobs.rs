@@ -124,7 +124,7 @@ impl World {
 
     fn load_model(&mut self, index: WorkerIndex, command: &ModelLocations) -> bool {
         let version = command.version.record.version;
-        let shards: Vec<_> = BlobId::list_shards(version, &command.manifest).collect();
+        let shards: Vec<_> = BlobId::list_shards(version, &command.manifest.shards).collect();
         if !shards.iter().all(|shard| self.can_read_blob(index, *shard)) {
             return false;
         }

@@ -65,6 +65,9 @@ impl World {
         let policy = Policy {
             round_deadline: Duration::from_secs(network.rng.random_range(1..=4)),
             retained_lists: network.choose(&[0, 100]),
+            retained_list_days: 0,
+            retained_hourly_models: 0,
+            retained_daily_models: 0,
             ..Policy::new(network.rng.random_range(1..=5))
         };
         let operators = PARTIES.map(|party| {

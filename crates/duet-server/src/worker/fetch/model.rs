@@ -188,7 +188,7 @@ impl Models {
             self.release_before(version);
             self.accumulators.discard_rounds(|round| round.get_output_version() <= version);
             let table = RwLock::new(self.compute.run_with(&self, Priority::Evaluation, Self::take_table).await?);
-            let loaded_shards = locations.manifest.iter().map(|_| OnceCell::new()).collect();
+            let loaded_shards = locations.manifest.shards.iter().map(|_| OnceCell::new()).collect();
             let model = Arc::new(Model { locations, table, loaded_shards });
             self.loading.send_replace(Some(model.clone()));
             // Two publications later the shards may have been deleted.
@@ -244,7 +244,7 @@ impl Models {
     async fn load_shard(&self, model: &Model, index: u32, relay: Option<WorkerId>) -> Result<()> {
         let (locations, version) = (&model.locations, model.get_version());
         let cell = model.loaded_shards.get(index as usize).with_context(|| format!("there is no shard {index}"))?;
-        let id = BlobId::Shard { version, index, hash: locations.manifest[index as usize] };
+        let id = BlobId::Shard { version, index, hash: locations.manifest.shards[index as usize] };
         let read = async || match relay.filter(|_| !self.storage.store.contains(&id)) {
             Some(relay) => check_hash(
                 id,

@@ -207,6 +207,7 @@ fn format_name(id: BlobId) -> String {
         BlobId::Segment(SegmentId { epoch, hash }) => format!("segment-{epoch}-{hash}"),
         BlobId::Shard { version, index, hash } => format!("shard-{version}-{index}-{hash}"),
         BlobId::List { round, hash } => format!("list-{round}-{hash}"),
+        BlobId::ServingShard { version, index, hash } => format!("serving-{version}-{index}-{hash}"),
     }
 }
 
@@ -219,6 +220,9 @@ fn parse_name(name: &str) -> Option<BlobId> {
             BlobId::Shard { version: Version(version.parse().ok()?), index: index.parse().ok()?, hash }
         }
         ["list", round] => BlobId::List { round: Round(round.parse().ok()?), hash },
+        ["serving", version, index] => {
+            BlobId::ServingShard { version: Version(version.parse().ok()?), index: index.parse().ok()?, hash }
+        }
         _ => return None,
     };
     (format_name(id) == name).then_some(id)
@@ -236,12 +240,13 @@ mod tests {
     }
 
     /// Writes one blob of each kind, and returns their IDs in order.
-    async fn write_blobs(store: &Arc<BlobStore>) -> [BlobId; 3] {
+    async fn write_blobs(store: &Arc<BlobStore>) -> [BlobId; 4] {
         let hash = hash_bytes(CONTENTS);
         let ids = [
             BlobId::Segment(SegmentId { epoch: u64::MAX, hash }),
             BlobId::Shard { version: Version(2), index: 3, hash },
             BlobId::List { round: Round(4), hash },
+            BlobId::ServingShard { version: Version(2), index: 3, hash },
         ];
         for id in ids {
             store.write(id, CONTENTS.to_vec().into()).await.unwrap();
@@ -262,7 +267,7 @@ mod tests {
         drop(store);
 
         let store = open_store(directory.path(), None).unwrap();
-        assert_eq!((store.list_blobs(), store.get_stored_bytes()), (ids.to_vec(), 3 * CONTENTS.len() as u64));
+        assert_eq!((store.list_blobs(), store.get_stored_bytes()), (ids.to_vec(), 4 * CONTENTS.len() as u64));
         assert_eq!(&store.read(ids[1]).await.unwrap()[..], CONTENTS);
         assert_eq!((partial_path.exists(), foreign_path.exists()), (false, true));
     }
@@ -271,7 +276,7 @@ mod tests {
     async fn a_corrupt_or_missing_blob_is_reported_once() {
         let directory = tempfile::tempdir().unwrap();
         let store = open_store(directory.path(), None).unwrap();
-        let [corrupt, missing, intact] = write_blobs(&store).await;
+        let [corrupt, missing, intact @ ..] = write_blobs(&store).await;
         store.events.take();
         fs::write(store.path.join(format_name(corrupt)), b"Contents").unwrap();
         fs::remove_file(store.path.join(format_name(missing))).unwrap();
@@ -279,13 +284,13 @@ mod tests {
             assert!(store.read(id).await.is_err());
         }
         assert_eq!(store.events.take(), [Event::Lost(corrupt), Event::Lost(missing)]);
-        assert_eq!((store.list_blobs(), fs::read_dir(&store.path).unwrap().count()), (vec![intact], 1));
+        assert_eq!((store.list_blobs(), fs::read_dir(&store.path).unwrap().count()), (intact.to_vec(), 2));
     }
 
     #[tokio::test]
     async fn a_rewritten_blob_counts_once_against_max_bytes() {
         let directory = tempfile::tempdir().unwrap();
-        let store = open_store(directory.path(), Some(3 * CONTENTS.len() as u64)).unwrap();
+        let store = open_store(directory.path(), Some(4 * CONTENTS.len() as u64)).unwrap();
         write_blobs(&store).await;
         let [id, ..] = write_blobs(&store).await;
         assert!(!store.has_space());

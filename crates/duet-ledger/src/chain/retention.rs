@@ -1,0 +1,196 @@
+//! Which published versions an operator keeps, and so which blobs are required and which are garbage.
+//!
+//! A blob is garbage because of the co-signed state and the operator's own policy, never because its record is absent.
+//! A checkpoint that omits records therefore deletes nothing.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use duet_protocol::{Digest, SignedVersion, Version};
+
+use super::{Chain, Checkpoint};
+use crate::time::HOURS_PER_DAY;
+use crate::{BlobId, LedgerError, Policy};
+
+/// Phones fetch the latest version and the one before it.
+const SERVED_VERSION_COUNT: u64 = 2;
+/// The latest records in an exported checkpoint, and the records in a backfill. They take about 25 ms to verify, and are
+/// more than the largest `max_staleness`.
+const RECORDS_PER_MESSAGE: usize = 256;
+
+/// A policy, and what it keeps of the current state.
+#[derive(Clone)]
+pub(super) struct Retention {
+    policy: Policy,
+    /// The oldest version whose list is kept.
+    first_listed_version: Version,
+    /// The oldest of the `retained_models` latest versions.
+    first_recent_version: Version,
+    /// The hourly and the daily versions.
+    periodic_versions: BTreeSet<Version>,
+}
+
+impl Retention {
+    pub(super) fn new(policy: &Policy, max_staleness: u32) -> Self {
+        let retained_models = policy.retained_models.max(SERVED_VERSION_COUNT);
+        let retained_lists = policy.retained_lists.max(retained_models).max(u64::from(max_staleness) + 1);
+        Self {
+            policy: Policy { retained_models, retained_lists, ..policy.clone() },
+            first_listed_version: Version(0),
+            first_recent_version: Version(0),
+            periodic_versions: BTreeSet::new(),
+        }
+    }
+
+    /// Selects what to keep of `state`, and removes the other records and manifests. Its cost does not grow with the
+    /// number of records that stay.
+    pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
+        let Policy { retained_hourly_models, retained_daily_models, retained_models, retained_lists, .. } = self.policy;
+        let next_version = state.summary.counters.next_version;
+        let days = state.hour_marks.chunk_by(|left, right| left.hour / HOURS_PER_DAY == right.hour / HOURS_PER_DAY);
+        let daily_marks = days.rev().take(retained_daily_models as usize).map(|marks| &marks[0]);
+        let hourly_marks = state.hour_marks.iter().rev().take(retained_hourly_models as usize);
+        self.periodic_versions = daily_marks.chain(hourly_marks).map(|mark| mark.version).collect();
+        self.first_recent_version = Version(next_version.0.saturating_sub(retained_models));
+        self.first_listed_version =
+            Version(next_version.0.saturating_sub(retained_lists)).min(self.find_first_unexpired_version(state));
+
+        state.manifests.retain(|version, _| self.keeps_model(*version));
+        let has_no_model = |version: &Version, _: &mut _| !state.manifests.contains_key(version);
+        state.history.extract_if(..self.first_listed_version, has_no_model).for_each(drop);
+    }
+
+    /// Returns a version whose predecessors were all published at least `retained_list_days` ago.
+    fn find_first_unexpired_version(&self, state: &Checkpoint) -> Version {
+        let hour_count = u64::from(self.policy.retained_list_days) * HOURS_PER_DAY;
+        if hour_count == 0 {
+            return state.summary.counters.next_version;
+        }
+        let hour = state.summary.counters.get_hour();
+        let expired_count = state.hour_marks.partition_point(|mark| mark.hour + hour_count < hour);
+        state.hour_marks[..expired_count].last().map_or(Version(0), |mark| mark.version)
+    }
+
+    fn keeps_model(&self, version: Version) -> bool {
+        version >= self.first_recent_version || self.periodic_versions.contains(&version)
+    }
+}
+
+impl Chain {
+    /// Returns the published versions whose models are retained, oldest first.
+    pub fn list_retained_models(&self) -> impl DoubleEndedIterator<Item = Version> {
+        self.state.manifests.keys().copied()
+    }
+
+    /// Returns the published versions whose records and lists the policy keeps. Some of these may be missing.
+    pub fn get_listed_versions(&self) -> Range<Version> {
+        self.retention.first_listed_version..self.get_next_version()
+    }
+
+    /// Returns every blob that the chain depends on.
+    pub fn list_required_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.list_active_blobs().chain(self.list_archived_blobs(Version(0)..self.get_next_version()))
+    }
+
+    /// Returns the required blobs that rounds and fetches use, the irreplaceable ones first.
+    pub fn list_active_blobs(&self) -> impl Iterator<Item = BlobId> {
+        let sealed_lists =
+            self.index.sealed_rounds.iter().map(|(&round, sealed)| BlobId::List { round, hash: sealed.summary.hash });
+        let served = self.state.manifests.range(self.get_first_served_version()..).rev();
+        let shards = served.clone().flat_map(|(&version, manifest)| BlobId::list_shards(version, &manifest.shards));
+        let segments = self.state.batches.values().flatten().map(|batch| BlobId::Segment(batch.segment));
+        let serving_shards =
+            served.flat_map(|(&version, manifest)| BlobId::list_serving_shards(version, &manifest.serving_shards));
+        sealed_lists.chain(shards).chain(segments).chain(serving_shards)
+    }
+
+    /// Returns the other required blobs of `versions`: their lists, and the shards of those that are no longer served.
+    /// Those of all versions can be hundreds of thousands.
+    pub fn list_archived_blobs(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
+        self.state.history.range(versions).rev().flat_map(|(&version, signed)| {
+            let round = version.get_source_round().filter(|_| version >= self.retention.first_listed_version);
+            let manifest = self.get_manifest(version).filter(|_| version < self.get_first_served_version());
+            let shards = manifest.into_iter().flat_map(move |manifest| BlobId::list_shards(version, &manifest.shards));
+            round.map(|round| BlobId::List { round, hash: signed.record.list.hash }).into_iter().chain(shards)
+        })
+    }
+
+    /// Returns whether `blob` will never be needed. Once true, this stays true for every later state of the chain, so
+    /// it is safe to act on the answer of a coordinator that is out of date.
+    pub fn is_garbage(&self, blob: &BlobId) -> bool {
+        let lacks_hash = |hashes: &[Digest], index: u32| hashes.get(index as usize) != Some(&blob.get_hash());
+        match *blob {
+            BlobId::Segment(segment) => self.is_closed(segment) && !self.index.needed_segments.contains_key(&segment),
+            BlobId::Shard { version, index, .. } => {
+                !self.retention.keeps_model(version)
+                    || self.get_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.shards, index))
+            }
+            BlobId::ServingShard { version, index, .. } => {
+                version < self.get_first_served_version()
+                    || self.get_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.serving_shards, index))
+            }
+            BlobId::List { round, hash } => {
+                let version = round.get_output_version();
+                version < self.retention.first_listed_version
+                    || self.get_version(version).is_some_and(|signed| signed.record.list.hash != hash)
+            }
+        }
+    }
+
+    /// Returns the state for the other operator to adopt. It has only the latest records and those of retained models,
+    /// so that its size does not depend on the retention of lists.
+    pub fn export_checkpoint(&self) -> Checkpoint {
+        let Checkpoint { head, summary, batches, segments, lists, hour_marks, history, manifests } = &self.state;
+        let latest = history.keys().rev().take(RECORDS_PER_MESSAGE);
+        Checkpoint {
+            head: head.clone(),
+            summary: summary.clone(),
+            batches: batches.clone(),
+            segments: segments.clone(),
+            lists: lists.clone(),
+            hour_marks: hour_marks.clone(),
+            history: latest.chain(manifests.keys()).map(|version| (*version, history[version].clone())).collect(),
+            manifests: manifests.clone(),
+        }
+    }
+
+    /// Returns the latest run of versions before `end` whose records the policy keeps and the chain lacks.
+    pub fn find_missing_records(&self, end: Version) -> Option<Range<Version>> {
+        let versions = self.get_listed_versions();
+        let mut end = end.clamp(versions.start, versions.end);
+        for (&version, _) in self.state.history.range(versions.start..end).rev() {
+            if version.0 + 1 < end.0 {
+                return Some(Version(version.0 + 1)..end);
+            }
+            end = version;
+        }
+        (versions.start < end).then_some(versions.start..end)
+    }
+
+    /// Returns the latest records in `versions` whose lists are kept, newest first, as many as fit in a backfill.
+    pub fn list_records(&self, versions: Range<Version>) -> Vec<Arc<SignedVersion>> {
+        let start = versions.start.max(self.retention.first_listed_version).min(versions.end);
+        let records = self.state.history.range(start..versions.end).rev();
+        records.take(RECORDS_PER_MESSAGE).map(|(_, version)| version.clone()).collect()
+    }
+
+    pub(crate) fn check_records(&self, versions: &[Arc<SignedVersion>]) -> Result<(), LedgerError> {
+        versions.iter().try_for_each(|version| match version.verify(&self.deployment)?.version {
+            number if number < self.get_next_version() => Ok(()),
+            number => Err(LedgerError::UnknownVersion(number)),
+        })
+    }
+
+    /// Adds records that have passed [`Chain::check_records`].
+    pub(crate) fn add_records(&mut self, versions: Vec<Arc<SignedVersion>>) {
+        for version in versions {
+            self.state.history.entry(version.record.version).or_insert(version);
+        }
+        self.retention.prune_state(&mut self.state);
+    }
+
+    fn get_first_served_version(&self) -> Version {
+        Version(self.get_next_version().0.saturating_sub(SERVED_VERSION_COUNT))
+    }
+}

@@ -1,0 +1,44 @@
+//! The minimum size of a round, which follows the recent rounds. These constants are part of the execution rules.
+//!
+//! A phone limits what it sends on the assumption that its round has about the usual size. The recent size is the
+//! largest round, discounted by an eighth for each whole day since it was sealed. It falls only with time, so sealing
+//! many small rounds does not lower it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::Parameters;
+
+/// A deployment with a lower `min_round_size` needs `allow_unsafe_settings`, and is for development.
+const SAFE_MIN_ROUND_SIZE: u32 = 1000;
+/// A round has at least the recent size divided by this.
+const MAX_SHRINK_FACTOR: u32 = 4;
+/// Each day takes the recent size divided by this off it, which halves it in about 5 days.
+const DAILY_DECAY_DIVISOR: u32 = 8;
+
+/// Returns the fewest uploads with which a round is sealed, if recent rounds had `recent_size`.
+pub fn compute_min_round_size(parameters: &Parameters, recent_size: u32) -> u32 {
+    let is_development = parameters.min_round_size < SAFE_MIN_ROUND_SIZE;
+    parameters.min_round_size.max(if is_development { 0 } else { recent_size.div_ceil(MAX_SHRINK_FACTOR) })
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct RoundSizes {
+    /// The largest round of the current day.
+    current_day: u32,
+    /// The largest discounted round of all earlier days.
+    earlier_days: u32,
+}
+
+impl RoundSizes {
+    pub(super) fn get_recent_size(&self) -> u32 {
+        self.current_day.max(self.earlier_days)
+    }
+
+    pub(super) fn record_round(&mut self, upload_count: u32) {
+        self.current_day = self.current_day.max(upload_count);
+    }
+
+    pub(super) fn start_day(&mut self) {
+        let discounted = self.earlier_days - self.earlier_days / DAILY_DECAY_DIVISOR;
+        *self = Self { current_day: 0, earlier_days: discounted.max(self.current_day) };
+    }
+}

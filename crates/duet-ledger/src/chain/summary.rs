@@ -1,0 +1,106 @@
+//! The part of a chain's state that each header hashes.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
+
+use super::round_size::{RoundSizes, compute_min_round_size};
+use crate::{Batch, EPOCHS_PER_HOUR, Rules};
+
+/// It commits to the rest of the state, which is too large to hash for each block.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Summary {
+    pub(super) rules: Rules,
+    pub(super) counters: Counters,
+    pub(super) extension: Extension,
+}
+
+/// The whole summary under [`Rules::V1`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Counters {
+    pub(super) epoch: u64,
+    pub(super) open_round: Round,
+    pub(super) open_upload_count: u32,
+    pub(super) next_version: Version,
+    pub(super) record_hash: Digest,
+    /// The running hash of the batches of each unpublished round.
+    pub(super) round_hashes: BTreeMap<Round, Digest>,
+    /// The running hash of the submitted segments of each open epoch.
+    pub(super) epoch_hashes: BTreeMap<u64, Digest>,
+}
+
+/// What [`Rules::V2`] adds. Under earlier rules it keeps its default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct Extension {
+    /// The round after the last one that took an upload under [`Rules::V1`] and was unpublished at the upgrade.
+    pub(super) legacy_end: Round,
+    pub(super) round_sizes: RoundSizes,
+    /// The running hash of the hour marks.
+    pub(super) hour_hash: Digest,
+}
+
+/// The first version that was published in one hour of the ledger's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HourMark {
+    pub(super) hour: u64,
+    pub(super) version: Version,
+}
+
+impl Default for Summary {
+    /// Every chain starts under the first rules, so that the oldest logs replay.
+    fn default() -> Self {
+        Counters::default().into()
+    }
+}
+
+impl From<Counters> for Summary {
+    fn from(counters: Counters) -> Self {
+        Self { rules: Rules::V1, counters, extension: Extension::default() }
+    }
+}
+
+impl Summary {
+    pub(super) fn compute_hash(&self) -> Digest {
+        // A forged extension must change the hash under the first rules too.
+        if self.rules == Rules::V1 && self.extension == Extension::default() {
+            return hash_value(Domain::LedgerState, &self.counters);
+        }
+        hash_value(Domain::VersionedLedgerState, self)
+    }
+
+    pub(super) fn get_min_round_size(&self, parameters: &Parameters) -> u32 {
+        compute_min_round_size(parameters, self.extension.round_sizes.get_recent_size())
+    }
+
+    pub(super) fn clamp_round_size(&self, parameters: &Parameters, round_size: u32) -> u32 {
+        round_size.clamp(self.get_min_round_size(parameters), parameters.max_round_size)
+    }
+}
+
+impl Counters {
+    pub(super) fn get_hour(&self) -> u64 {
+        self.epoch / EPOCHS_PER_HOUR
+    }
+
+    /// Returns the oldest round whose list the chain holds.
+    pub(super) fn get_oldest_listed_round(&self, max_staleness: u32) -> Round {
+        Round(self.get_oldest_unpublished_round().0.saturating_sub(max_staleness.into()))
+    }
+
+    pub(super) fn get_oldest_unpublished_round(&self) -> Round {
+        self.next_version.get_source_round().unwrap_or_default()
+    }
+}
+
+pub(super) fn extend_round_hash(hash: Digest, batch: &Batch) -> Digest {
+    hash_value(Domain::LedgerRound, &(hash, batch))
+}
+
+pub(super) fn extend_epoch_hash(hash: Digest, segment_hash: &Digest) -> Digest {
+    hash_value(Domain::LedgerEpoch, &(hash, segment_hash))
+}
+
+pub(super) fn extend_hour_hash(hash: Digest, mark: &HourMark) -> Digest {
+    hash_value(Domain::LedgerHour, &(hash, mark))
+}

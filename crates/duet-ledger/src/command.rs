@@ -1,0 +1,91 @@
+//! The commands of a ledger, and the messages that carry a block between the operators.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{BlockHeader, CosignedHeader, SealingKeyId, Signature, Signed, SignedVersion};
+
+use crate::{BlockBody, Checkpoint};
+
+/// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Leader: makes this the pending block, unless there is one.
+    Propose(BlockBody),
+    /// Helper: applies the leader's pending block.
+    Append(Box<Proposal>),
+    /// Leader: applies the pending block, given its header with both signatures.
+    Commit(Box<CosignedHeader>),
+    /// Replaces the chain with a longer one from the other operator, and drops the pending block.
+    Adopt(Box<Checkpoint>),
+    /// Changes the operator's settings.
+    Configure(Change),
+    /// Adds records from the other operator that an adopted checkpoint omitted.
+    Backfill(Vec<Arc<SignedVersion>>),
+}
+
+/// A block that the leader has committed and signed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The entries.
+    pub body: BlockBody,
+    /// The header that the leader computed.
+    pub header: Signed<BlockHeader>,
+}
+
+/// The helper's answer to a [`Proposal`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum CosignReply {
+    /// The helper has committed the block.
+    Signed(Signature),
+    /// The helper lacks earlier blocks and must adopt the leader's checkpoint.
+    HelperIsBehind,
+    /// The helper has a co-signed block that the leader lacks. The leader must adopt the helper's checkpoint.
+    LeaderIsBehind,
+}
+
+/// An administrator's change to [`Settings`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    /// Stops or resumes taking uploads and sealing rounds.
+    SetPaused(bool),
+    /// Advertises another HPKE key. Uploads that are sealed to earlier keys stay valid.
+    RotateSealingKey(SealingKeyId),
+    /// Starts or stops moving all work and data off a worker.
+    SetDraining {
+        /// The worker's advertised address.
+        address: String,
+        /// Whether the worker is drained.
+        is_draining: bool,
+    },
+}
+
+/// The settings that an administrator changes at run time. The other operator does not sign them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    /// Whether uploads are refused and rounds stay open.
+    pub is_paused: bool,
+    /// The HPKE key that phones seal to.
+    pub sealing_key_id: SealingKeyId,
+    /// The addresses of the workers that are being drained.
+    pub draining_addresses: BTreeSet<String>,
+}
+
+impl Proposal {
+    /// Returns the header with both signatures, without checking `helper_signature`.
+    pub fn attach_signature(&self, helper_signature: Signature) -> CosignedHeader {
+        CosignedHeader { header: self.header.value.clone(), leader_signature: self.header.signature, helper_signature }
+    }
+}
+
+impl Settings {
+    pub(crate) fn apply_change(&mut self, change: Change) {
+        match change {
+            Change::SetPaused(is_paused) => self.is_paused = is_paused,
+            Change::RotateSealingKey(id) => self.sealing_key_id = id,
+            Change::SetDraining { address, is_draining: true } => _ = self.draining_addresses.insert(address),
+            Change::SetDraining { address, is_draining: false } => _ = self.draining_addresses.remove(&address),
+        }
+    }
+}

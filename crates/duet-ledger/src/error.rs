@@ -1,0 +1,45 @@
+//! Why a command had no effect.
+
+use std::time::Duration;
+
+use duet_protocol::{Party, Version};
+
+use crate::{EPOCH_DURATION, Rules};
+
+/// Why a command had no effect. After [`LedgerError::Diverged`] the replica must stop.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum LedgerError {
+    #[error(
+        "the stored ledger does not reproduce what was signed, at height {height}: {cause}. Start this coordinator \
+         with the release, the deployment and the keys that wrote its data directory"
+    )]
+    Diverged { height: u64, cause: Box<LedgerError> },
+    #[error("the command is not for the {0:?}")]
+    WrongParty(Party),
+    #[error("block {0} still awaits the helper's signature")]
+    BlockPending(u64),
+    #[error("no block awaits the helper's signature")]
+    NoBlockPending,
+    #[error("the block or checkpoint has height {actual}, expected more than {current}")]
+    Stale { current: u64, actual: u64 },
+    #[error("the signed header of block {actual} differs from the computed header of block {expected}")]
+    HeaderMismatch { expected: u64, actual: u64 },
+    #[error("the checkpoint's {0} is not what the operators signed")]
+    Checkpoint(&'static str),
+    #[error("version {0} is not published")]
+    UnknownVersion(Version),
+    #[error("block {height} has the rules {rules:?}, expected {:?}", Rules::LATEST)]
+    OutdatedRules { height: u64, rules: Rules },
+    #[error("block {height} ends an epoch after {duration:?} on the helper's clock, expected {EPOCH_DURATION:?}")]
+    EarlyEpoch { height: u64, duration: Duration },
+    #[error(transparent)]
+    Protocol(#[from] duet_protocol::Error),
+}
+
+impl LedgerError {
+    /// Returns whether a valid command fails in this way when another one was committed before it.
+    pub(crate) fn is_superseded(&self) -> bool {
+        matches!(self, Self::BlockPending(_) | Self::Stale { .. })
+    }
+}

@@ -1,0 +1,77 @@
+//! The stored formats of log entries and snapshots. Each holds its checkpoints in the same format.
+//!
+//! A value starts with [`VERSION_MARKER`] and its format version. Format 1 has neither, and starts with a lower byte.
+
+pub(crate) mod v1;
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::BlockHeader;
+
+use crate::{BlockBody, Checkpoint, Command, Settings};
+
+const VERSION_MARKER: u8 = 0xff;
+const FORMAT_VERSION: u8 = 2;
+
+/// A command in the Raft log, in the format of any release.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LogEntry(pub(crate) Stored<v1::Command, Command>);
+
+/// The serializable form of a [`Ledger`](crate::Ledger), in the format of any release.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, Snapshot>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Snapshot {
+    pub(crate) checkpoint: Checkpoint,
+    /// The leader's pending block, and the header that it signed. Format 1 did not store the header.
+    pub(crate) pending: Option<(BlockBody, Option<BlockHeader>)>,
+    pub(crate) settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Stored<Format1, Format2> {
+    Format1(Format1),
+    Format2(Format2),
+}
+
+impl From<Command> for LogEntry {
+    fn from(command: Command) -> Self {
+        Self(Stored::Format2(command))
+    }
+}
+
+impl LedgerSnapshot {
+    pub(crate) fn into_current(self) -> Snapshot {
+        match self.0 {
+            Stored::Format1(snapshot) => snapshot.into(),
+            Stored::Format2(snapshot) => snapshot,
+        }
+    }
+}
+
+impl<Format1: BorshSerialize, Format2: BorshSerialize> BorshSerialize for Stored<Format1, Format2> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Format1(value) => value.serialize(writer),
+            Self::Format2(value) => (VERSION_MARKER, FORMAT_VERSION, value).serialize(writer),
+        }
+    }
+}
+
+impl<Format1: BorshDeserialize, Format2: BorshDeserialize> BorshDeserialize for Stored<Format1, Format2> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_byte = u8::deserialize_reader(reader)?;
+        if first_byte != VERSION_MARKER {
+            return Format1::deserialize_reader(&mut [first_byte].chain(reader)).map(Self::Format1);
+        }
+        match u8::deserialize_reader(reader)? {
+            FORMAT_VERSION => Format2::deserialize_reader(reader).map(Self::Format2),
+            version => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the ledger's format version is {version}, expected 1 to {FORMAT_VERSION}"),
+            )),
+        }
+    }
+}

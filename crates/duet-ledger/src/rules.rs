@@ -1,0 +1,27 @@
+//! The versions of the rules that decide what a block does.
+//!
+//! Released rules never change, because stored logs are executed again at every start. To change execution:
+//!
+//! 1. Add a variant to [`Rules`], make it [`Rules::LATEST`], and run the new code only from that variant on.
+//! 2. Derive any new state in `Execution::upgrade_rules`, and hash it only under the new rules.
+//! 3. If a stored type changes, keep its old layout in `format/`, and raise the format version there.
+//! 4. Add a recording to `tests/recordings/`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A version of the execution rules. A chain never returns to earlier rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum Rules {
+    /// The rules of releases 0.1.0 to 0.2.2.
+    V1 = 1,
+    /// Adds serving shards, the hour marks and a minimum round size that follows the recent rounds. A listed upload
+    /// keeps its verdict when a later submission of it fails the sparsity check.
+    #[default]
+    V2 = 2,
+}
+
+impl Rules {
+    /// The rules of new blocks.
+    pub const LATEST: Self = Self::V2;
+}

@@ -1,0 +1,258 @@
+//! The logs and snapshots of every release replay with the same hashes, and a replica that computes others stops.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::{
+    BlockBody, Change, CheckedUpload, Command, Ledger, LedgerError, LogEntry, Policy, ProposalGuard, Rules, Verdict,
+};
+use duet_protocol::{CosignedHeader, Deployment, Parameters, Party, Round, Version};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+
+use crate::fixture::{Keys, LedgerPair, PARTIES, create_manifest, create_upload};
+use crate::reference::generate_body;
+
+/// See `tests/recordings/README.md`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Recording {
+    /// The header of the leader's pending block, which commits to all earlier ones.
+    last_header: CosignedHeader,
+    logs: [Log; 2],
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Log {
+    /// Each entry, and whether it succeeded.
+    entries: Vec<(Vec<u8>, bool)>,
+    /// Each snapshot, with the number of entries before it.
+    snapshots: Vec<(u32, Vec<u8>)>,
+}
+
+fn get_recording_path(rules: Rules) -> String {
+    format!("{}/tests/recordings/rules-{}.bin", env!("CARGO_MANIFEST_DIR"), rules as u8)
+}
+
+fn read_recording(rules: Rules) -> Recording {
+    borsh::from_slice(&std::fs::read(get_recording_path(rules)).unwrap()).unwrap()
+}
+
+fn list_recordings() -> impl Iterator<Item = Recording> {
+    (1..=Rules::LATEST as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()))
+}
+
+/// Returns parameters that do not depend on today's defaults.
+pub fn read_recorded_parameters() -> Parameters {
+    let deployment: Deployment = serde_json::from_str(include_str!("../recordings/deployment.json")).unwrap();
+    deployment.get_parameters().clone()
+}
+
+fn create_empty_pair() -> LedgerPair {
+    LedgerPair::new(Keys::with_parameters(read_recorded_parameters()), Policy::new(4))
+}
+
+/// Applies `entries` as a replica does, which stops at a divergence. Returns whether each entry succeeded.
+fn replay_entries(ledger: &mut Ledger, entries: &[(Vec<u8>, bool)]) -> Result<Vec<bool>, LedgerError> {
+    let apply = |(bytes, _): &(Vec<u8>, bool)| match ledger.apply(borsh::from_slice::<LogEntry>(bytes).unwrap()) {
+        Err(error @ LedgerError::Diverged { .. }) => Err(error),
+        result => Ok(result.is_ok()),
+    };
+    entries.iter().map(apply).collect()
+}
+
+/// Replays both logs, and completes the pending block.
+fn replay_recording(recording: &Recording) -> LedgerPair {
+    let mut pair = create_empty_pair();
+    for (ledger, log) in [&mut pair.leader, &mut pair.helper].into_iter().zip(&recording.logs) {
+        let expected: Vec<bool> = log.entries.iter().map(|(_, has_succeeded)| *has_succeeded).collect();
+        assert_eq!(replay_entries(ledger, &log.entries).unwrap(), expected);
+    }
+    // The pending block keeps its rules through a snapshot in the latest format.
+    pair.leader = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+    pair.cosign_pending_block();
+    assert_eq!(pair.get_chain().get_head(), Some(&recording.last_header));
+    pair
+}
+
+#[test]
+fn recorded_logs_replay_with_the_same_hashes_and_continue_under_the_latest_rules() {
+    for recording in list_recordings() {
+        let mut pair = replay_recording(&recording);
+        pair.advance_epoch();
+        assert_eq!(pair.helper.get_chain().get_rules(), Rules::LATEST);
+        pair.get_chain().get_checkpoint().verify(&pair.keys.deployment).unwrap();
+    }
+}
+
+#[test]
+fn recorded_snapshots_lead_to_the_same_state_as_the_logs() {
+    let pair = create_empty_pair();
+    for (party, log) in list_recordings().flat_map(|recording| PARTIES.into_iter().zip(recording.logs)) {
+        let mut expected = pair.keys.create_ledger(party, &pair.policy);
+        replay_entries(&mut expected, &log.entries).unwrap();
+        assert!(!log.snapshots.is_empty());
+        for (entry_count, snapshot) in &log.snapshots {
+            let mut ledger = pair.keys.create_ledger(party, &pair.policy);
+            ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap()).unwrap();
+            replay_entries(&mut ledger, &log.entries[*entry_count as usize..]).unwrap();
+            assert_eq!(ledger.get_chain().get_head(), expected.get_chain().get_head());
+            assert_eq!(
+                ledger.get_pending().map(|pending| &pending.0),
+                expected.get_pending().map(|pending| &pending.0)
+            );
+            assert_eq!(ledger.get_settings(), expected.get_settings());
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_executes_blocks_differently_stops() {
+    // Other parameters stand for changed rules. They also change the deployment ID, as a foreign directory does.
+    let keys = Keys::with_parameters(Parameters { max_staleness: 1, ..read_recorded_parameters() });
+    for (party, log) in list_recordings().flat_map(|recording| PARTIES.into_iter().zip(recording.logs)) {
+        let mut ledger = keys.create_ledger(party, &Policy::new(4));
+        assert!(replay_entries(&mut ledger, &log.entries).is_err(), "{party:?}");
+        assert_eq!(ledger.get_chain().get_height(), 0);
+        for (_, snapshot) in &log.snapshots {
+            let result = ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap());
+            assert!(matches!(result, Err(LedgerError::Diverged { .. })), "{party:?}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn a_signed_block_that_replays_with_another_header_stops_both_operators() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let (body, altered_body) = (pair.create_body(), BlockBody { advances_epoch: true, ..pair.create_body() });
+    let mut replayed = pair.clone();
+    pair.leader.apply(Command::Propose(body)).unwrap();
+    let mut proposal = pair.leader.get_pending().unwrap().0.clone();
+    let mut snapshot = borsh::to_vec(&pair.leader.take_snapshot()).unwrap();
+    pair.cosign_pending_block();
+
+    let body_bytes = borsh::to_vec(&proposal.body).unwrap();
+    let offset = snapshot.windows(body_bytes.len()).rposition(|window| window == body_bytes).unwrap();
+    snapshot[offset..][..body_bytes.len()].copy_from_slice(&borsh::to_vec(&altered_body).unwrap());
+    proposal.body = altered_body.clone();
+    replayed.leader.apply(Command::Propose(altered_body)).unwrap();
+    let results = [
+        replayed.leader.apply(Command::Commit(Box::new(pair.get_chain().get_head().unwrap().clone()))),
+        replayed.helper.apply(Command::Append(Box::new(proposal))),
+        replayed.leader.restore_snapshot(borsh::from_slice(&snapshot).unwrap()),
+    ];
+    for result in results {
+        let error = result.unwrap_err();
+        assert!(matches!(error, LedgerError::Diverged { .. }) && error.to_string().contains("block 2"), "{error}");
+    }
+}
+
+#[test]
+fn a_validated_command_that_another_got_ahead_of_stops_nothing() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let propose = Command::Propose(pair.create_body());
+    pair.leader.apply(propose.clone()).unwrap();
+    assert!(matches!(pair.leader.apply(propose), Err(LedgerError::BlockPending(2))));
+    let append = Command::Append(Box::new(pair.leader.get_pending().unwrap().0.clone()));
+    pair.cosign_pending_block();
+    let commit = Command::Commit(Box::new(pair.get_chain().get_head().unwrap().clone()));
+    let adopt = Command::Adopt(Box::new(pair.get_chain().export_checkpoint()));
+    pair.advance_epoch();
+    for result in [pair.helper.apply(append), pair.leader.apply(commit), pair.leader.apply(adopt)] {
+        assert!(matches!(result, Err(LedgerError::Stale { current: 3, actual: 2 })), "{result:?}");
+    }
+}
+
+#[test]
+fn a_later_format_is_refused_by_its_version() {
+    let mut bytes = borsh::to_vec(&LogEntry::from(Command::Configure(Change::SetPaused(true)))).unwrap();
+    bytes[1] += 1;
+    let error = borsh::from_slice::<LogEntry>(&bytes).unwrap_err();
+    assert_eq!(error.to_string(), "the ledger's format version is 3, expected 1 to 2");
+}
+
+#[test]
+fn both_operators_know_which_rounds_hold_legacy_uploads() {
+    let list_rounds = |ledger: &Ledger| -> Vec<u64> {
+        (0..30).filter(|round| ledger.get_chain().holds_legacy_uploads(Round(*round))).collect()
+    };
+    // The recording ends with the sealed round 16, and one upload in round 17 from the pending block.
+    let mut pair = replay_recording(&read_recording(Rules::V1));
+    assert_eq!(list_rounds(&pair.leader), [16, 17]);
+    for expected in [&[17][..], &[], &[]] {
+        pair.advance_epoch();
+        pair.publish_version();
+        pair.fill_round();
+        let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+        adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+        let restored = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+        for ledger in [&pair.leader, &pair.helper, &adopter, &restored] {
+            assert_eq!(list_rounds(ledger), expected);
+        }
+    }
+}
+
+#[test]
+fn a_chain_never_returns_to_earlier_rules() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let uploads = [create_upload(0, 0), CheckedUpload { helper_share: [0; 8], ..create_upload(0, 0) }];
+    let body =
+        BlockBody { rules: Rules::V1, submissions: vec![pair.create_submission(&uploads)], ..pair.create_body() };
+    assert_eq!(pair.commit_block(body).verdicts, [[Verdict::Included(Round(0)); 2]]);
+    assert!(!pair.get_chain().holds_legacy_uploads(Round(0)));
+}
+
+#[test]
+fn the_helper_accepts_only_one_block_with_earlier_rules() {
+    let (mut pair, mut guard) = (create_empty_pair(), ProposalGuard::default());
+    for (rules, expected) in [(Rules::V1, true), (Rules::V1, false), (Rules::LATEST, true)] {
+        pair.leader.apply(Command::Propose(BlockBody { rules, ..pair.create_body() })).unwrap();
+        for _ in 0..2 {
+            let result = guard.check_proposal(Default::default(), &pair.leader.get_pending().unwrap().0);
+            assert_eq!(result.is_ok(), expected, "{result:?}");
+        }
+        pair.cosign_pending_block();
+    }
+}
+
+#[test]
+#[ignore = "writes a recording"]
+fn record_the_latest_rules() {
+    let (mut pair, mut logs) = (create_empty_pair(), [Log::default(), Log::default()]);
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let mut record = |party: Party, ledger: &mut Ledger, command: Command, takes_snapshot: bool| {
+        let log = &mut logs[party as usize];
+        log.entries.push((borsh::to_vec(&LogEntry::from(command.clone())).unwrap(), ledger.apply(command).is_ok()));
+        if takes_snapshot {
+            log.snapshots.push((log.entries.len() as u32, borsh::to_vec(&ledger.take_snapshot()).unwrap()));
+        }
+    };
+    let mut height = 0;
+    let last_header = loop {
+        height += 1;
+        let mut body = generate_body(&mut rng, &pair);
+        let shares = body.submissions.iter_mut().flat_map(|submission| &mut submission.leader_shares);
+        shares.for_each(|share| share[0] ^= u8::from(rng.random_bool(0.2)));
+        if let Some(mut manifest) = body.publication.clone().map(|publication| publication.manifest) {
+            manifest.serving_shards = if rng.random() { create_manifest(Version(height)).shards } else { Vec::new() };
+            body.publication = pair.keys.sign_publication(pair.get_chain(), manifest);
+        }
+        record(Party::Leader, &mut pair.leader, Command::Propose(body), height % 20 == 0);
+        let proposal = pair.leader.get_pending().unwrap().0.clone();
+        let helper_key = pair.keys.get_identity_key(Party::Helper);
+        let head = proposal.attach_signature(helper_key.sign(pair.keys.deployment.get_id(), &proposal.header.value));
+        if height == 40 {
+            break head;
+        }
+        record(Party::Leader, &mut pair.leader, Command::Commit(Box::new(head)), false);
+        let commands = match height {
+            15 => vec![
+                Command::Adopt(Box::new(pair.get_chain().export_checkpoint())),
+                Command::Append(Box::new(proposal)),
+                Command::Backfill(pair.get_chain().list_records(Version(0)..Version(2))),
+                Command::Configure(Change::SetDraining { address: "a".into(), is_draining: true }),
+            ],
+            _ => vec![Command::Append(Box::new(proposal))],
+        };
+        commands.into_iter().for_each(|command| record(Party::Helper, &mut pair.helper, command, height == 30));
+    };
+    std::fs::write(get_recording_path(Rules::LATEST), borsh::to_vec(&Recording { last_header, logs }).unwrap())
+        .unwrap();
+}
