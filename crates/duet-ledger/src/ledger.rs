@@ -79,8 +79,11 @@ impl Ledger {
 
     /// Returns the error that `command` would have now. A command must pass this check before it is logged.
     pub fn validate(&self, command: &Command) -> Result<(), LedgerError> {
-        self.check_party(command)?;
         match command {
+            Command::Propose(_) | Command::Commit(_) if self.party == Party::Helper => {
+                Err(LedgerError::WrongParty(self.party))
+            }
+            Command::Append(_) if self.party == Party::Leader => Err(LedgerError::WrongParty(self.party)),
             Command::Propose(_) => self.check_no_pending(),
             Command::Append(proposal) => {
                 let block = self.execute_proposal(proposal)?;
@@ -96,8 +99,11 @@ impl Ledger {
 
     /// Applies an entry that Raft has committed. An entry that fails changes nothing.
     pub fn apply(&mut self, entry: impl Into<LogEntry>) -> Result<(), LedgerError> {
-        let height = self.chain.get_height() + 1;
-        let (result, is_divergence) = match entry.into().0 {
+        let (entry, height) = (entry.into(), self.chain.get_height() + 1);
+        let (result, is_divergence) = match entry.0 {
+            _ if entry.get_author().is_some_and(|author| author != self.party) => {
+                (Err(LedgerError::WrongParty(self.party)), true)
+            }
             Stored::Format1(command) => self.apply_format_1(command),
             Stored::Format2(command) => (self.apply_command(command), true),
         };
@@ -130,7 +136,6 @@ impl Ledger {
     }
 
     fn apply_command(&mut self, command: Command) -> Result<(), LedgerError> {
-        self.check_party(&command)?;
         match command {
             Command::Propose(body) => {
                 self.check_no_pending()?;
@@ -172,7 +177,7 @@ impl Ledger {
             v1::Command::Append(body, header) => {
                 // A proposal was logged only once the chain had the block before it.
                 let skips_block = header.value.height > self.chain.get_height() + 1;
-                (Command::Append(Box::new(Proposal { body: body.into(), header })), skips_block)
+                (Command::Append(Box::new(Proposal { body: body.into(), header: *header })), skips_block)
             }
             v1::Command::Commit(signature) => {
                 let Some(pending) = &self.pending else { return (Err(LedgerError::NoBlockPending), false) };
@@ -183,8 +188,7 @@ impl Ledger {
             v1::Command::Adopt(checkpoint) => (Command::Adopt(Box::new((*checkpoint).into())), false),
             v1::Command::Configure(change) => (Command::Configure(change), true),
         };
-        let is_for_other_party = self.check_party(&command).is_err();
-        (self.apply_command(command), is_divergence || is_for_other_party)
+        (self.apply_command(command), is_divergence)
     }
 
     fn sign_block(&self, chain: &Chain, body: BlockBody) -> Arc<(Proposal, Block)> {
@@ -213,15 +217,6 @@ impl Ledger {
     fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), LedgerError> {
         self.check_height(checkpoint.get_height())?;
         checkpoint.verify(self.chain.get_deployment())
-    }
-
-    fn check_party(&self, command: &Command) -> Result<(), LedgerError> {
-        match (self.party, command) {
-            (Party::Leader, Command::Append(_)) | (Party::Helper, Command::Propose(_) | Command::Commit(_)) => {
-                Err(LedgerError::WrongParty(self.party))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn check_no_pending(&self) -> Result<(), LedgerError> {

@@ -7,7 +7,7 @@ pub(crate) mod v1;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::BlockHeader;
+use duet_protocol::{BlockHeader, Party};
 
 use crate::{BlockBody, Checkpoint, Command, Settings};
 
@@ -34,6 +34,27 @@ pub(crate) struct Snapshot {
 pub(crate) enum Stored<Format1, Format2> {
     Format1(Format1),
     Format2(Format2),
+}
+
+impl LogEntry {
+    /// Returns the only party whose log can hold this entry.
+    pub fn get_author(&self) -> Option<Party> {
+        match &self.0 {
+            Stored::Format1(v1::Command::Propose(_) | v1::Command::Commit(_))
+            | Stored::Format2(Command::Propose(_) | Command::Commit(_)) => Some(Party::Leader),
+            Stored::Format1(v1::Command::Append(..)) | Stored::Format2(Command::Append(_)) => Some(Party::Helper),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the entry leaves a co-signed block in the chain if it succeeds.
+    pub fn has_cosigned_block(&self) -> bool {
+        !matches!(
+            self.0,
+            Stored::Format1(v1::Command::Propose(_) | v1::Command::Configure(_))
+                | Stored::Format2(Command::Propose(_) | Command::Configure(_))
+        )
+    }
 }
 
 impl From<Command> for LogEntry {

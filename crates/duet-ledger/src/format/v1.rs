@@ -12,7 +12,7 @@ use crate::{Attestation, Batch, Change, Manifest, Publication, Rules, Settings, 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
     Propose(BlockBody),
-    Append(BlockBody, Signed<BlockHeader>),
+    Append(BlockBody, Box<Signed<BlockHeader>>),
     Commit(Signature),
     Adopt(Box<Checkpoint>),
     Configure(Change),

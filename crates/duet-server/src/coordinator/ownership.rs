@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_consensus::{StateMachine, StoredState, is_initialized, read_stored_state};
-use duet_ledger::{Command, Ledger, Policy};
+use duet_ledger::{Ledger, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 
 use super::ReplicatedLedger;
@@ -36,11 +36,11 @@ pub fn bind_coordinator_directory(
 fn verify_ledger(stored: StoredState<ReplicatedLedger>, mut ledger: ReplicatedLedger, party: Party) -> Result<()> {
     let StoredState { compacted_commands, snapshot, commands } = stored;
     let all_commands = || compacted_commands.iter().chain(&commands);
-    if let Some(author) = all_commands().filter_map(get_author).find(|author| *author != party) {
+    if let Some(author) = all_commands().filter_map(LogEntry::get_author).find(|author| *author != party) {
         anyhow::bail!("it holds the ledger of a {}", format!("{author:?}").to_lowercase());
     }
-    let has_author = all_commands().any(|command| get_author(command).is_some());
-    let has_signatures = all_commands().any(|command| !matches!(command, Command::Propose(_) | Command::Configure(_)));
+    let has_author = all_commands().any(|command| command.get_author().is_some());
+    let has_signatures = all_commands().any(LogEntry::has_cosigned_block);
 
     if let Some(snapshot) = snapshot {
         ledger.restore_snapshot(snapshot).context(FOREIGN_LEDGER)?;
@@ -57,12 +57,3 @@ fn verify_ledger(stored: StoredState<ReplicatedLedger>, mut ledger: ReplicatedLe
 
 /// A signature covers the deployment ID but does not reveal it, so the other deployment cannot be named.
 const FOREIGN_LEDGER: &str = "its ledger was signed for another deployment";
-
-/// Returns the only party whose log can hold `command`.
-fn get_author(command: &Command) -> Option<Party> {
-    match command {
-        Command::Propose(_) | Command::Commit(_) => Some(Party::Leader),
-        Command::Append(_) => Some(Party::Helper),
-        Command::Adopt(_) | Command::Configure(_) => None,
-    }
-}
