@@ -78,6 +78,10 @@ impl Layout {
     /// Refuses a record with a missing field or an unquoted separator, either of which shifts the later columns.
     pub fn check_record(&self, record: &Record) -> Result<(), String> {
         let Some(reference) = &self.reference else { return Ok(()) };
+        // Without a header, no earlier line can show that stray quotes have joined the first lines.
+        if record.line == reference.line && record.fields.as_slice().contains('\n') {
+            return Err("a quoted field spans several lines; remove a stray quote, or confirm with --columns".into());
+        }
         let (count, expected) = (record.count_used_fields(), reference.count_used_fields());
         if count <= reference.fields.len() && expected <= record.fields.len() {
             return Ok(());

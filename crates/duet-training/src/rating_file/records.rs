@@ -27,6 +27,13 @@ pub(super) struct Record {
     pub fields: StringRecord,
 }
 
+/// The text that a record was parsed from.
+struct Source<'a> {
+    text: &'a str,
+    /// Whether a field with a line break lacks its closing quote, which the parser tolerates.
+    is_malformed: bool,
+}
+
 impl Table {
     /// Chooses the delimiter that splits the most leading lines into three or more fields, one of them a number. If
     /// there is none, the table is invalid, and the delimiter that splits the most lines gives the right error.
@@ -47,7 +54,7 @@ impl Table {
     /// Returns the records, and an error for one in which a stray quote has joined several lines.
     pub fn split_records(&self) -> impl Iterator<Item = Result<Record, ParseError>> {
         split_text(&self.text, self.delimiter).map(|(record, source)| {
-            if !source.contains('\n') || !self.has_stray_quote(&record, source) {
+            if !source.is_malformed && !self.has_joined_records(&record, source.text) {
                 return Ok(record);
             }
             let reason = "a quote opens a field and is not closed on this line, which would hide the next lines; \
@@ -56,13 +63,11 @@ impl Table {
         })
     }
 
-    /// The parser accepts a quote that is never closed, and takes a second stray quote for the end of the first. In that
-    /// case two or more of the lines are whole records by themselves.
-    fn has_stray_quote(&self, record: &Record, source: &str) -> bool {
-        let unquoted = source.replace('"', "");
+    /// Two stray quotes can form a valid field. Two or more of its lines are then whole records by themselves.
+    fn has_joined_records(&self, record: &Record, source: &str) -> bool {
         let is_whole = |line: &Record| line.fields.len() == record.fields.len() && line.has_number();
-        source.matches('"').count() % 2 == 1
-            || split_text(&unquoted, self.delimiter).filter(|(line, _)| is_whole(line)).count() > 1
+        source.contains('\n')
+            && split_text(&source.replace('"', ""), self.delimiter).filter(|(line, _)| is_whole(line)).count() > 1
     }
 }
 
@@ -89,7 +94,7 @@ impl Record {
 }
 
 /// Returns each record with its source text.
-fn split_text(text: &str, delimiter: u8) -> impl Iterator<Item = (Record, &str)> {
+fn split_text(text: &str, delimiter: u8) -> impl Iterator<Item = (Record, Source<'_>)> {
     // Data sets that are separated by tab or `::` do not quote, and their titles may hold stray quotes. Spreadsheets do.
     let mut leading_fields = text.lines().take(SAMPLE_RECORD_COUNT).flat_map(|line| line.split(char::from(delimiter)));
     let is_quoted = |field: &str| field.len() > 1 && field.starts_with('"') && field.ends_with('"');
@@ -104,10 +109,15 @@ fn split_text(text: &str, delimiter: u8) -> impl Iterator<Item = (Record, &str)>
         reader.read_record(&mut raw_fields).ok()?.then_some(())?;
         let source = &text[start.byte() as usize..reader.position().byte() as usize];
         let blank_line_count = source.len() - source.trim_start_matches('\n').len();
+        let is_malformed = (raw_fields.iter().filter(|field| field.contains('\n')))
+            .any(|field| !source.contains(&format!("\"{}\"", field.replace('"', "\"\""))));
         // A run of spaces is one delimiter.
         let mut fields = StringRecord::with_capacity(source.len(), raw_fields.len());
         fields.extend(raw_fields.iter().map(str::trim).filter(|field| delimiter != b' ' || !field.is_empty()));
-        Some((Record { line: start.line() as usize + blank_line_count, fields }, source.trim_matches('\n')))
+        Some((
+            Record { line: start.line() as usize + blank_line_count, fields },
+            Source { text: source.trim_matches('\n'), is_malformed },
+        ))
     });
     records.filter(|(record, _)| !record.fields.as_slice().is_empty())
 }

@@ -119,6 +119,7 @@ fn errors_name_the_file_and_the_line() {
         ),
         ("%%MatrixMarket matrix coordinate real symmetric\n2 2 1\n2 1 5\n", false, "line 1: expected a Matrix Market"),
         ("My ratings,,\na,7,4\n", false, "line 1: found one field"),
+        ("a,7,4,\"x\na,\"8,2,y\n", false, "line 1: a quote opens a field"),
         ("", false, "ratings.csv has no ratings"),
     ] {
         let error =
@@ -144,6 +145,7 @@ fn an_ambiguous_file_is_refused_until_the_named_option_settles_it() {
         ("a;7;1,234\n", "line 1:", set_separator(DecimalSeparator::Comma), "a/7=1.234"),
         ("a,7,1700000100,4\n", "line 1:", select_columns("1,2,4"), "a/7=4"),
         ("user,track,rating\na,7,4,5\n", "line 2:", select_columns("1,2,3"), "a/7=4"),
+        ("a,7,4,\"x\na\",8,2,y\n", "line 1:", select_columns("1,2,3"), "a/7=4"),
         ("a,7,4,99\nb,8,2\n", "line 2:", select_columns("1,2,3"), "a/7=4 b/8=2"),
         ("user,artist,track,plays,x\na,b,t,1,7\na,c,t,2,8\n", "line 3:", select_columns("1,5,4"), "a/7=1 a/8=2"),
         ("0,a,7,1\n1,a,8,2\n2,b,7,3\n3,b,8,4\n", "every line", select_columns("2,3,4"), "a/7=1 a/8=2 b/7=3 b/8=4"),

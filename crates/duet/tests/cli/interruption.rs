@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::Stdio;
 
+use duet_local::{LocalCluster, LocalOptions, NodeId, NodeRole};
+use duet_protocol::{Parameters, Party};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -43,6 +45,27 @@ async fn closed_pipes_change_neither_the_result_nor_the_exit_code() {
         assert!(directory.path().join(expected_file).exists(), "{arguments}");
         assert_eq!(count_entries(&directory.path().join("tmp")), 0, "{arguments}");
     }
+}
+
+#[tokio::test]
+async fn a_node_keeps_running_when_its_log_is_a_closed_pipe() {
+    let directory = TempDir::new().unwrap();
+    let mut options = LocalOptions::new(PROGRAM, directory.path(), Parameters::new(100, 1, 16));
+    options.coordinators_per_operator = 1;
+    let cluster = LocalCluster::create(options).unwrap();
+    let node = cluster.get_node(NodeId { party: Party::Leader, role: NodeRole::Coordinator, index: 0 }).unwrap();
+    let (address, monitor) = (node.rpc.listen, node.monitor);
+    let arguments = format!(
+        "coordinator --config leader/duet.toml --listen {address} --address {address} --monitor-listen {monitor}"
+    );
+    let mut command = build_command(directory.path(), &arguments);
+    let mut child = command.arg("--data-dir").arg(&node.data_directory).stderr(create_closed_pipe()).spawn().unwrap();
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    wait_until("the coordinator is the primary", async || {
+        assert_eq!(child.try_wait().unwrap(), None);
+        admin.get_status().await.is_ok_and(|status| status.ledger.is_some())
+    })
+    .await;
 }
 
 #[tokio::test]
