@@ -6,20 +6,22 @@ use std::{
     sync::{Arc, atomic::AtomicUsize},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use openraft::{
     Config, SnapshotPolicy,
     async_runtime::WatchReceiver,
-    raft::{AppendEntriesRequest, VoteRequest},
+    raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest},
 };
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use crate::{
     application::Application,
-    network::{AppendEntries, AppendReply, BULK_TIMEOUT, Network, RequestVote, SnapshotChunk, VoteReply},
+    network::{
+        AppendEntries, AppendReply, BULK_TIMEOUT, Network, RequestVote, SnapshotChunk, TransferLeadership, VoteReply,
+    },
     storage::{Applier, Snapshot, Store},
-    types::{Encoded, LogId, Metrics, NO_NODE, Raft, Vote},
+    types::{Encoded, LogId, Metrics, NO_NODE, NodeId, Raft, Vote},
 };
 
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 100;
@@ -32,6 +34,8 @@ pub(crate) struct Member {
     pub(crate) store: Store,
     /// The member votes for no older log, not even its own. It is cleared once the member's log is as new.
     log_floor: Mutex<Option<LogId>>,
+    /// The term that this member has given up. openraft may never learn of the successor, if the disk hangs.
+    pub(crate) resigned_term: Mutex<Option<u64>>,
     /// The bytes applied since the last snapshot.
     pub(crate) uncompacted_bytes: Arc<AtomicUsize>,
     incoming_snapshot: Mutex<Vec<u8>>,
@@ -74,7 +78,15 @@ impl Member {
             raft.trigger().elect(false).await?;
         }
         let (log_floor, incoming_snapshot) = (Mutex::new(log_floor), Mutex::default());
-        Ok(Self { raft, store, log_floor, uncompacted_bytes, incoming_snapshot, applier_dropped })
+        Ok(Self {
+            raft,
+            store,
+            log_floor,
+            resigned_term: Mutex::default(),
+            uncompacted_bytes,
+            incoming_snapshot,
+            applier_dropped,
+        })
     }
 
     /// Stops openraft. When this returns, the application no longer changes.
@@ -122,15 +134,37 @@ impl Member {
     }
 
     pub(crate) async fn handle_vote(&self, request: RequestVote) -> Result<VoteReply> {
-        let RequestVote { is_pre_vote, vote: Encoded(vote), last_log_id: Encoded(last_log_id), .. } = request;
+        let RequestVote { is_pre_vote, vote: Encoded(vote), last_log_id: Encoded(last_log_id), transfer_from, .. } =
+            request;
         ensure!(last_log_id >= self.get_log_floor(), "the candidate's log is older than one that a peer has reported");
-        let request = VoteRequest::new(vote, last_log_id);
+        let request = VoteRequest { vote, last_log_id, leadership_transfer_from: transfer_from.0 };
         let response = if is_pre_vote { self.raft.pre_vote(request).await? } else { self.raft.vote(request).await? };
         Ok(VoteReply {
             is_granted: response.vote_granted,
             vote: Encoded(response.vote),
             last_log_id: Encoded(response.last_log_id),
         })
+    }
+
+    /// Gives up `term`, and asks the voter at `address_index` to campaign, or else the voter with the longest log.
+    pub(crate) async fn transfer_leadership(&self, term: u64, address_index: Option<usize>) -> Result<()> {
+        let metrics = self.get_metrics();
+        let membership = metrics.membership_config.membership();
+        let is_candidate = |id: &NodeId| {
+            *id != metrics.id && address_index.is_none_or(|index| membership.get_node(id) == Some(&index))
+        };
+        let get_matched = |id: &NodeId| metrics.replication.as_ref().and_then(|replication| *replication.get(id)?);
+        let successor = membership.voter_ids().filter(is_candidate).max_by_key(get_matched);
+        let successor = successor.context("no such voter can succeed the primary")?;
+        *self.resigned_term.lock() = Some(term);
+        Ok(self.raft.trigger().transfer_leader(successor).await?)
+    }
+
+    pub(crate) async fn handle_transfer(&self, request: TransferLeadership) -> Result<()> {
+        // openraft would campaign although the monitor has disabled elections.
+        ensure!(self.get_log_floor().is_none(), "this member's log is older than one that a peer has reported");
+        let request = TransferLeaderRequest::new(request.vote.0, request.successor, request.last_log_id.0);
+        Ok(self.raft.handle_transfer_leader(request).await??)
     }
 
     /// Collects chunks in order. If two transfers interleave, the checksum fails and the sender starts again.

@@ -64,7 +64,12 @@ impl Monitor<'_> {
         metrics.state == ServerState::Leader
             && metrics.last_applied.is_some_and(|log_id| log_id.leader_id.term == metrics.current_term)
             && has_quorum
+            && !self.has_resigned(metrics)
             && voter_counts.min() >= Some(get_majority(member_count))
+    }
+
+    fn has_resigned(&self, metrics: &Metrics) -> bool {
+        *self.member.resigned_term.lock() == Some(metrics.current_term)
     }
 
     /// Each switch is set only when it changes, because setting it publishes metrics and so wakes the monitor.
@@ -80,7 +85,8 @@ impl Monitor<'_> {
         let time_without_quorum = (metrics.last_quorum_acked.map(|time| time.elapsed()))
             .or(self.elected_at.map(|time| time.elapsed()))
             .unwrap_or_default();
-        let sends_heartbeats = (time_without_quorum.as_millis() / u128::from(SILENCE_PERIOD_MS)).is_multiple_of(2);
+        let sends_heartbeats = !self.has_resigned(metrics)
+            && (time_without_quorum.as_millis() / u128::from(SILENCE_PERIOD_MS)).is_multiple_of(2);
         if switches.is_heartbeat_enabled() != sends_heartbeats {
             switches.heartbeat(sends_heartbeats);
         }

@@ -13,7 +13,8 @@ use openraft::{
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::{RPCOption, v2::RaftNetworkV2},
     raft::{
-        AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest, VoteResponse,
+        AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
 
@@ -103,6 +104,17 @@ pub(crate) struct RequestVote {
     pub(crate) is_pre_vote: bool,
     pub(crate) vote: Encoded<Vote>,
     pub(crate) last_log_id: Encoded<Option<LogId>>,
+    /// The vote of the primary that has asked the candidate to succeed it.
+    pub(crate) transfer_from: Encoded<Option<Vote>>,
+}
+
+/// Ends the lease of the primary with `vote`, and asks `successor` to campaign once it has stored `last_log_id`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct TransferLeadership {
+    pub(crate) recipient: Recipient,
+    pub(crate) vote: Encoded<Vote>,
+    pub(crate) successor: NodeId,
+    pub(crate) last_log_id: Encoded<Option<LogId>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -125,6 +137,7 @@ pub(crate) struct SnapshotChunk {
 define_method!(AppendEntries, AppendReply, is_bulk = true);
 define_method!(Heartbeat, AppendReply, is_bulk = false);
 define_method!(RequestVote, VoteReply, is_bulk = false);
+define_method!(TransferLeadership, (), is_bulk = false);
 define_method!(SnapshotChunk, Encoded<Option<Vote>>, is_bulk = true);
 
 pub(crate) struct Network {
@@ -165,7 +178,13 @@ impl Peer {
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let (vote, last_log_id) = (Encoded(request.vote), Encoded(request.last_log_id));
-        let request = RequestVote { recipient: self.recipient, is_pre_vote, vote, last_log_id };
+        let request = RequestVote {
+            recipient: self.recipient,
+            is_pre_vote,
+            vote,
+            last_log_id,
+            transfer_from: Encoded(request.leadership_transfer_from),
+        };
         let reply = self.call(request, VOTE_TIMEOUT).await?;
         Ok(VoteResponse::new(reply.vote.0, reply.last_log_id.0, reply.is_granted))
     }
@@ -226,6 +245,20 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.request_vote(request, true).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let request = TransferLeadership {
+            recipient: self.recipient,
+            vote: Encoded(*request.from_leader()),
+            successor: *request.to_node_id(),
+            last_log_id: Encoded(request.last_log_id().copied()),
+        };
+        Ok(Ok(self.call(request, VOTE_TIMEOUT).await?))
     }
 
     async fn full_snapshot(

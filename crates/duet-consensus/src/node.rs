@@ -9,7 +9,7 @@ use tokio::sync::{Mutex, watch};
 
 use crate::{
     member::Member,
-    network::{AppendEntries, Heartbeat, Recipient, RequestVote, SnapshotChunk},
+    network::{AppendEntries, Heartbeat, Recipient, RequestVote, SnapshotChunk, TransferLeadership},
     options::Slot,
     report::{GetReport, Report, Reports, StoreReport},
     storage::Store,
@@ -95,6 +95,9 @@ impl Node {
         });
         let router = self.route(router, |node, request: RequestVote| async move {
             node.get_recipient(request.recipient)?.handle_vote(request).await
+        });
+        let router = self.route(router, |node, request: TransferLeadership| async move {
+            node.get_recipient(request.recipient)?.handle_transfer(request).await
         });
         self.route(router, |node, request: SnapshotChunk| async move {
             node.get_recipient(request.recipient)?.handle_snapshot_chunk(request).await

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use borsh::BorshSerialize;
 use duet_transport::{Client, Router};
 use openraft::{
@@ -164,6 +164,23 @@ impl<S: StateMachine> Replica<S> {
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Stops serving, and asks the voter at `address` to take over, or else the voter with the longest log.
+    ///
+    /// It returns when the term has ended here. If that voter does not win, any member may be elected, this one too.
+    pub async fn transfer_leadership(&self, address: Option<&str>) -> anyhow::Result<()> {
+        let find_index = |address| self.node.addresses.iter().position(|other| other == address);
+        let index = address.map(|address| find_index(address).context("the address is not a member's")).transpose()?;
+        let term = self.get_primary_term()?;
+        self.get_serving_member(term)?.transfer_leadership(term, index).await?;
+        self.run_while_primary(term, std::future::pending::<()>()).await;
+        Ok(())
+    }
+
+    /// Returns how long the oldest unfinished write to the log has waited, or how long the latest one took if that is longer.
+    pub fn get_write_latency(&self) -> Duration {
+        self.node.get_phase().get_store().map_or(Duration::ZERO, |store| store.log.get_write_latency())
     }
 
     /// Holds `Some(term)` while this replica is the primary and has applied the entries of all earlier terms.

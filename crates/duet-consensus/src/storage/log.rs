@@ -1,13 +1,13 @@
 //! The Raft log: all retained entries in memory, and a thread that makes changes durable in batches.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fmt::Debug,
     io, iter, mem,
     ops::{Bound, RangeBounds},
     sync::{Arc, mpsc},
     thread,
-    time::Instant,
+    time::Duration,
 };
 
 use openraft::{
@@ -16,7 +16,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use redb::Database;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use super::database::{self, Contents, Write};
 use crate::types::{Entry, LogId, Membership, NO_NODE, Types, Vote, get_command_bytes};
@@ -30,7 +30,15 @@ const ELECTION_SYNC_COUNT: u32 = 4;
 #[derive(Clone)]
 pub(crate) struct Log {
     state: Arc<Mutex<State>>,
+    syncs: Arc<Mutex<SyncTimes>>,
     requests: mpsc::Sender<Request>,
+}
+
+#[derive(Default)]
+struct SyncTimes {
+    /// When each unfinished sync was requested. They finish in this order.
+    request_times: VecDeque<Instant>,
+    latest_duration: Duration,
 }
 
 struct State {
@@ -58,7 +66,7 @@ impl Log {
         let entries = mem::take(&mut contents.entries);
         let mut state = State { contents, memberships: BTreeMap::new(), vote_write: None };
         state.insert_entries(entries.into_values());
-        Ok(Self { state: Arc::new(Mutex::new(state)), requests })
+        Ok(Self { state: Arc::new(Mutex::new(state)), syncs: Arc::default(), requests })
     }
 
     pub(crate) fn get_vote(&self) -> Option<Vote> {
@@ -74,6 +82,12 @@ impl Log {
         self.state.lock().vote_write.is_some_and(|(started_at, ended_at)| {
             ended_at.is_none_or(|ended_at| ended_at.elapsed() < (ended_at - started_at) * ELECTION_SYNC_COUNT)
         })
+    }
+
+    /// See [`Replica::get_write_latency`](crate::Replica::get_write_latency).
+    pub(crate) fn get_write_latency(&self) -> Duration {
+        let syncs = self.syncs.lock();
+        syncs.request_times.front().map_or(Duration::ZERO, Instant::elapsed).max(syncs.latest_duration)
     }
 
     pub(super) fn get_last_log_id(&self) -> Option<LogId> {
@@ -102,9 +116,21 @@ impl Log {
         self.requests.send(request).map_err(|_| create_closed_error())
     }
 
+    /// Sends a request that syncs, and measures the time until its `callback`.
+    fn send_sync(&self, create_request: fn(Callback) -> Request, callback: Callback) -> io::Result<()> {
+        let syncs = self.syncs.clone();
+        syncs.lock().request_times.push_back(Instant::now());
+        self.send(create_request(Box::new(move |result| {
+            let mut times = syncs.lock();
+            times.latest_duration = times.request_times.pop_front().map_or(Duration::ZERO, |time| time.elapsed());
+            drop(times);
+            callback(result);
+        })))
+    }
+
     async fn wait_for(&self, create_request: fn(Callback) -> Request) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
-        self.send(create_request(Box::new(move |result| drop(sender.send(result)))))?;
+        self.send_sync(create_request, Box::new(move |result| drop(sender.send(result))))?;
         receiver.await.map_err(|_| create_closed_error())?
     }
 }
@@ -188,7 +214,7 @@ impl RaftLogStorage<Types> for Log {
         let entries: Vec<_> = entries.into_iter().collect();
         self.state.lock().insert_entries(entries.iter().cloned());
         self.send(Request::Write(Write::Append(entries)))?;
-        self.send(Request::Sync(Box::new(move |result| callback.io_completed(result))))
+        self.send_sync(Request::Sync, Box::new(move |result| callback.io_completed(result)))
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {

@@ -93,3 +93,19 @@ async fn misconfiguration_is_an_error_that_names_the_cause() {
     group.options[0].address = "127.0.0.1:1".to_owned();
     assert_error(group.try_start(0).await, "is not one of");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn primary_transfers_its_leadership_and_loses_no_command() {
+    let mut group = Group::launch(3).await;
+    for is_named in [true, false, true] {
+        let [primary, successor, _] = group.order_members().await;
+        let (replica, term) = (group.get_replica(primary), group.get_status(primary).term);
+        assert!(replica.transfer_leadership(Some("unknown:1")).await.is_err());
+        let address = is_named.then(|| group.options[primary].addresses[successor].as_str());
+        replica.transfer_leadership(address).await.unwrap();
+        assert_ne!(*replica.watch_primary_term().borrow(), Some(term));
+        let [actual, ..] = group.order_members::<3>().await;
+        assert!(actual != primary && (actual == successor || !is_named), "{primary} was succeeded by {actual}");
+        group.wait_for_agreement().await;
+    }
+}
