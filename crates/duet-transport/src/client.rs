@@ -16,7 +16,8 @@ use tonic::{Code, Status, body::Body, client::Grpc, metadata::MetadataMap};
 use crate::{
     Method, Side, Tls,
     codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED},
-    method::{PATH_PREFIX, get_size_limit_bytes},
+    dialer::{Dialer, Resolver, create_system_resolver},
+    method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
     pool::{Connection, Destination, Pool},
 };
 
@@ -43,7 +44,18 @@ pub struct Client {
 impl Client {
     /// Creates a client that presents the credential of `tls`. Its sockets bind to `source_address`, if given.
     pub fn new(tls: Tls, source_address: Option<IpAddr>) -> Self {
-        Self { pool: Arc::new(Pool::new(tls, source_address)) }
+        Self::with_resolver(tls, source_address, create_system_resolver())
+    }
+
+    /// Like [`Self::new`], with `resolver` in place of the system's.
+    pub fn with_resolver(tls: Tls, source_address: Option<IpAddr>, resolver: Resolver) -> Self {
+        Self { pool: Arc::new(Pool::new(tls, Dialer { source_address, resolver })) }
+    }
+
+    /// Describes the certificates whose validity period has made a handshake of this node fail in the last seconds. That
+    /// includes the handshakes of a server with the same [`Tls`].
+    pub fn list_certificate_problems(&self) -> Vec<String> {
+        self.pool.tls.get_validity_problems().list_recent()
     }
 
     /// Sends `request` once to the node of operator `side` at `address` (`host:port`).
@@ -69,6 +81,7 @@ impl Client {
             .max_decoding_message_size(get_size_limit_bytes::<M>());
         let mut headers = HeaderMap::new();
         self.pool.tls.get_affiliation().write_headers(&mut headers);
+        headers.insert(DESTINATION_HEADER, address.parse().map_err(|_| not_sent("invalid address".to_owned()))?);
         let request = tonic::Request::from_parts(MetadataMap::from_headers(headers), Extensions::new(), request);
         let response = grpc.unary(request, path, BorshCodec::new(Code::Internal));
         match timeout_at(deadline, response).await {

@@ -9,6 +9,7 @@
 mod affiliation;
 mod client;
 mod codec;
+mod dialer;
 mod https;
 mod identity;
 mod listener;
@@ -18,12 +19,14 @@ mod pool;
 mod router;
 mod server;
 mod tls;
+mod validity;
 
 pub use affiliation::Affiliation;
 pub use client::{Client, RpcError};
+pub use dialer::Resolver;
 pub use https::serve_https;
 pub use identity::{Role, Side};
-pub use listener::bind_listener;
+pub use listener::{bind_listener, choose_listen_address};
 pub use method::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, Method};
 pub use pki::{Authority, generate_authority, issue_credential};
 pub use router::Router;

@@ -1,6 +1,9 @@
 //! The accept loop of both servers.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use tokio::{
@@ -9,7 +12,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::pool::create_socket;
+use crate::dialer::create_socket;
 
 /// The limit for a TLS handshake: several round trips with retransmissions on a poor mobile network.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -17,6 +20,14 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
+
+/// Returns `port` on every interface at which others can reach `advertised_address`, a `host:port`. The interfaces are
+/// those of IPv6 if the host has only IPv6 addresses, and otherwise those of IPv4.
+pub fn choose_listen_address(advertised_address: &str, port: u16) -> SocketAddr {
+    let targets: Vec<_> = advertised_address.to_socket_addrs().into_iter().flatten().collect();
+    let is_ipv6 = !targets.is_empty() && targets.iter().all(SocketAddr::is_ipv6);
+    SocketAddr::new(if is_ipv6 { IpAddr::from(Ipv6Addr::UNSPECIFIED) } else { Ipv4Addr::UNSPECIFIED.into() }, port)
+}
 
 /// Binds a listener with the largest backlog, so that a burst of new connections is queued and not dropped.
 pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {

@@ -12,6 +12,9 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
 /// Starts the path of every method. The number is the wire version.
 pub(crate) const PATH_PREFIX: &str = "/duet.v2/";
 
+/// Holds the `host:port` that the caller has dialed.
+pub(crate) const DESTINATION_HEADER: &str = "duet-destination";
+
 /// The HTTP/2 window of a stream. It sustains 3 Gbit/s at a round trip of 20 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// The HTTP/2 window of a connection, and so the limit on its unread data.

@@ -2,24 +2,25 @@
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, SocketAddr},
+    io,
+    net::SocketAddr,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::{
-    io::BufReader,
-    net::{TcpSocket, TcpStream, lookup_host},
+    io::{AsyncBufReadExt, BufReader},
     sync::watch,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     Role, Side, Tls,
+    dialer::Dialer,
     method::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, SOCKET_BUFFER_BYTES, STREAM_WINDOW_BYTES},
     tls::get_server_name,
 };
@@ -50,12 +51,13 @@ pub(crate) struct Destination {
 
 pub(crate) struct Pool {
     pub(crate) tls: Tls,
-    source_address: Option<IpAddr>,
+    dialer: Dialer,
     slots: Mutex<HashMap<Destination, Slot>>,
 }
 
 struct Slot {
-    connection: Option<Connection>,
+    /// The connection, and the socket address of its other end.
+    connection: Option<(Connection, SocketAddr)>,
     used_at: Instant,
     /// The start of the newest attempt to connect, while it is in progress.
     attempt_started_at: Option<Instant>,
@@ -65,13 +67,13 @@ struct Slot {
 
 impl Slot {
     fn get_open_connection(&self) -> Option<&Connection> {
-        self.connection.as_ref().filter(|connection| !connection.is_closed())
+        self.connection.as_ref().map(|(connection, _)| connection).filter(|connection| !connection.is_closed())
     }
 }
 
 impl Pool {
-    pub(crate) fn new(tls: Tls, source_address: Option<IpAddr>) -> Self {
-        Self { tls, source_address, slots: Mutex::default() }
+    pub(crate) fn new(tls: Tls, dialer: Dialer) -> Self {
+        Self { tls, dialer, slots: Mutex::default() }
     }
 
     /// Returns the open connection to `destination`, or waits for a new one.
@@ -122,8 +124,9 @@ impl Pool {
             return;
         }
         match result {
-            Ok(Ok(connection)) => {
-                slot.connection = Some(connection);
+            Ok(Ok((connection, target))) => {
+                slot.connection = Some((connection, target));
+                self.watch_target(destination.clone(), target);
                 slot.results.send_modify(|result| *result = Ok(()));
             }
             Ok(Err(error)) if is_newest => slot.results.send_modify(|result| *result = Err(format!("{error:#}"))),
@@ -132,14 +135,23 @@ impl Pool {
         }
     }
 
-    async fn connect(&self, destination: &Destination) -> Result<Connection> {
-        let stream = self.connect_socket(&destination.address).await.context("cannot connect")?;
+    async fn connect(&self, destination: &Destination) -> Result<(Connection, SocketAddr)> {
+        let stream = self.dialer.connect(&destination.address).await.context("cannot connect")?;
+        let target = stream.peer_addr()?;
         stream.set_nodelay(true)?;
         let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
+        let record_error =
+            |error: &io::Error| self.tls.get_validity_problems().record_error(&destination.address, error);
         let connector = self.tls.get_connector(destination.side);
-        let mut stream =
-            connector.connect(get_server_name(destination.role), stream).await.context("TLS handshake failed")?;
+        let mut stream = connector
+            .connect(get_server_name(destination.role), stream)
+            .await
+            .inspect_err(record_error)
+            .context("TLS handshake failed")?;
         stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
+        // In TLS 1.3 the server judges the client's certificate after the client has finished its handshake. Its first
+        // bytes show that it has accepted it.
+        stream.fill_buf().await.inspect_err(record_error).context("TLS handshake failed")?;
         let (connection, driver) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -150,30 +162,23 @@ impl Pool {
             .handshake(TokioIo::new(stream))
             .await?;
         tokio::spawn(driver);
-        Ok(connection)
+        Ok((connection, target))
     }
 
-    async fn connect_socket(&self, address: &str) -> Result<TcpStream> {
-        let mut last_error = anyhow!("the host has no IP address");
-        for target in lookup_host(address).await? {
-            let connect = async {
-                let socket = create_socket(target)?;
-                if let Some(source_address) = self.source_address {
-                    socket.bind(SocketAddr::new(source_address, 0))?;
-                }
-                socket.connect(target).await
-            };
-            match connect.await {
-                Ok(stream) => return Ok(stream),
-                Err(error) => last_error = error.into(),
+    /// Makes later calls open a new connection if the name of `destination` turns out not to lead to `target`.
+    fn watch_target(self: &Arc<Self>, destination: Destination, target: SocketAddr) {
+        let (pool, is_stale) =
+            (Arc::downgrade(self), self.dialer.detect_stale_target(destination.address.clone(), target));
+        tokio::spawn(async move {
+            if is_stale.await
+                && let Some(pool) = pool.upgrade()
+                && let Some(slot) = pool.slots.lock().get_mut(&destination)
+                && slot.connection.take_if(|(_, current)| *current == target).is_some()
+            {
+                tracing::info!(address = destination.address, %target, "the name has moved to another IP address");
             }
-        }
-        Err(last_error)
+        });
     }
-}
-
-pub(crate) fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 /// Removes the slot of `destination` once it is idle. Its connection closes after the last call in progress.

@@ -13,7 +13,7 @@ use tonic::{Status, body::Body, server::Grpc};
 use crate::{
     Affiliation, Method, Role, Side,
     codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED},
-    method::{PATH_PREFIX, get_size_limit_bytes},
+    method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
 };
 
 /// An error message travels percent-encoded in a header, and tripled it must fit hyper's 16 KiB header limit.
@@ -26,6 +26,7 @@ type Handler = dyn Fn(http::Request<Incoming>) -> BoxFuture<http::Response<Body>
 #[derive(Clone, Default)]
 pub struct Router {
     routes: HashMap<&'static str, Route>,
+    required_address: Option<String>,
 }
 
 #[derive(Clone)]
@@ -78,6 +79,19 @@ impl Router {
         self
     }
 
+    /// Refuses the calls that are not for `address`. A stale DNS record can send this node the calls of another.
+    #[must_use]
+    pub fn require_address(self, address: &str) -> Self {
+        Self { required_address: Some(address.to_owned()), ..self }
+    }
+
+    fn check_destination(&self, headers: &http::HeaderMap) -> anyhow::Result<()> {
+        let Some(address) = &self.required_address else { return Ok(()) };
+        let is_for_this_node = headers.get(DESTINATION_HEADER).is_some_and(|destination| destination == address);
+        anyhow::ensure!(is_for_this_node, "the name leads to another node, {address}");
+        Ok(())
+    }
+
     fn insert_route(&mut self, name: &'static str, route: Route) {
         assert!(self.routes.insert(name, route).is_none(), "method {name} has two handlers");
     }
@@ -89,7 +103,9 @@ impl Router {
         caller: (Side, Role),
         request: http::Request<Incoming>,
     ) -> http::Response<Body> {
-        if let Err(error) = affiliation.check_caller(caller.0, request.headers()) {
+        if let Err(error) =
+            affiliation.check_caller(caller.0, request.headers()).and(self.check_destination(request.headers()))
+        {
             return Status::new(CODE_NOT_HANDLED, error.to_string()).into_http();
         }
         let path = request.uri().path();

@@ -31,8 +31,10 @@ pub async fn serve_rpc(listener: TcpListener, tls: Tls, router: Router) -> Resul
 }
 
 async fn serve_connection(stream: TcpStream, tls: Tls, router: Arc<Router>) -> Result<()> {
+    let caller_ip = stream.peer_addr()?.ip().to_string();
     let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
-    let mut stream = timeout(HANDSHAKE_TIMEOUT, tls.get_rpc_acceptor().accept(stream)).await??;
+    let handshake = timeout(HANDSHAKE_TIMEOUT, tls.get_rpc_acceptor().accept(stream)).await?;
+    let mut stream = handshake.inspect_err(|error| tls.get_validity_problems().record_error(&caller_ip, error))?;
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
     let caller = tls.identify_caller(session.peer_certificates().unwrap_or_default())?;

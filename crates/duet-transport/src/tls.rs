@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
     client::{ResolvesClientCert, Resumption},
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -20,7 +20,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Affiliation, Role, Side};
+use crate::{Affiliation, Role, Side, validity::ValidityProblems};
 
 pub(crate) const ALPN_HTTP2: &[u8] = b"h2";
 const ALPN_HTTP1: &[u8] = b"http/1.1";
@@ -35,6 +35,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Tls {
     affiliation: Arc<Affiliation>,
     credential: Arc<CredentialFile>,
+    validity_problems: Arc<ValidityProblems>,
     own_client: Arc<ClientConfig>,
     peer_client: Arc<ClientConfig>,
     rpc_server: Arc<ServerConfig>,
@@ -58,6 +59,7 @@ impl Tls {
         let credential = Arc::new(credential);
         Ok(Self {
             affiliation: Arc::new(affiliation),
+            validity_problems: Arc::default(),
             own_client: build_client_config(own_roots, &credential)?,
             peer_client: build_client_config(peer_roots, &credential)?,
             rpc_server: build_server_config(build_verifier(all_roots)?, &credential, &[ALPN_HTTP2])?,
@@ -77,6 +79,10 @@ impl Tls {
 
     pub(crate) fn get_affiliation(&self) -> &Arc<Affiliation> {
         &self.affiliation
+    }
+
+    pub(crate) fn get_validity_problems(&self) -> &ValidityProblems {
+        &self.validity_problems
     }
 
     pub(crate) fn get_connector(&self, side: Side) -> TlsConnector {
@@ -100,7 +106,7 @@ impl Tls {
         let side = match self.credential.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()) {
             Ok(_) => Side::Own,
             Err(rustls::Error::InvalidCertificate(
-                rustls::CertificateError::UnknownIssuer | rustls::CertificateError::BadSignature,
+                CertificateError::UnknownIssuer | CertificateError::BadSignature,
             )) => Side::Peer,
             Err(error) => return Err(error.into()),
         };
@@ -178,9 +184,14 @@ fn read_credential(path: &Path, verifier: &dyn ClientCertVerifier) -> Result<(Ar
     let key = PrivateKeyDer::from_pem_slice(&pem).ok().context("the file holds no valid PEM private key")?;
     let chain: Vec<_> = CertificateDer::pem_slice_iter(&pem).map_while(Result::ok).collect();
     let (certificate, intermediates) = chain.split_first().context("the file holds no valid PEM certificate")?;
-    verifier
-        .verify_client_cert(certificate, intermediates, UnixTime::now())
-        .context("the certificate has expired or is not from this operator's authority")?;
+    verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).map_err(|error| {
+        let cause = match error {
+            rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => "has expired",
+            rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext { .. }) => "is not valid yet",
+            _ => "is not from this operator's authority",
+        };
+        anyhow::Error::new(error).context(format!("the certificate {cause}"))
+    })?;
     let role = read_role(certificate)?;
     let key = CertifiedKey::from_der(chain, key, &build_provider()).context("the key does not fit the certificate")?;
     Ok((Arc::new(key), role))

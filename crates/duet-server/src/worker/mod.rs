@@ -154,7 +154,8 @@ impl Worker {
                 .merge(models.create_router())
                 .merge(aggregator.create_router())
                 .merge(ingest.create_router())
-                .merge(fetcher.create_router());
+                .merge(fetcher.create_router())
+                .require_address(&shared.identity.info.address);
 
         let mut loops = JoinSet::new();
         loops.spawn(Arc::new(session).run_sessions());

@@ -1,6 +1,6 @@
 //! Authentication and access control.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use duet_transport::{
     Affiliation, Client, Method, Role, RpcError, Side, Tls, generate_authority, issue_credential, serve_rpc,
@@ -60,6 +60,39 @@ async fn caller_of_another_deployment_or_party_is_refused() {
         let tls = operators.load_tls_as(side, role, Affiliation::new(deployment_id, party).unwrap());
         let result = Client::new(tls, None).call(side, &address, Echo(vec![]), TIMEOUT).await;
         assert!(matches!(&result, Err(RpcError::NotSent(cause)) if cause.contains(expected)), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn certificate_that_expires_in_use_is_named_at_both_ends() {
+    let operators = Operators::generate();
+    let path = operators.get_credential_path(Side::Own, Role::Admin);
+    fs::write(&path, issue_credential(&operators.own, Role::Worker, &[], Duration::from_secs(3)).unwrap()).unwrap();
+    let (own, peer) = (&operators.own.certificate_pem, &operators.peer.certificate_pem);
+    let load_tls = || Tls::load(&path, own, peer, create_affiliation(Side::Own));
+    let (expired_server, expired_client) = (load_tls().unwrap(), load_tls().unwrap());
+    while load_tls().is_ok() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(format!("{:#}", load_tls().err().unwrap()).contains("the certificate has expired"));
+
+    let load_valid = || operators.load_tls(Side::Own, Role::Worker);
+    let (own_problem, other_problem) = ("this node's certificate has expired", "the certificate of 127.0.0.1");
+    for (server, client, expected) in [
+        (expired_server, load_valid(), [own_problem, other_problem]),
+        (load_valid(), expired_client, [other_problem, own_problem]),
+    ] {
+        let (listener, address) = bind_loopback();
+        tokio::spawn(serve_rpc(listener, server.clone(), build_echo_router()));
+        let ends = [server, client].map(|tls| Client::new(tls, None));
+        let is_named =
+            |(end, expected): (&Client, &str)| end.list_certificate_problems().concat().starts_with(expected);
+        let call_until_named = async {
+            while !ends.iter().zip(expected).all(is_named) {
+                assert!(ends[1].call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.is_err());
+            }
+        };
+        tokio::time::timeout(TIMEOUT, call_until_named).await.unwrap();
     }
 }
 

@@ -5,3 +5,4 @@ mod calls;
 mod connections;
 mod fixture;
 mod https;
+mod names;

@@ -6,11 +6,12 @@ use std::num::NonZeroUsize;
 use anyhow::Result;
 use duet_config::{parse_endpoint_host, split_address};
 use duet_server::WorkerOptions;
-use duet_transport::Role;
+use duet_transport::{Role, choose_listen_address};
 
 use crate::node::NodeArguments;
 use crate::runtime;
 
+const DEFAULT_HTTPS_PORT: u16 = 7443;
 /// TLS, hashing and copying take less than half of a worker's time.
 const EVALUATION_THREADS_PER_IO_THREAD: usize = 2;
 
@@ -24,9 +25,9 @@ const EVALUATION_THREADS_PER_IO_THREAD: usize = 2;
 pub struct Arguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// The socket for phones and auditors
-    #[arg(long, env = "DUET_HTTPS_LISTEN", value_name = "IP:PORT", default_value = "0.0.0.0:7443")]
-    https_listen: SocketAddr,
+    /// The socket for phones and auditors [default: every interface, on the IP version of --address and port 7443]
+    #[arg(long, env = "DUET_HTTPS_LISTEN", value_name = "IP:PORT")]
+    https_listen: Option<SocketAddr>,
     /// The URL at which phones reach this worker [default: the host of --address, on the port of --https-listen]
     #[arg(long, env = "DUET_URL", value_parser = parse_url)]
     url: Option<String>,
@@ -43,6 +44,8 @@ pub struct Arguments {
 
 pub fn run(Arguments { node, https_listen, url, zone, threads, max_disk_bytes }: Arguments) -> Result<()> {
     let (host, _) = split_address(&node.identity.address)?;
+    let https_listen =
+        https_listen.unwrap_or_else(|| choose_listen_address(&node.identity.address, DEFAULT_HTTPS_PORT));
     let thread_count = threads.map_or_else(runtime::count_cores, usize::from);
     let worker_options = WorkerOptions {
         https_listen,

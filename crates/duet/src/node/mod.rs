@@ -3,13 +3,13 @@
 mod logging;
 mod monitoring;
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use duet_config::{Operator, get_party_name, split_address};
 use duet_server::{Admin, Monitor, NodeOptions};
-use duet_transport::{Client, Role};
+use duet_transport::{Client, Role, choose_listen_address};
 
 use self::logging::LogArguments;
 use crate::operator::ConfigArgument;
@@ -49,7 +49,7 @@ impl IdentityArguments {
 pub struct NodeArguments {
     #[command(flatten)]
     pub identity: IdentityArguments,
-    /// The socket for other nodes, with mutual TLS [default: every IPv4 interface, on the port of --address]
+    /// The socket for other nodes, with mutual TLS [default: every interface, on the IP version and the port of --address]
     #[arg(long, env = "DUET_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The socket for metrics, health checks and the status page, with plain HTTP and no authentication
@@ -108,7 +108,7 @@ impl NodeArguments {
             tls: operator.load_tls(&deployment, role)?,
             deployment,
             data_directory: self.identity.data_dir.clone(),
-            listen: self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()),
+            listen: self.listen.unwrap_or_else(|| choose_listen_address(&self.identity.address, port)),
             address: self.identity.address.clone(),
             source_address: self.source_address,
         })

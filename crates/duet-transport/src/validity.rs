@@ -1,0 +1,60 @@
+//! Remembers the handshakes that failed because a certificate was used outside its validity period.
+//!
+//! To the layers above, such a node looks like one that is down. The remedy is another, so the cause is kept.
+
+use std::{collections::BTreeMap, io, time::Duration};
+
+use parking_lot::Mutex;
+use rustls::{AlertDescription, CertificateError};
+use tokio::time::Instant;
+
+/// A problem is listed for this long, and logged at most twice in it. Nodes try to connect far more often.
+const PROBLEM_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The latest problem of each kind. Anyone can cause one with a self-signed certificate, so no more are kept.
+#[derive(Debug, Default)]
+pub(crate) struct ValidityProblems(Mutex<BTreeMap<Kind, (Instant, String)>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    /// The other end refused this node's certificate. Its alert does not say at which end of the period.
+    OwnRefused,
+    Expired,
+    NotYetValid,
+}
+
+impl ValidityProblems {
+    /// Records `error` if it is about a validity period. `remote` is the address of the connection's other end.
+    pub(crate) fn record_error(&self, remote: &str, error: &io::Error) {
+        let Some(kind) = classify_error(error) else {
+            return;
+        };
+        let problem = match kind {
+            Kind::OwnRefused => {
+                format!("this node's certificate has expired or is not valid yet, according to {remote}")
+            }
+            Kind::Expired => format!("the certificate of {remote} has expired"),
+            Kind::NotYetValid => format!("the certificate of {remote} is not valid yet"),
+        };
+        let mut problems = self.0.lock();
+        let is_recent = |(time, _): &(Instant, String)| time.elapsed() < PROBLEM_LIFETIME / 2;
+        if !problems.get(&kind).is_some_and(is_recent) {
+            tracing::warn!("{problem}; run `duet rotate credentials`, or correct the clock");
+            problems.insert(kind, (Instant::now(), problem));
+        }
+    }
+
+    pub(crate) fn list_recent(&self) -> Vec<String> {
+        let problems = self.0.lock();
+        problems.values().filter(|(time, _)| time.elapsed() < PROBLEM_LIFETIME).map(|(_, text)| text.clone()).collect()
+    }
+}
+
+fn classify_error(error: &io::Error) -> Option<Kind> {
+    match error.get_ref()?.downcast_ref()? {
+        rustls::Error::AlertReceived(AlertDescription::CertificateExpired) => Some(Kind::OwnRefused),
+        rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => Some(Kind::Expired),
+        rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext { .. }) => Some(Kind::NotYetValid),
+        _ => None,
+    }
+}
