@@ -10,10 +10,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::ConnectionOptions;
+use super::pool::SocketPool;
 use super::socket::{RequestBody, Traffic, build_connector};
 use super::worker::{Dialer, Worker};
 use crate::Error;
@@ -32,6 +32,7 @@ pub(super) type DecodeError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) struct Directory {
     dialer: Arc<Dialer>,
+    pub pool: SocketPool,
     seeds: Vec<Worker>,
     discovered: Mutex<Vec<WeightedWorker>>,
     last_choice: Mutex<Option<Worker>>,
@@ -60,10 +61,10 @@ impl Directory {
     pub(super) fn new(profile: &Profile, options: ConnectionOptions) -> Result<Self, Error> {
         let connector = build_connector(&profile.authority_pem)
             .map_err(|error| Error::InvalidArgument(format!("a profile's authority_pem is invalid: {error}")))?;
-        let idle_permits = Arc::new(Semaphore::new(options.max_idle_connections.min(Semaphore::MAX_PERMITS)));
-        let dialer = Arc::new(Dialer { connector, options, idle_permits });
+        let dialer = Arc::new(Dialer { connector, options });
         let seeds = profile.endpoints.iter().map(|url| Worker::new(url, dialer.clone())).collect::<Result<_, _>>()?;
-        Ok(Self { dialer, seeds, discovered: Mutex::default(), last_choice: Mutex::default() })
+        let pool = SocketPool::new(options.max_idle_connections);
+        Ok(Self { dialer, pool, seeds, discovered: Mutex::default(), last_choice: Mutex::default() })
     }
 
     /// Replaces the discovered workers with a sample of `endpoints` and of those within `worker_retention`. It prefers
@@ -106,6 +107,11 @@ impl Directory {
         last_choice.clone().ok_or_else(create_no_endpoint_error)
     }
 
+    /// Returns the worker at `url`, if [`Self::choose_worker`] could choose it.
+    pub(super) fn find_candidate(&self, url: &str, excluded: Option<&Worker>) -> Option<Worker> {
+        self.list_candidates(excluded).into_iter().map(|entry| entry.worker).find(|worker| worker.get_url() == url)
+    }
+
     /// Reads `path` from any worker, and returns the first body that `decode` accepts.
     pub(super) async fn read<T>(
         &self,
@@ -115,7 +121,7 @@ impl Directory {
     ) -> Result<T, Error> {
         let read_from = async |worker: Worker| {
             let request = http::Request::get(path).body(RequestBody::default()).expect("read paths are valid URIs");
-            let body = worker.send(request, max_body_bytes, &mut Traffic::default()).await?;
+            let body = worker.send(&self.pool, request, max_body_bytes, &mut Traffic::default()).await?;
             decode(body).map_err(|cause| worker.reject_response(cause))
         };
         let mut workers = self.list_read_order().into_iter();

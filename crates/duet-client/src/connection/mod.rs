@@ -3,6 +3,7 @@
 mod directory;
 mod discovery;
 mod interceptor;
+mod pool;
 mod records;
 mod socket;
 mod worker;
@@ -26,6 +27,7 @@ use tokio::sync::watch;
 use self::directory::Directory;
 use self::discovery::ServiceCache;
 pub use self::interceptor::{Attempt, BodyStream, Interceptor};
+use self::pool::SocketPool;
 use self::socket::Traffic;
 pub use self::worker::Worker;
 use crate::Error;
@@ -71,10 +73,13 @@ impl Default for ConnectionOptions {
 pub struct Connection {
     shared: Arc<Shared>,
     interceptor: Arc<dyn Interceptor>,
+    /// Replaces the shared sockets for fetches and uploads.
+    own_pool: Option<Arc<SocketPool>>,
 }
 
 struct Shared {
     deployment: Deployment,
+    options: ConnectionOptions,
     leader: Directory,
     helper: Directory,
     service_cache: Mutex<ServiceCache>,
@@ -115,17 +120,24 @@ impl Connection {
             leader: Directory::new(deployment.get_profile(Party::Leader), options)?,
             helper: Directory::new(deployment.get_profile(Party::Helper), options)?,
             deployment,
+            options,
             service_cache: Mutex::default(),
             refresh_lock: Arc::default(),
             latest_version: watch::Sender::default(),
             poll_lock: tokio::sync::Mutex::default(),
         };
-        Ok(Self { shared: Arc::new(shared), interceptor: Arc::new(()) })
+        Ok(Self { shared: Arc::new(shared), interceptor: Arc::new(()), own_pool: None })
     }
 
     /// Returns a clone whose fetch and upload attempts pass through `interceptor`.
     pub fn with_interceptor(&self, interceptor: Arc<dyn Interceptor>) -> Self {
-        Self { shared: self.shared.clone(), interceptor }
+        Self { interceptor, ..self.clone() }
+    }
+
+    /// Returns a clone whose fetches and uploads use sockets of their own, as those of a separate device would. It still
+    /// shares service discovery and the workers' health. The sockets close with it and its clones.
+    pub fn with_own_sockets(&self) -> Self {
+        Self { own_pool: Some(Arc::new(SocketPool::new(self.shared.options.max_idle_connections))), ..self.clone() }
     }
 
     /// Returns the deployment.
@@ -136,7 +148,10 @@ impl Connection {
     /// Chooses one of the leader's workers. It avoids recently failed workers and `excluded`, if there are others.
     pub async fn choose_worker(&self, excluded: Option<&Worker>) -> Result<Worker, Error> {
         self.update_service().await;
-        self.get_directory(Party::Leader).choose_worker(excluded)
+        let directory = self.get_directory(Party::Leader);
+        let connected_url = self.own_pool.as_ref().and_then(|pool| pool.get_last_url());
+        let connected_worker = connected_url.and_then(|url| directory.find_candidate(&url, excluded));
+        connected_worker.map_or_else(|| directory.choose_worker(excluded), Ok)
     }
 
     /// Sends a fetch once, and returns the version and the unmasked answer.
@@ -199,7 +214,8 @@ impl Connection {
             .header(CONTENT_LENGTH, request.as_bytes().len())
             .body(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync())
             .expect("the path and the headers are valid");
-        let body = worker.send(message, max_body_bytes, traffic).await?;
+        let pool = self.own_pool.as_deref().unwrap_or(&self.shared.leader.pool);
+        let body = worker.send(pool, message, max_body_bytes, traffic).await?;
         let check_result = self.interceptor.check_response(request);
         check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
     }

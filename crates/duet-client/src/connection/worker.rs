@@ -1,6 +1,5 @@
-//! One worker as a client sees it: its idle connections, its health and the HTTP exchange with it.
+//! One worker as a client sees it: its health and the HTTP exchange with it.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
@@ -10,16 +9,14 @@ use http::header::{HOST, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Limited};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::ConnectionOptions;
+use super::pool::SocketPool;
 use super::socket::{RequestBody, Socket, Traffic};
 use crate::Error;
 
-/// Half of the workers' idle timeout, so that a request does not race with the worker's close.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
 /// A failed worker is avoided until the coordinators have had time to remove it from service discovery.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// A connection that is not ready this soon after its response is still sending a request body, and is closed.
@@ -31,7 +28,6 @@ const MAX_PROBLEM_BYTES: usize = 16 << 10;
 pub(super) struct Dialer {
     pub connector: TlsConnector,
     pub options: ConnectionOptions,
-    pub idle_permits: Arc<Semaphore>,
 }
 
 /// A worker that [`Connection::choose_worker`](super::Connection::choose_worker) chose. Cheap to clone.
@@ -43,15 +39,8 @@ struct Inner {
     address: String,
     host_header: HeaderValue,
     dialer: Arc<Dialer>,
-    idle_sockets: Mutex<VecDeque<IdleSocket>>,
     health: Mutex<Health>,
     probe_lock: tokio::sync::Mutex<()>,
-}
-
-struct IdleSocket {
-    socket: Socket,
-    released_at: Instant,
-    _permit: OwnedSemaphorePermit,
 }
 
 #[derive(Default)]
@@ -82,7 +71,6 @@ impl Worker {
             address,
             host_header,
             dialer,
-            idle_sockets: Mutex::default(),
             health: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
         })))
@@ -113,13 +101,14 @@ impl Worker {
     /// Sends `request` once and returns the body of a 200 response. Writes the bytes that it moved to `traffic`.
     pub(super) async fn send(
         &self,
+        pool: &SocketPool,
         mut request: http::Request<RequestBody>,
         max_body_bytes: usize,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
         let _guard = RequestGuard::new(&self.0.health);
         let url = || self.0.url.clone();
-        let mut socket = match self.take_idle_socket() {
+        let mut socket = match pool.take_socket(&self.0.url) {
             Some(socket) => socket,
             None => self.connect(Duration::ZERO).await.map_err(|cause| Error::Unreachable { url: url(), cause })?,
         };
@@ -129,7 +118,7 @@ impl Worker {
         let result = tokio::select! {
             biased;
             result = exchange_messages(&mut socket, request, max_body_bytes) => result,
-            cause = self.wait_for_failure(&meter) => Err(cause),
+            cause = self.wait_for_failure(pool, &meter) => Err(cause),
         };
         *traffic = *meter.lock();
         let response = result.map_err(|cause| {
@@ -140,7 +129,7 @@ impl Worker {
         })?;
         self.record_response();
         if let Ok(Ok(())) = timeout(REUSE_TIMEOUT, socket.sender.ready()).await {
-            self.release_socket(socket);
+            pool.release_socket(&self.0.url, socket);
         }
         self.check_status(response)
     }
@@ -158,7 +147,7 @@ impl Worker {
     /// Returns when an exchange is to be abandoned.
     ///
     /// A worker may be silent because it is busy or because it is gone. A TLS handshake tells the two apart.
-    async fn wait_for_failure(&self, meter: &Mutex<Traffic>) -> io::Error {
+    async fn wait_for_failure(&self, pool: &SocketPool, meter: &Mutex<Traffic>) -> io::Error {
         let ConnectionOptions { probe_delay, response_timeout, .. } = self.0.dialer.options;
         let started_at = Instant::now();
         let get_progress_time = || meter.lock().progressed_at;
@@ -183,7 +172,7 @@ impl Worker {
                 Err(io::Error::other("a concurrent request failed"))
             } else {
                 let result = self.connect(progressed_at.saturating_duration_since(started_at)).await;
-                result.map(|socket| self.release_socket(socket))
+                result.map(|socket| pool.release_socket(&self.0.url, socket))
             };
             // Any progress during the handshake also shows that the worker is alive.
             if let Err(error) = result
@@ -202,18 +191,6 @@ impl Worker {
             .unwrap_or_else(|_| Err(create_timeout_error("connect_timeout", limit)))
             .inspect(|_| self.record_response())
             .inspect_err(|_| self.record_failure())
-    }
-
-    fn take_idle_socket(&self) -> Option<Socket> {
-        let mut sockets = self.0.idle_sockets.lock();
-        while sockets.pop_front_if(|idle| idle.released_at.elapsed() >= MAX_IDLE_TIME).is_some() {}
-        std::iter::from_fn(|| sockets.pop_back()).map(|idle| idle.socket).find(|socket| socket.sender.is_ready())
-    }
-
-    fn release_socket(&self, socket: Socket) {
-        if let Ok(permit) = self.0.dialer.idle_permits.clone().try_acquire_owned() {
-            self.0.idle_sockets.lock().push_back(IdleSocket { socket, released_at: Instant::now(), _permit: permit });
-        }
     }
 
     fn record_response(&self) {

@@ -1,10 +1,11 @@
 //! Service discovery, the choice of a worker, and the public records.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use duet_client::*;
-use duet_protocol::{Party, SealingKeyId};
+use duet_protocol::{Party, RequestKind, SealingKeyId};
 
 use crate::mock::*;
 
@@ -89,6 +90,22 @@ async fn choices_stay_in_a_sample_of_the_weighted_workers() {
         urls.insert(worker.get_url().to_owned());
     }
     assert!(urls.len() == 2 && !urls.contains(&cluster.workers[0].url), "{urls:?}");
+}
+
+#[tokio::test]
+async fn a_clone_with_its_own_sockets_stays_on_its_worker_until_that_fails() {
+    let mut cluster = MockCluster::start(5);
+    let (shared, log) = (cluster.connect(), Arc::new(AttemptLog::default()));
+    let mut phone = open_phone(shared.with_own_sockets().with_interceptor(log.clone()), MemoryStorage::default());
+    for _ in 0..10 {
+        phone.fetch_rows(&[1]).await.unwrap();
+        // This moves the shared choice to another worker.
+        shared.choose_worker(Some(&shared.choose_worker(None).await.unwrap())).await.unwrap();
+    }
+    let urls: HashSet<_> = log.list_attempts(RequestKind::Fetch).into_iter().map(|attempt| attempt.url).collect();
+    assert_eq!(urls.len(), 1);
+    cluster.workers.iter_mut().find(|worker| urls.contains(&worker.url)).unwrap().stop();
+    phone.fetch_rows(&[1]).await.unwrap();
 }
 
 #[tokio::test]
