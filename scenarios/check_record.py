@@ -25,11 +25,13 @@ def check_sums(directory, events):
     model = np.load(directory / "leader/model-0.npy")
     for version in range(last_version + 1):
         for operator in OPERATORS:
-            served = np.load(directory / operator / f"model-{version}.npy")
-            assert served.dtype == "<i4" and np.array_equal(served, model), f"{operator}: version {version} is wrong"
+            stored = np.load(directory / operator / f"model-{version}.npy")
+            assert stored.dtype == "<i4" and np.array_equal(stored, model), f"{operator}: version {version} is wrong"
+        served = np.load(directory / f"leader/served-{version}.npy")
+        check_served_rows(served, model)
         for fetch in events["fetch"]:
             if fetch["version"] == version:
-                assert zlib.crc32(model[fetch["rows"]].tobytes()) == fetch["crc32"], f"wrong rows in {fetch}"
+                assert zlib.crc32(served[fetch["rows"]].tobytes()) == fetch["crc32"], f"wrong rows in {fetch}"
         if version == last_version:
             return rounds
         lists = [(directory / operator / f"round-{version}.txt").read_text().split() for operator in OPERATORS]
@@ -39,6 +41,13 @@ def check_sums(directory, events):
             assert upload_id not in rounds and not update["malformed"], f"{upload_id} is repeated or malformed"
             rounds[upload_id] = version
             model[update["rows"]] += values[update["offset"] : update["offset"] + len(update["rows"])]
+
+
+def check_served_rows(served, model):
+    """Checks that lanes 64 to 66 are exact, and lanes 0 to 63 within 1% of the row's largest."""
+    assert served.dtype == "<i4" and np.array_equal(served[:, 64:67], model[:, 64:67]), "an exact lane is served wrong"
+    lanes = model[:, :64].astype(np.int64)
+    assert (100 * abs(served[:, :64] - lanes).max(axis=1) <= abs(lanes).max(axis=1)).all(), "a row is served wrong"
 
 
 def check_attempts(events, rounds):

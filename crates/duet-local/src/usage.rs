@@ -21,7 +21,8 @@ pub struct NodeUsage {
 }
 
 impl NodeUsage {
-    pub(crate) fn read(process_id: u32) -> Option<Self> {
+    /// Returns `None` if there is no such process.
+    pub fn read(process_id: u32) -> Option<Self> {
         Some(Self { cpu_seconds: read_cpu_seconds(process_id)?, rss_bytes: read_status_bytes(process_id, "VmRSS:")? })
     }
 }

@@ -25,7 +25,7 @@ use crate::scenario::Scenario;
 use crate::simulation::create_directory;
 
 /// The first value in a record file. A [`LoadRecord`] follows it, both in the postcard format.
-const RECORD_FORMAT_VERSION: u32 = 1;
+const RECORD_FORMAT_VERSION: u32 = 2;
 /// All shards together ask the leader's workers for the latest version this often, on average. The earliest answer of
 /// all shards is the publication time.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -13,13 +13,13 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use crate::check::{Download, Evidence, SourceRound};
-use crate::checksum::RowChecksums;
 use crate::fingerprint::FingerprintKey;
 use crate::history::History;
 use crate::operators::{Operators, retry_request};
 use crate::ratings::RatingGenerator;
 use crate::record::VersionWriter;
 use crate::scenario::Scenario;
+use crate::served::RowChecksums;
 
 /// The part of a deployment's history that is checked.
 pub(crate) struct Scope {
@@ -72,7 +72,7 @@ pub(crate) async fn collect_evidence(
         let checksums = RowChecksums::new(rows);
         let fetches = expected_crc32s.par_iter_mut().zip(&history.fetches);
         fetches.filter(|(_, fetch)| fetch.version == version).for_each(|(expected, fetch)| {
-            *expected = Some(checksums.combine_rows(&ratings.generate_rows(fetch.phone)));
+            *expected = Some(checksums.combine_rows(&ratings.generate_rows(fetch.phone, fetch.hit_round)));
         });
     };
     let downloader = Downloader { operators, key: FingerprintKey::new(scenario.seed), scope, record_directory };

@@ -1,12 +1,10 @@
-//! A linear fingerprint, with which the exact sum is checked from 8 bytes for each update.
+//! A linear fingerprint, with which the exact sum modulo 2^32 is checked from 128 bytes for each update.
 //!
-//! The fingerprint of a table `x` is the sum of `a[row] * b[lane] * x[row][lane]` modulo the prime 2^61 - 1, with
-//! coefficients that the servers do not know. For two tables of different integers, the difference of the fingerprints
-//! is a non-zero polynomial of degree 2 in the coefficients, so it is zero for a fraction 2^-60 of all coefficients.
+//! Each row has a random bit string `c`. Component `j` of a table's fingerprint is the sum of `c[j + lane] * x[lane]`
+//! over all rows `x` and lanes, modulo 2^32. Two tables differ by `2^t * e`, where some lane of `e` is odd. Their
+//! fingerprints are equal only if a random Hankel matrix maps `e` to zero modulo 2, which has probability 2^-32.
 //!
-//! A version's change is read as signed 32-bit integers. A match therefore shows equality over the integers, which
-//! implies equality modulo 2^32. The converse holds unless one round's updates overflow a lane, which the training rule
-//! excludes. A linear form modulo 2^32 would miss an error in the top bit half of the time.
+//! Fewer bytes would not do: any one linear form modulo 2^32 misses an error in a lane's top bit half of the time.
 
 use duet_model::{LANE_COUNT, Row};
 use rand::RngExt;
@@ -15,28 +13,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::random::{Stream, create_rng, hash_index};
 
-const MODULUS: u64 = (1 << 61) - 1;
+const COMPONENT_COUNT: usize = 32;
+/// The random bits of a row, as two 64-bit words.
+const BIT_COUNT: usize = 128;
+const _: () = assert!(LANE_COUNT + COMPONENT_COUNT - 1 <= BIT_COUNT);
 
 /// The fingerprint of an update, or of a sum of updates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fingerprint(u64);
+pub(crate) struct Fingerprint([i32; COMPONENT_COUNT]);
 
 impl std::iter::Sum for Fingerprint {
     fn sum<I: Iterator<Item = Self>>(terms: I) -> Self {
-        Self((terms.map(|term| u128::from(term.0)).sum::<u128>() % u128::from(MODULUS)) as u64)
+        terms.fold(Self::default(), |sum, term| {
+            Self(std::array::from_fn(|index| sum.0[index].wrapping_add(term.0[index])))
+        })
     }
 }
 
-/// The coefficients.
-pub(crate) struct FingerprintKey {
-    row_key: u64,
-    lane_coefficients: [i64; LANE_COUNT],
-}
+/// Determines the bits of each row. The servers do not know it.
+pub(crate) struct FingerprintKey([u64; 2]);
 
 impl FingerprintKey {
     pub fn new(seed: u64) -> Self {
-        let mut rng = create_rng(seed, Stream::Fingerprint, 0);
-        Self { row_key: rng.random(), lane_coefficients: std::array::from_fn(|_| rng.random_range(0..MODULUS as i64)) }
+        Self(create_rng(seed, Stream::Fingerprint, 0).random())
     }
 
     pub fn hash_update(&self, rows: &[(u32, Row)]) -> Fingerprint {
@@ -48,14 +47,17 @@ impl FingerprintKey {
         let hash = |(index, (previous, next)): (usize, (&Row, &Row))| {
             self.hash_row(index as u32, &std::array::from_fn(|lane| next[lane].wrapping_sub(previous[lane])))
         };
-        previous.par_iter().zip(next).enumerate().map(hash).sum()
+        previous.par_iter().zip(next).enumerate().filter(|(_, (previous, next))| previous != next).map(hash).sum()
     }
 
     fn hash_row(&self, index: u32, lanes: &Row) -> Fingerprint {
-        let products =
-            lanes.iter().zip(self.lane_coefficients).map(|(&lane, factor)| i128::from(lane) * i128::from(factor));
-        let lane_sum = products.sum::<i128>().rem_euclid(MODULUS.into()) as u128;
-        Fingerprint((lane_sum * u128::from(hash_index(self.row_key, index)) % u128::from(MODULUS)) as u64)
+        let words = self.0.map(|key| hash_index(key, index));
+        let masks: [i32; BIT_COUNT] = std::array::from_fn(|bit| -((words[bit / 64] >> (bit % 64) & 1) as i32));
+        let mut components = [0i32; COMPONENT_COUNT];
+        for (lane, masks) in lanes.iter().zip(masks.array_windows::<COMPONENT_COUNT>()) {
+            components.iter_mut().zip(masks).for_each(|(sum, mask)| *sum = sum.wrapping_add(lane & mask));
+        }
+        Fingerprint(components)
     }
 }
 
@@ -64,23 +66,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn matches_the_exact_sum_and_no_sum_with_a_flipped_bit() {
+    fn matches_a_sum_that_wraps_and_no_sum_with_one_or_two_flipped_bits() {
         let key = FingerprintKey::new(1);
         let mut rng = create_rng(1, Stream::Ratings, 0);
-        // Lanes close to the maximum make the additions wrap.
         let previous = vec![[i32::MAX - 5; LANE_COUNT]; 4];
         let mut next = previous.clone();
         let mut apply_update = |index: u32| {
-            let lanes: Row = std::array::from_fn(|_| rng.random_range(-1000..1000));
+            let lanes: Row = rng.random();
             next[index as usize].iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(lane));
             key.hash_update(&[(index, lanes)])
         };
         let expected: Fingerprint = [0, 3, 3, 1].into_iter().map(&mut apply_update).sum();
         assert_eq!(key.hash_difference(&previous, &next), expected);
-        for bit in 0..next.len() * LANE_COUNT * 32 {
+        let lane_count = next.len() * LANE_COUNT;
+        let single_bits = (0..lane_count * 32).map(|bit| vec![bit]);
+        // Two top bits cancel in every form whose two coefficients are equal.
+        let top_bit_pairs = (1..lane_count).map(|lane| vec![31, lane * 32 + 31]);
+        for bits in single_bits.chain(top_bit_pairs) {
             let mut wrong = next.clone();
-            wrong.as_flattened_mut()[bit / 32] ^= 1 << (bit % 32);
-            assert_ne!(key.hash_difference(&previous, &wrong), expected, "bit {bit}");
+            bits.iter().for_each(|bit| wrong.as_flattened_mut()[bit / 32] ^= 1 << (bit % 32));
+            assert_ne!(key.hash_difference(&previous, &wrong), expected, "bits {bits:?}");
         }
         next.swap(0, 1);
         assert_ne!(key.hash_difference(&previous, &next), expected);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::fingerprint::Fingerprint;
 use crate::scenario::Action;
 
-/// Everything that the checkers know from outside the cluster. A session takes about 60 bytes when serialized.
+/// Everything that the checkers know from outside the cluster. A session takes about 180 bytes when serialized.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     pub fetches: Vec<Fetch>,
@@ -24,6 +24,9 @@ pub(crate) struct History {
     /// The rounds that were sealed on request, and when.
     #[serde(skip)]
     pub requested_seals_us: BTreeMap<Round, u64>,
+    /// The CPU time that had been used when each version was seen to be published.
+    #[serde(skip)]
+    pub cpu_samples: BTreeMap<Version, CpuSample>,
     #[serde(skip)]
     pub faults: Vec<FaultInterval>,
     #[serde(skip)]
@@ -45,6 +48,8 @@ pub(crate) struct Interval {
 pub(crate) struct Fetch {
     pub phone: PhoneId,
     pub interval: Interval,
+    /// The round whose new hits the phone also rated.
+    pub hit_round: Option<Round>,
     pub version: Version,
     pub crc32: u32,
 }
@@ -93,6 +98,13 @@ pub(crate) enum AttemptResult {
 pub(crate) struct Traffic {
     pub sent_bytes: u64,
     pub received_bytes: u64,
+}
+
+/// User and system time since the start.
+#[derive(Clone, Copy)]
+pub(crate) struct CpuSample {
+    pub server_seconds: f64,
+    pub simulator_seconds: f64,
 }
 
 /// A fault that was fully in force from `start_us` to `end_us`.

@@ -8,7 +8,6 @@
 extern crate duet_console;
 
 mod check;
-mod checksum;
 mod disk;
 mod distributed;
 mod download;
@@ -25,6 +24,7 @@ mod record;
 mod recorder;
 mod report;
 pub mod scenario;
+mod served;
 mod simulation;
 
 pub use check::Violation;
@@ -32,6 +32,6 @@ pub use distributed::{LoadOptions, check_records, run_load};
 pub use ledger_bench::{CoordinatorSample, LedgerBenchmark, LedgerSample, run_ledger_benchmark};
 pub use load::{LoadTarget, OneSidedSender, Shard};
 pub use operators::Operators;
-pub use report::{Percentiles, Report, RoundReport, ServerUsage};
+pub use report::{Percentiles, Report, RoundReport, ServerUsage, SteadyState};
 pub use scenario::Scenario;
 pub use simulation::{SimulationOptions, simulate};

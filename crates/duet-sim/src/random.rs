@@ -12,6 +12,7 @@ pub(crate) enum Stream {
     Arrivals,
     Faults,
     Fingerprint,
+    Hits,
 }
 
 /// Returns generator number `index` of `stream`.

@@ -1,8 +1,9 @@
-//! Generated ratings. They are a function of the seed and the phone, so a checker can regenerate the fetched rows.
+//! Generated ratings. They are a function of the seed, the phone and the round of its hits, so a checker can regenerate the fetched rows.
 
 use duet_model::{MAX_RATING_COUNT, Rating};
+use duet_protocol::Round;
 use itertools::Itertools;
-use rand::seq::SliceRandom;
+use rand::seq::{SliceRandom, index};
 use rand::{Rng, RngExt};
 use rand_distr::Zipf;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -37,9 +38,10 @@ impl RatingGenerator {
     }
 
     /// Returns the ratings of `phone` in the order of their rows. There are at most as many as one session uses.
-    pub fn generate_ratings(&self, phone: PhoneId) -> Vec<Rating> {
+    /// With a `hit_round`, they include that round's new hits.
+    pub fn generate_ratings(&self, phone: PhoneId, hit_round: Option<Round>) -> Vec<Rating> {
         let mut rng = create_rng(self.seed, Stream::Ratings, phone.0.into());
-        let rows = self.draw_rows(&mut rng);
+        let rows = self.draw_rows(hit_round, &mut rng);
         let taste: f32 = rng.random_range(-1.5..1.5);
         let rate = |row: u32| {
             let [quality, style, ..] =
@@ -51,18 +53,34 @@ impl RatingGenerator {
     }
 
     /// Returns the rows of [`Self::generate_ratings`].
-    pub fn generate_rows(&self, phone: PhoneId) -> Vec<u32> {
-        self.draw_rows(&mut create_rng(self.seed, Stream::Ratings, phone.0.into()))
+    pub fn generate_rows(&self, phone: PhoneId, hit_round: Option<Round>) -> Vec<u32> {
+        self.draw_rows(hit_round, &mut create_rng(self.seed, Stream::Ratings, phone.0.into()))
     }
 
-    fn draw_rows(&self, rng: &mut impl Rng) -> Vec<u32> {
+    /// Returns the `count` most popular rows, in ascending order.
+    pub fn list_popular_rows(&self, count: usize) -> Vec<u32> {
+        self.rows_by_rank.iter().copied().take(count).sorted_unstable().collect()
+    }
+
+    fn list_new_hits(&self, round: Round) -> impl Iterator<Item = u32> {
+        let row_count = self.rows_by_rank.len();
+        let count = row_count.min(self.settings.new_hit_count as usize);
+        index::sample(&mut create_rng(self.seed, Stream::Hits, round.0), row_count, count)
+            .into_iter()
+            .map(|row| row as u32)
+    }
+
+    /// Hits come on top of the phone's own count, and displace other rows only at the limit of a session.
+    fn draw_rows(&self, hit_round: Option<Round>, rng: &mut impl Rng) -> Vec<u32> {
         let Ratings { min_count, max_count, hot_row_count, layout, .. } = self.settings;
         let row_count = self.rows_by_rank.len();
-        let count = (rng.random_range(min_count..=max_count).max(hot_row_count) as usize).min(MAX_RATING_COUNT);
-        let count = count.min(row_count);
+        let hits: Vec<u32> = hit_round.into_iter().flat_map(|round| self.list_new_hits(round)).collect();
+        let own_count = rng.random_range(min_count..=max_count).max(hot_row_count) as usize;
+        let count = (own_count + hits.len()).min(MAX_RATING_COUNT).min(row_count);
         let mut popular_rows = self.rows_by_rank.iter().copied();
         let mut rows = FxHashSet::with_capacity_and_hasher(2 * count, FxBuildHasher);
-        rows.extend(popular_rows.by_ref().take(count.min(hot_row_count as usize)));
+        rows.extend(hits);
+        rows.extend(popular_rows.by_ref().take((count - rows.len()).min(hot_row_count as usize)));
         while rows.len() < count {
             let first_row =
                 std::iter::repeat_with(|| self.rows_by_rank[(rng.sample(self.ranks) as usize - 1) % row_count])
@@ -85,7 +103,7 @@ mod tests {
     use crate::scenario::tests::parse_tables;
 
     fn list_rows(scenario: &Scenario, phone: u32) -> Vec<u32> {
-        RatingGenerator::new(scenario).generate_ratings(PhoneId(phone)).iter().map(|rating| rating.row).collect()
+        RatingGenerator::new(scenario).generate_ratings(PhoneId(phone), None).iter().map(|rating| rating.row).collect()
     }
 
     proptest! {
@@ -99,12 +117,12 @@ mod tests {
             layout in prop::sample::select(&[Layout::Sorted, Layout::Shuffled, Layout::Clustered]),
             phone: u32,
         ) {
-            let ratings = Ratings { min_count: count, max_count: count, zipf_exponent, hot_row_count: 0, layout };
+            let ratings = Ratings { min_count: count, max_count: count, zipf_exponent, layout, ..Ratings::default() };
             let scenario = Scenario { catalog_rows, ratings, ..parse_tables("").unwrap() };
             let rows = list_rows(&scenario, phone);
             prop_assert_eq!(rows.len() as u32, count.min(catalog_rows).min(300));
             prop_assert!(rows.is_sorted_by(|left, right| left < right) && rows.iter().all(|&row| row < catalog_rows));
-            prop_assert_eq!(rows, RatingGenerator::new(&scenario).generate_rows(PhoneId(phone)));
+            prop_assert_eq!(rows, RatingGenerator::new(&scenario).generate_rows(PhoneId(phone), None));
         }
     }
 
@@ -112,6 +130,20 @@ mod tests {
     fn every_phone_rates_the_hot_rows() {
         let scenario = parse_tables("[ratings]\nhot_row_count = 3\nlayout = 'sorted'\nzipf_exponent = 0").unwrap();
         assert!((0..50).all(|phone| list_rows(&scenario, phone).starts_with(&[0, 1, 2])));
+    }
+
+    #[test]
+    fn the_hits_of_a_round_are_the_same_for_every_phone_and_new_in_the_next() {
+        let tables = "[ratings]\nnew_hit_count = 5\nzipf_exponent = 0\n[updates]\nsource = 'uniform'";
+        let generator = RatingGenerator::new(&Scenario { catalog_rows: 100_000, ..parse_tables(tables).unwrap() });
+        let find_common_rows = |hit_round| {
+            let rated_rows: Vec<_> = (0..50).map(|phone| generator.generate_rows(PhoneId(phone), hit_round)).collect();
+            assert!(rated_rows.iter().all(|rows| rows.len() <= MAX_RATING_COUNT));
+            rated_rows[0].iter().copied().filter(|row| rated_rows.iter().all(|rows| rows.contains(row))).collect()
+        };
+        let common_rows: [Vec<u32>; 3] = [None, Some(Round(0)), Some(Round(1))].map(find_common_rows);
+        assert_eq!(common_rows.each_ref().map(Vec::len), [0, 5, 5]);
+        assert!(common_rows.iter().flatten().all_unique());
     }
 
     #[test]

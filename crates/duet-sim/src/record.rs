@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::history::{AttemptResult, Fetch, History, Interval, PhoneId, Upload, UploadKind};
 use crate::scenario::Action;
+use crate::served::serve_row;
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -27,6 +28,7 @@ pub(crate) struct HistoryWriter {
 /// Writes what one operator serves into `leader/` or `helper/`.
 pub(crate) struct VersionWriter {
     directory: PathBuf,
+    party: Party,
 }
 
 /// One line of `history.jsonl`.
@@ -83,7 +85,7 @@ impl HistoryWriter {
     }
 
     pub fn write_fetch(&mut self, fetch: &Fetch, ratings: &[Rating]) -> Result<()> {
-        let Fetch { phone, interval, version, crc32 } = *fetch;
+        let Fetch { phone, interval, version, crc32, .. } = *fetch;
         let rows = ratings.iter().map(|rating| rating.row).collect();
         self.write_line(Line::Fetch { phone, interval, version, rows, crc32 })
     }
@@ -140,11 +142,14 @@ impl VersionWriter {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
-            if ["round-", "model-"].iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
+            if ["round-", "model-", "served-"]
+                .iter()
+                .any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix))
+            {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self { directory })
+        Ok(Self { directory, party })
     }
 
     pub fn write_list(&self, round: Round, list: &[UploadId]) -> Result<()> {
@@ -153,11 +158,20 @@ impl VersionWriter {
         fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// Writes the exact rows, and for the leader also the rows as a phone decodes them.
     pub fn write_model(&self, version: Version, rows: &[Row]) -> Result<()> {
-        let path = self.directory.join(format!("model-{version}.npy"));
+        self.write_rows(&format!("model-{version}.npy"), rows.iter().copied())?;
+        match self.party {
+            Party::Leader => self.write_rows(&format!("served-{version}.npy"), rows.iter().map(serve_row)),
+            Party::Helper => Ok(()),
+        }
+    }
+
+    fn write_rows(&self, file_name: &str, rows: impl ExactSizeIterator<Item = Row>) -> Result<()> {
+        let path = self.directory.join(file_name);
         let options = npyz::WriteOptions::new().default_dtype().shape(&[rows.len() as u64, LANE_COUNT as u64]);
         let mut writer = options.writer(create_file(&path)?).begin_nd()?;
-        let result = writer.extend(rows.as_flattened().iter().copied()).and_then(|()| writer.finish());
+        let result = writer.extend(rows.flatten()).and_then(|()| writer.finish());
         result.with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -11,11 +11,11 @@ use duet_protocol::{Round, UploadId, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
-use crate::checksum::compute_crc32;
 use crate::fingerprint::FingerprintKey;
 use crate::history::{Fetch, History, Interval, PhoneId, Upload, UploadKind};
 use crate::record::HistoryWriter;
 use crate::scenario::Scenario;
+use crate::served::compute_crc32;
 
 pub(crate) struct Recorder {
     origin: Instant,
@@ -70,9 +70,15 @@ impl Recorder {
     }
 
     /// Records a fetch that has just ended.
-    pub fn record_fetch(&self, phone: PhoneId, started_at: Instant, input: &TrainingInput) -> Result<()> {
+    pub fn record_fetch(
+        &self,
+        phone: PhoneId,
+        hit_round: Option<Round>,
+        started_at: Instant,
+        input: &TrainingInput,
+    ) -> Result<()> {
         let interval = self.convert_interval(started_at, Instant::now());
-        let fetch = Fetch { phone, interval, version: input.version, crc32: compute_crc32(&input.rows) };
+        let fetch = Fetch { phone, interval, hit_round, version: input.version, crc32: compute_crc32(&input.rows) };
         if let Some(writer) = &self.writer {
             writer.lock().write_fetch(&fetch, &input.ratings)?;
         }

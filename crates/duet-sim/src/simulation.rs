@@ -1,5 +1,6 @@
 //! One scenario on a local cluster, from its start to the report.
 
+use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,18 +8,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use duet_config::{PARTIES, TokenIssuer};
-use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
+use duet_local::{LocalCluster, LocalOptions, NodeUsage, TemporaryDirectory};
 use duet_protocol::{Parameters, Round, Version};
 use tokio::time::{Instant, sleep};
 
 use crate::disk::Disks;
 use crate::download::{Scope, collect_evidence};
 use crate::faults::{Injector, NodeController, supervise_nodes};
+use crate::history::CpuSample;
 use crate::load::{Load, LoadTarget, OneSidedSender, Shard};
 use crate::network::Network;
 use crate::operators::{Operators, PROGRESS_TIMEOUT};
 use crate::record::HistoryWriter;
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, wait_until};
 use crate::report::{Report, ServerUsage};
 use crate::scenario::Scenario;
 
@@ -139,9 +141,12 @@ async fn run_scenario(
         }
     };
     let result = tokio::select! {
+        biased;
+        never = sample_cpu_time(cluster, &recorder) => match never {},
         result = async { tokio::try_join!(injector.run_faults(), run_rounds) } => result,
         never = operators.poll_heads(&recorder) => match never {},
     };
+    record_cpu_time(cluster, &recorder);
     let history = recorder.finish()?;
     let ((), usage) = result?;
 
@@ -149,6 +154,23 @@ async fn run_scenario(
     let usage =
         ServerUsage { server_cpu_seconds: usage.cpu_seconds, peak_worker_rss_bytes: usage.peak_worker_rss_bytes };
     Ok(Report::new(scenario, &evidence, Some(usage)))
+}
+
+async fn sample_cpu_time(cluster: &LocalCluster, recorder: &Recorder) -> Infallible {
+    loop {
+        let version = record_cpu_time(cluster, recorder);
+        wait_until(&recorder.published_version, |published| *published > version).await;
+    }
+}
+
+/// Records the CPU time so far for each published version that has none yet, and returns the latest version.
+fn record_cpu_time(cluster: &LocalCluster, recorder: &Recorder) -> Version {
+    let version = *recorder.published_version.borrow();
+    let simulator_seconds = NodeUsage::read(std::process::id()).unwrap_or_default().cpu_seconds;
+    let sample = CpuSample { server_seconds: cluster.get_usage().cpu_seconds, simulator_seconds };
+    let samples = &mut recorder.lock_history().cpu_samples;
+    samples.extend((samples.len() as u64..=version.0).map(|number| (Version(number), sample)));
+    version
 }
 
 /// Prints each publication, and returns when nothing is acked or published for too long.

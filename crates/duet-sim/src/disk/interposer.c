@@ -37,10 +37,21 @@ static int is_on_disk(int descriptor) {
     return strncmp(path, directory, length) == 0 && (path[length] == '/' || path[length] == '\0');
 }
 
+static int connect_to_simulator(int connection) {
+    struct sockaddr_un address = {.sun_family = AF_UNIX};
+    snprintf(address.sun_path, sizeof address.sun_path, "%s", getenv("DUET_DISK_SOCKET") ?: "");
+    return TEMP_FAILURE_RETRY(connect(connection, (struct sockaddr *)&address, sizeof address));
+}
+
+// A connection without a request shows the simulator that the library is loaded.
+__attribute__((constructor)) static void announce_library(void) {
+    int connection = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    connect_to_simulator(connection);
+    close(connection);
+}
+
 // Returns the simulator's answer, or the errno value with which the request failed.
 static int send_request(int descriptor, struct request request) {
-    struct sockaddr_un address = {.sun_family = AF_UNIX};
-    snprintf(address.sun_path, sizeof address.sun_path, "%s", getenv("DUET_DISK_SOCKET"));
     _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof descriptor)] = {0};
     struct iovec body = {&request, sizeof request};
     struct msghdr message = {.msg_iov = &body, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
@@ -54,8 +65,7 @@ static int send_request(int descriptor, struct request request) {
     if (connection < 0) return errno;
     // This stays the answer if the simulator closes the connection.
     uint8_t answer = EIO;
-    if (TEMP_FAILURE_RETRY(connect(connection, (struct sockaddr *)&address, sizeof address)) < 0 ||
-        TEMP_FAILURE_RETRY(sendmsg(connection, &message, MSG_NOSIGNAL)) < 0 ||
+    if (connect_to_simulator(connection) < 0 || TEMP_FAILURE_RETRY(sendmsg(connection, &message, MSG_NOSIGNAL)) < 0 ||
         TEMP_FAILURE_RETRY(recv(connection, &answer, 1, 0)) < 0) {
         answer = errno;
     }

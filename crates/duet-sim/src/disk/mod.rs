@@ -47,7 +47,7 @@ struct DiskState {
     blocked_requests: Vec<Request>,
     /// Present if the node may lose power.
     synced: Option<SyncedState>,
-    has_received_request: bool,
+    is_library_loaded: bool,
     /// The first failure of the simulation itself.
     error: Option<Error>,
 }
@@ -74,13 +74,13 @@ impl Disks {
         Ok(Self { disks, _interposer: Some(interposer) })
     }
 
-    /// Fails unless every node has used the library. A node syncs before it is ready.
+    /// Fails unless every node has loaded the library.
     pub fn ensure_interposed(&self) -> Result<()> {
         for (node, disk) in &self.disks {
             ensure!(
-                disk.state.lock().has_received_request,
-                "no write or sync of {node} was intercepted: disk faults need Linux, a dynamically linked node that \
-                 keeps LD_PRELOAD, and a temporary directory that allows execution"
+                disk.state.lock().is_library_loaded,
+                "{node} did not load the library for disk faults, which need Linux, a dynamically linked node, and a \
+                 temporary directory that allows execution"
             );
         }
         Ok(())
@@ -148,7 +148,6 @@ impl Drop for Disk {
 
 impl DiskState {
     fn handle_request(&mut self, request: Request) {
-        self.has_received_request = true;
         match self.mode {
             DiskMode::Hung => self.blocked_requests.push(request),
             DiskMode::Failed => request.answer(Some(Errno::IO)),
@@ -169,7 +168,8 @@ fn serve_requests(listener: &UnixListener, state: &Weak<Mutex<DiskState>>) {
         let request = connection.map_err(Error::from).and_then(Request::receive);
         let Some(state) = state.upgrade() else { return };
         match request {
-            Ok(request) => request.into_iter().for_each(|request| state.lock().handle_request(request)),
+            Ok(Some(request)) => state.lock().handle_request(request),
+            Ok(None) => state.lock().is_library_loaded = true,
             Err(error) => {
                 state.lock().error.get_or_insert(error);
                 return;

@@ -9,10 +9,10 @@ mod population;
 mod session;
 mod shard;
 mod slots;
+mod updates;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use anyhow::Result;
 use duet_client::{Connection, ConnectionOptions};
@@ -40,11 +40,6 @@ use crate::scenario::{Pattern, Scenario};
 /// With open arrivals, further sessions wait, and the wait counts as fetch time. An active session holds a socket and
 /// about 0.4 MB.
 const MIN_OPEN_SESSION_LIMIT: u32 = 4096;
-/// With 160 machines and 400 workers, about 26 machines use each worker, and that number varies by 18%.
-const MAX_WORKER_COUNT: usize = 64;
-/// Service discovery returns another sample every 10 s, and replacing all connections that often costs a handshake for
-/// every second session.
-const WORKER_RETENTION: Duration = Duration::from_secs(60);
 /// Holds a whole request, which then leaves in the fewest packets.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 
@@ -67,6 +62,7 @@ pub(crate) struct Load {
     target: LoadTarget,
     recorder: Arc<Recorder>,
     ratings: RatingGenerator,
+    /// Holds the discovered workers and their health. Each session has its own sockets.
     connection: Connection,
     /// Carries the uploads that are cut off, which would otherwise make all phones avoid healthy workers.
     unreliable_connection: Connection,
@@ -86,14 +82,9 @@ impl Load {
             Pattern::Closed => 1,
             Pattern::Poisson | Pattern::Burst => MIN_OPEN_SESSION_LIMIT.into(),
         }) as usize;
-        let max_idle_connections = if scenario.phones.reconnect { 0 } else { slot_count };
-        let options = ConnectionOptions {
-            max_idle_connections,
-            max_worker_count: MAX_WORKER_COUNT,
-            worker_retention: WORKER_RETENTION,
-            send_buffer_bytes: SEND_BUFFER_BYTES,
-            ..ConnectionOptions::default()
-        };
+        let defaults = ConnectionOptions::default();
+        let max_idle_connections = if scenario.phones.reconnect { 0 } else { defaults.max_idle_connections };
+        let options = ConnectionOptions { max_idle_connections, send_buffer_bytes: SEND_BUFFER_BYTES, ..defaults };
         let min_round_size = target.deployment.get_parameters().min_round_size;
         let create_extra_round = || ExtraRound::new(scenario, shard, target.first_round, min_round_size);
         Ok(Self {
@@ -172,7 +163,7 @@ impl Load {
                 },
                 arrival = arrivals.wait_for_arrival(), if can_start => {
                     let phone = population.take_phone(version, unassigned_count, &mut rng);
-                    let plan = SessionPlan::draw(&self.scenario.phones, &mut rng);
+                    let plan = SessionPlan::draw(&self.scenario, self.estimate_round(unassigned_count), &mut rng);
                     unassigned_count -= u64::from(plan.upload == Some(UploadKind::Valid));
                     sessions.spawn(self.clone().run_session(phone, plan, arrival));
                 }
@@ -184,6 +175,15 @@ impl Load {
             }
         }
         Ok(true)
+    }
+
+    /// Returns the round in which the next session is expected to upload. One shard of several cannot count ahead.
+    fn estimate_round(&self, unassigned_count: u64) -> Round {
+        let assigned_count = self.quota.load(Ordering::Relaxed) - unassigned_count;
+        match self.extra_round {
+            None => Round(self.target.first_round.0 + assigned_count / u64::from(self.scenario.phones_per_round)),
+            Some(_) => self.target.first_round.max(*self.recorder.open_round.borrow()),
+        }
     }
 }
 

@@ -1,10 +1,13 @@
 //! The behavior of one session.
 
-use duet_protocol::Party;
+use duet_protocol::{Party, Round};
 use rand::{Rng, RngExt};
 
 use crate::history::UploadKind;
-use crate::scenario::Phones;
+use crate::scenario::Scenario;
+
+/// The fraction of a round's sessions that rate its new hits.
+const HIT_FRACTION: f64 = 1.0 / 3.0;
 
 /// The behaviors that end a session without an ack exclude each other. The others are independent.
 #[derive(Clone, Copy)]
@@ -14,16 +17,21 @@ pub(super) struct SessionPlan {
     pub loses_ack: bool,
     pub is_duplicated: bool,
     pub is_late: bool,
+    pub has_hostile_values: bool,
+    /// The round whose new hits the phone also rates.
+    pub hit_round: Option<Round>,
     /// The operator that stores a one-sided upload.
     pub storing_party: Party,
     /// The part of a truncated upload that is sent.
     pub sent_fraction: f64,
-    /// Seeds the training noise.
+    /// Seeds the values of the update.
     pub seed: u64,
 }
 
 impl SessionPlan {
-    pub fn draw(phones: &Phones, rng: &mut impl Rng) -> Self {
+    /// Draws the plan of a session that is expected to upload in `round`.
+    pub fn draw(scenario: &Scenario, round: Round, rng: &mut impl Rng) -> Self {
+        let phones = &scenario.phones;
         let mut remainder: f64 = rng.random();
         let endings = [
             (phones.drop_after_fetch, None),
@@ -43,24 +51,34 @@ impl SessionPlan {
             storing_party: if rng.random() { Party::Leader } else { Party::Helper },
             sent_fraction: rng.random(),
             seed: rng.random(),
+            has_hostile_values: draw_if_possible(phones.hostile_values, rng),
+            hit_round: (scenario.ratings.new_hit_count > 0 && rng.random_bool(HIT_FRACTION)).then_some(round),
         }
     }
+}
+
+/// Draws nothing for a behavior that is off, so that its existence changes no session of a scenario without it.
+fn draw_if_possible(fraction: f64, rng: &mut impl Rng) -> bool {
+    fraction > 0.0 && rng.random_bool(fraction)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::random::{Stream, create_rng};
+    use crate::scenario::tests::parse_tables;
 
     #[test]
     fn each_behavior_has_its_fraction() {
-        let phones =
-            Phones { drop_after_fetch: 0.3, one_sided: 0.1, malformed: 0.2, lose_ack: 1.0, ..Phones::default() };
+        let tables = "ratings.new_hit_count = 1\nupdates.source = 'uniform'\n\
+                      [phones]\ndrop_after_fetch = 0.3\none_sided = 0.1\nmalformed = 0.2\nlose_ack = 1.0";
+        let scenario = parse_tables(tables).unwrap();
         let mut rng = create_rng(1, Stream::Sessions, 0);
-        let plans: Vec<_> = (0..40_000).map(|_| SessionPlan::draw(&phones, &mut rng)).collect();
+        let plans: Vec<_> = (0..40_000).map(|_| SessionPlan::draw(&scenario, Round(7), &mut rng)).collect();
         let get_percentage = |upload| (plans.iter().filter(|plan| plan.upload == upload).count() + 200) / 400;
         let kinds = [UploadKind::Truncated, UploadKind::OneSided, UploadKind::Malformed, UploadKind::Valid];
         assert_eq!((get_percentage(None), kinds.map(|kind| get_percentage(Some(kind)))), (30, [0, 10, 20, 40]));
+        assert_eq!((plans.iter().filter(|plan| plan.hit_round == Some(Round(7))).count() + 200) / 400, 33);
         assert!(plans.iter().all(|plan| plan.loses_ack && !plan.is_late));
     }
 }

@@ -1,16 +1,14 @@
 //! One session of one phone, on the real SDK.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy, TrainingInput};
-use duet_model::{LANE_COUNT, Row};
-use duet_protocol::{Request, RequestKind, Round, UploadId};
+use anyhow::{Context, Result, ensure};
+use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy};
+use duet_protocol::{Request, RequestKind, Round};
+use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
-use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
 use super::Load;
@@ -53,19 +51,24 @@ impl Load {
         let interceptor = Arc::new(SessionInterceptor::new(self.recorder.clone(), plan, uplink));
         let mut phone = self.open_phone(&idle, &interceptor)?;
         let mut rng = ChaCha12Rng::seed_from_u64(plan.seed);
+        let ratings = self.ratings.generate_ratings(idle.id, plan.hit_round);
         // The large futures are boxed, so that a waiting session does not hold their memory.
-        let input = Box::pin(phone.fetch_training_input(&self.ratings.generate_ratings(idle.id), &mut rng)).await;
+        let input = Box::pin(phone.fetch_training_input(&ratings, &mut rng)).await;
         let input = match input {
             Err(error) if error.is_transient() => return Ok(SessionResult::create_unacked(plan)),
             result => result.with_context(|| format!("the fetch of phone {} failed", idle.id.0))?,
         };
-        self.recorder.record_fetch(idle.id, arrival.time.into_std(), &input)?;
+        let omitted_count = input.dropped_row_count;
+        ensure!(omitted_count == 0, "the fetch key of phone {} omits {omitted_count} rows", idle.id.0);
+        self.recorder.record_fetch(idle.id, plan.hit_round, arrival.time.into_std(), &input)?;
         let Some(kind) = plan.upload else { return Ok(SessionResult::EndedAsPlanned) };
 
         let awaited_round = plan.is_late.then(|| self.join_late_phones()).flatten();
         let training_time = self.scenario.phones.get_training_time();
         if awaited_round.is_some() || !training_time.is_zero() {
             drop(_slot);
+            // This closes the connection, because the phones that wait can far outnumber the file descriptors.
+            phone = self.open_phone(&idle, &interceptor)?;
             sleep(training_time).await;
             if let Some(round) = awaited_round {
                 wait_until(&self.recorder.open_round, |open_round| *open_round > round).await;
@@ -81,7 +84,7 @@ impl Load {
                 return Ok(SessionResult::EndedAsPlanned);
             }
         }
-        let (upload_id, rows) = Box::pin(prepare_upload(&mut phone, kind, input, rng)).await?;
+        let (upload_id, rows) = Box::pin(self.prepare_upload(&mut phone, plan, input, rng)).await?;
         let upload_index = self.recorder.record_upload(idle.id, upload_id, kind, &rows)?;
         drop(rows);
         interceptor.set_upload_index(upload_index);
@@ -103,8 +106,8 @@ impl Load {
         let timeout = self.scenario.phones.retry_timeout_seconds.map_or(SESSION_TIMEOUT, Duration::from_secs_f64);
         let retry = RetryPolicy { timeout, ..RetryPolicy::default() };
         let options = PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO };
-        let mut phone =
-            Phone::open(self.connection.with_interceptor(interceptor.clone()), idle.storage.clone(), options)?;
+        let connection = self.connection.with_own_sockets().with_interceptor(interceptor.clone());
+        let mut phone = Phone::open(connection, idle.storage.clone(), options)?;
         let subject = format!("phone-{}-{}", self.scenario.seed, idle.id.0);
         phone.set_token(self.target.token_issuer.issue_token(&subject, &phone.get_public_key(), SESSION_TIMEOUT));
         Ok(phone)
@@ -122,7 +125,7 @@ impl Load {
     }
 
     async fn send_truncated(&self, phone: &Phone, interceptor: &Arc<SessionInterceptor>) -> Result<()> {
-        let connection = self.unreliable_connection.with_interceptor(interceptor.clone());
+        let connection = self.unreliable_connection.with_own_sockets().with_interceptor(interceptor.clone());
         let worker = connection.choose_worker(None).await?;
         // The interceptor records the result, and the phone does not retry.
         let _ = connection.send_upload(&worker, phone.get_token()?, &get_outbox(phone).await?).await;
@@ -137,29 +140,6 @@ impl Load {
         self.recorder.lock_history().attempts.push(Attempt { upload_index, interval, result: AttemptResult::Unknown });
         Ok(())
     }
-}
-
-/// Fills the outbox, and returns the upload's ID and its plaintext.
-async fn prepare_upload(
-    phone: &mut Phone,
-    kind: UploadKind,
-    mut input: TrainingInput,
-    mut rng: ChaCha12Rng,
-) -> Result<(UploadId, Vec<(u32, Row)>)> {
-    if kind != UploadKind::Malformed {
-        // A record holds only the rated rows of each fetch and update. Cover rows change no size and no server work.
-        input.cover_rows.clear();
-        // The training rule withholds some rated rows, and the upload adds zero to those.
-        let mut rows: BTreeMap<u32, Row> = input.ratings.iter().map(|rating| (rating.row, [0; LANE_COUNT])).collect();
-        let upload = phone.prepare_upload(input, rng).await?;
-        rows.extend(upload.rows);
-        return Ok((upload.upload_id, rows.into_iter().collect()));
-    }
-    let catalog = phone.get_connection().get_deployment().get_catalog();
-    let rows: Vec<(u32, Row)> = input.ratings.iter().map(|rating| rating.row).zip(input.rows).collect();
-    let (mut shares, _) = duet_dpf::generate_update(catalog, &rows, &mut rand::rng())?;
-    duet_dpf::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
-    Ok((phone.prepare_shares(input.version, shares).await?, rows))
 }
 
 /// Sends the outbox, and returns the round of its ack, or `None` if it is rejected or the retries time out.

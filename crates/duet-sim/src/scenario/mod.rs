@@ -2,10 +2,10 @@
 
 mod expectations;
 mod fault;
+mod load;
 mod target;
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_config::PARTIES;
@@ -15,6 +15,7 @@ use serde::Deserialize;
 
 pub use expectations::Expectations;
 pub use fault::{Action, Direction, Fault, FaultSeries, Phase, RandomFaults};
+pub use load::{Arrival, Layout, Pattern, Phones, Ratings, UpdateSource, Updates};
 pub use target::{Selector, Target};
 
 /// Bounds every duration in a scenario, so that no deadline overflows: about a year.
@@ -40,6 +41,9 @@ pub struct Scenario {
     /// What the phones rate.
     #[serde(default)]
     pub ratings: Ratings,
+    /// What the phones upload.
+    #[serde(default)]
+    pub updates: Updates,
     /// When sessions start.
     #[serde(default)]
     pub arrival: Arrival,
@@ -60,89 +64,6 @@ pub struct Scenario {
     /// Requirements beyond the promises.
     #[serde(default)]
     pub expect: Expectations,
-}
-
-/// The distribution of each phone's ratings.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Ratings {
-    /// The fewest ratings of a phone.
-    pub min_count: u32,
-    /// The most ratings of a phone.
-    pub max_count: u32,
-    /// The popularity of a row is proportional to its rank to the power of minus this.
-    pub zipf_exponent: f64,
-    /// The number of rows that every phone rates.
-    pub hot_row_count: u32,
-    /// Maps popularity ranks to rows.
-    pub layout: Layout,
-}
-
-/// The arrangement of popular rows in the catalog.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Layout {
-    /// Popularity is independent of the row index.
-    Shuffled,
-    /// Row 0 is the most popular.
-    Sorted,
-    /// Phones rate runs of adjacent rows.
-    Clustered,
-}
-
-/// The arrival process of sessions.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Arrival {
-    /// The kind of process.
-    pub pattern: Pattern,
-    /// For [`Pattern::Closed`], the number of sessions that are not waiting.
-    pub concurrency: u32,
-    /// For the other patterns, the mean number of arrivals in a second.
-    pub rate_per_second: f64,
-    /// For [`Pattern::Burst`], the time between bursts.
-    pub burst_interval_seconds: f64,
-}
-
-/// A kind of arrival process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Pattern {
-    /// A session starts when another ends or waits.
-    Closed,
-    /// Sessions start independently of each other.
-    Poisson,
-    /// The arrivals of each interval start at once.
-    Burst,
-}
-
-/// The fraction of sessions with each behavior, and the speed of all sessions.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Phones {
-    /// The phone never uploads.
-    pub drop_after_fetch: f64,
-    /// The phone sends a part of its upload and goes offline.
-    pub drop_during_upload: f64,
-    /// Only one operator stores the upload, and the phone goes offline.
-    pub one_sided: f64,
-    /// The first ack is lost, and the phone retries.
-    pub lose_ack: f64,
-    /// The upload goes to two workers at once.
-    pub duplicate: f64,
-    /// The phone uploads after the round that was open at its fetch is sealed.
-    pub late: f64,
-    /// The keys are well framed and correctly sealed, but do not cancel.
-    pub malformed: f64,
-    /// The wait between fetch and upload.
-    pub training_seconds: f64,
-    /// The rate at which a phone sends. 0 is unlimited.
-    pub uplink_kbit_per_second: f64,
-    /// A phone goes offline when a request has failed for this long. By default it retries until it has an answer.
-    pub retry_timeout_seconds: Option<f64>,
-    /// Opens a TLS connection for each request, which costs the servers more than any real phone does. It is off so
-    /// that one machine does not run out of ports. Turn it on to bound the cost of handshakes.
-    pub reconnect: bool,
 }
 
 /// The shape of the local cluster.
@@ -201,7 +122,7 @@ impl Scenario {
     }
 
     fn validate(&self) -> Result<()> {
-        let Self { ratings, arrival, cluster, .. } = self;
+        let cluster = &self.cluster;
         for (key, count) in [
             ("catalog_rows", self.catalog_rows as usize),
             ("phones_per_round", self.phones_per_round as usize),
@@ -212,16 +133,11 @@ impl Scenario {
         ] {
             ensure!(count > 0, "{key} is 0, expected at least 1");
         }
-        let Ratings { min_count, max_count, .. } = ratings;
-        ensure!(min_count <= max_count, "ratings.min_count={min_count} exceeds ratings.max_count={max_count}");
-        check_range("ratings.zipf_exponent", ratings.zipf_exponent, 0.0, 100.0)?;
         check_range("cluster.operator_round_trip_ms", cluster.operator_round_trip_ms, 0.0, 60_000.0)?;
-        check_range("arrival.burst_interval_seconds", arrival.burst_interval_seconds, 0.001, MAX_SECONDS)?;
+        self.ratings.validate(self.updates.source)?;
+        self.updates.validate()?;
+        self.arrival.validate()?;
         self.expect.validate()?;
-        match arrival.pattern {
-            Pattern::Closed => ensure!(arrival.concurrency > 0, "arrival.concurrency is 0, expected at least 1"),
-            _ => check_range("arrival.rate_per_second", arrival.rate_per_second, 0.001, 1e9)?,
-        }
         self.phones.validate()?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(cluster).with_context(|| format!("faults[{index}] is invalid"))?;
@@ -231,50 +147,6 @@ impl Scenario {
             result.with_context(|| format!("fault_series[{index}] is invalid"))?;
         }
         self.random_faults.as_ref().map_or(Ok(()), RandomFaults::validate)
-    }
-}
-
-impl Phones {
-    /// Returns the wait between fetch and upload.
-    pub(crate) fn get_training_time(&self) -> Duration {
-        Duration::from_secs_f64(self.training_seconds)
-    }
-
-    fn validate(&self) -> Result<()> {
-        for (key, fraction) in [
-            ("phones.drop_after_fetch", self.drop_after_fetch),
-            ("phones.drop_during_upload", self.drop_during_upload),
-            ("phones.one_sided", self.one_sided),
-            ("phones.lose_ack", self.lose_ack),
-            ("phones.duplicate", self.duplicate),
-            ("phones.late", self.late),
-            ("phones.malformed", self.malformed),
-        ] {
-            check_range(key, fraction, 0.0, 1.0)?;
-        }
-        let unacked = self.drop_after_fetch + self.drop_during_upload + self.one_sided + self.malformed;
-        ensure!(
-            unacked < 1.0,
-            "drop_after_fetch + drop_during_upload + one_sided + malformed is {unacked}, so no upload would be acked"
-        );
-        check_range("phones.training_seconds", self.training_seconds, 0.0, MAX_SECONDS)?;
-        check_range("phones.retry_timeout_seconds", self.retry_timeout_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
-        match self.uplink_kbit_per_second {
-            0.0 => Ok(()),
-            rate => check_range("phones.uplink_kbit_per_second", rate, 0.001, 1e12),
-        }
-    }
-}
-
-impl Default for Ratings {
-    fn default() -> Self {
-        Self { min_count: 50, max_count: 300, zipf_exponent: 0.85, hot_row_count: 0, layout: Layout::Shuffled }
-    }
-}
-
-impl Default for Arrival {
-    fn default() -> Self {
-        Self { pattern: Pattern::Closed, concurrency: 512, rate_per_second: 0.0, burst_interval_seconds: 2.0 }
     }
 }
 
@@ -325,6 +197,9 @@ pub(crate) mod tests {
             ("[phones]\none_sided = 0.5\nmalformed = 0.5".into(), "no upload would be acked"),
             ("[phones]\ntraining_seconds = nan".into(), "training_seconds=NaN"),
             ("[ratings]\nmin_count = 301".into(), "min_count=301"),
+            ("[ratings]\nnew_hit_count = 1".into(), "updates.source"),
+            ("[updates]\nsource = 'normal'".into(), "gaussian"),
+            ("[updates]\nlane_deviation = -1".into(), "lane_deviation=-1"),
             ("[arrival]\npattern = 'poisson'".into(), "rate_per_second=0"),
             ("[cluster]\nworkers_per_operator = 0".into(), "workers_per_operator"),
             (format_fault("target = 'leader.worker.4'"), "leader.worker.4"),

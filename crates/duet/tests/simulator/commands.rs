@@ -29,6 +29,7 @@ fn the_record_holds_every_version_and_every_kind_of_event() {
     for name in ["round-0.txt", "round-1.txt", "model-0.npy", "model-1.npy", "model-2.npy"] {
         assert_eq!(read_file(&format!("leader/{name}")), read_file(&format!("helper/{name}")));
     }
+    assert_eq!(read_file("leader/served-2.npy").len(), read_file("leader/model-2.npy").len());
     assert_eq!(read_file("leader/round-1.txt").len(), 20 * 33);
     let history = read_file("history.jsonl");
     let events: Vec<Value> = serde_json::Deserializer::from_slice(&history).into_iter().map(Result::unwrap).collect();

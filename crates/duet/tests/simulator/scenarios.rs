@@ -40,8 +40,10 @@ test_scenarios! {
     role_outages,
     round_exceeds_disk,
     smallest,
+    sudden_hits,
     three_disks_lost,
     two_stage_links,
+    uniform_updates,
     unreliable_phones,
 }
 
@@ -49,7 +51,7 @@ test_scenarios! {
 fn every_scenario_is_tested_or_valid() {
     let get_name = |path: &PathBuf| path.file_stem().unwrap().to_str().unwrap().replace('-', "_");
     assert_eq!(list_scenarios("").iter().map(get_name).collect::<Vec<_>>(), TESTED_NAMES);
-    for path in ["long", "phases"].into_iter().flat_map(list_scenarios) {
+    for path in ["long", "phases", "../benchmarks/scenarios"].into_iter().flat_map(list_scenarios) {
         Scenario::load(&path).unwrap();
     }
 }

@@ -1,7 +1,9 @@
 //! The figures of a run.
 
+mod steady_state;
+mod text;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +11,7 @@ use duet_protocol::Round;
 use itertools::Itertools;
 use serde::Serialize;
 
+pub use self::steady_state::SteadyState;
 use crate::check::{Evidence, Violation, estimate_seals_us};
 use crate::history::{History, Interval};
 
@@ -32,6 +35,8 @@ pub struct Report {
     pub upload_ms: Percentiles,
     /// The time from the ack that shows a round to be sealed until its version is seen.
     pub seal_to_publish_ms: Percentiles,
+    /// The figures without the first two rounds and the last, if the run has more.
+    pub steady_state: Option<SteadyState>,
     /// The most sessions that were at once between the end of their fetch and their ack.
     pub peak_session_count: usize,
     /// The most bytes that a session with no retry sent.
@@ -72,10 +77,20 @@ pub struct RoundReport {
     pub published_seconds: Option<f64>,
     /// The time from its seal to that publication.
     pub seal_to_publish_seconds: Option<f64>,
+    /// The CPU time of all servers from the preceding publication to that one. Only a local cluster is measured.
+    pub server_cpu_seconds: Option<f64>,
     /// The fetches that ended while it was open.
     pub fetch_ms: Percentiles,
     /// The uploads that it holds.
     pub upload_ms: Percentiles,
+}
+
+/// The waits that belong to one round.
+#[derive(Clone, Default)]
+struct RoundSamples {
+    fetches_us: Vec<u64>,
+    uploads_us: Vec<u64>,
+    seal_to_publish_us: Option<u64>,
 }
 
 /// Nearest-rank percentiles in milliseconds. All are 0 if there is no sample.
@@ -100,26 +115,31 @@ impl Report {
         let get_upload_us = |index: usize| upload_intervals[index].map(Interval::get_duration_us);
         let indices = evidence.index_uploads();
         let seals_us = estimate_seals_us(evidence);
-        let mut fetches_us = vec![Vec::new(); seals_us.len() + 1];
+        let mut samples = vec![RoundSamples::default(); seals_us.len()];
         for fetch in &history.fetches {
-            let index = seals_us.partition_point(|&seal_us| seal_us < fetch.interval.end_us);
-            fetches_us[index].push(fetch.interval.get_duration_us());
+            if let Some(samples) = samples.get_mut(seals_us.partition_point(|&seal_us| seal_us < fetch.interval.end_us))
+            {
+                samples.fetches_us.push(fetch.interval.get_duration_us());
+            }
         }
-        let mut seal_to_publish_us = Vec::new();
+        let get_cpu_seconds = |version| history.cpu_samples.get(&version).map(|sample| sample.server_seconds);
         let mut rounds: Vec<RoundReport> = Vec::new();
-        for ((source, seal_us), fetches_us) in evidence.list_rounds().zip(seals_us).zip(&fetches_us) {
-            let publication_us = history.publications_us.get(&source.round.get_output_version()).copied();
-            let publishing_us = publication_us.map(|time_us| time_us.saturating_sub(seal_us));
-            seal_to_publish_us.extend(publishing_us);
+        for ((source, seal_us), samples) in evidence.list_rounds().zip(seals_us).zip(&mut samples) {
+            let versions = [source.round.get_input_version(), source.round.get_output_version()];
+            let publication_us = history.publications_us.get(&versions[1]).copied();
+            let [start_cpu_seconds, end_cpu_seconds] = versions.map(get_cpu_seconds);
+            samples.seal_to_publish_us = publication_us.map(|time_us| time_us.saturating_sub(seal_us));
+            samples.uploads_us = source.list.iter().filter_map(|id| get_upload_us(*indices.get(id)?)).collect();
             rounds.push(RoundReport {
                 round: source.round,
                 update_count: source.list.len(),
                 open_seconds: to_seconds(seal_us) - rounds.last().map_or(0.0, |previous| previous.sealed_seconds),
                 sealed_seconds: to_seconds(seal_us),
                 published_seconds: publication_us.map(to_seconds),
-                seal_to_publish_seconds: publishing_us.map(|duration_us| duration_us as f64 / 1e6),
-                fetch_ms: Percentiles::new(fetches_us.iter().copied()),
-                upload_ms: Percentiles::new(source.list.iter().filter_map(|id| get_upload_us(*indices.get(id)?))),
+                seal_to_publish_seconds: samples.seal_to_publish_us.map(|duration_us| duration_us as f64 / 1e6),
+                server_cpu_seconds: start_cpu_seconds.zip(end_cpu_seconds).map(|(start, end)| end - start),
+                fetch_ms: Percentiles::new(samples.fetches_us.iter().copied()),
+                upload_ms: Percentiles::new(samples.uploads_us.iter().copied()),
             });
         }
         Self {
@@ -128,9 +148,10 @@ impl Report {
             published_updates: rounds.iter().map(|round| round.update_count).sum(),
             wall_seconds: rounds.iter().filter_map(|round| round.published_seconds).fold(0.0, f64::max),
             usage,
-            fetch_ms: Percentiles::new(fetches_us.into_iter().flatten()),
+            fetch_ms: Percentiles::new(history.fetches.iter().map(|fetch| fetch.interval.get_duration_us())),
             upload_ms: Percentiles::new((0..history.uploads.len()).filter_map(get_upload_us)),
-            seal_to_publish_ms: Percentiles::new(seal_to_publish_us),
+            seal_to_publish_ms: Percentiles::new(samples.iter().filter_map(|samples| samples.seal_to_publish_us)),
+            steady_state: SteadyState::new(&rounds, &samples, history, scenario.phones_per_round as usize),
             peak_session_count: count_peak_overlap(list_sessions(history)),
             phone_sent_bytes: history.traffic.sent_bytes,
             phone_received_bytes: history.traffic.received_bytes,
@@ -153,53 +174,6 @@ impl Report {
         let checks: Vec<&str> = self.violations.iter().map(|violation| violation.check).collect();
         ensure!(checks.is_empty(), "scenario {} with seed {} violates {}", self.name, self.seed, checks.join(", "));
         Ok(())
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        /// Longer runs show their last rounds. `report.json` has all.
-        const MAX_ROUND_COUNT: usize = 20;
-        writeln!(
-            output,
-            "round  updates  open s  sealed s  published s  publishing s  fetch p50, p99 ms  upload p50, p99 ms"
-        )?;
-        let format_seconds = |seconds: Option<f64>| seconds.map_or("-".into(), |seconds| format!("{seconds:.2}"));
-        for round in &self.rounds[self.rounds.len().saturating_sub(MAX_ROUND_COUNT)..] {
-            let RoundReport { update_count, open_seconds, sealed_seconds, fetch_ms, upload_ms, .. } = round;
-            write!(output, "{:>5} {update_count:>8} {open_seconds:>7.2} {sealed_seconds:>9.2}", round.round.0)?;
-            let [published, publishing] = [round.published_seconds, round.seal_to_publish_seconds].map(format_seconds);
-            write!(output, " {published:>12} {publishing:>13}")?;
-            writeln!(
-                output,
-                " {:>10.0} {:>7.0} {:>11.0} {:>7.0}",
-                fetch_ms.p50, fetch_ms.p99, upload_ms.p50, upload_ms.p99
-            )?;
-        }
-        let (update_count, seconds) = (self.published_updates, self.wall_seconds);
-        writeln!(
-            output,
-            "published        {update_count} updates in {seconds:.2} s, with {} faults",
-            self.fault_count
-        )?;
-        if let Some(ServerUsage { server_cpu_seconds, peak_worker_rss_bytes }) = self.usage {
-            let (rate, mebibytes) = (update_count as f64 / server_cpu_seconds, peak_worker_rss_bytes >> 20);
-            writeln!(output, "server CPU       {server_cpu_seconds:.2} s, {rate:.1} updates/s/core")?;
-            writeln!(output, "largest worker   {mebibytes} MiB")?;
-        }
-        for (name, Percentiles { p50, p99, max }) in
-            [("fetch", self.fetch_ms), ("upload", self.upload_ms), ("seal to publish", self.seal_to_publish_ms)]
-        {
-            writeln!(output, "{name:<16} p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms")?;
-        }
-        writeln!(output, "in flight        at most {} sessions", self.peak_session_count)?;
-        writeln!(output, "phone bytes      {} sent, {} received", self.phone_sent_bytes, self.phone_received_bytes)?;
-        let attempts: Vec<String> = self.attempts.iter().map(|(result, count)| format!("{count} {result}")).collect();
-        writeln!(output, "attempts         {}", attempts.join(", "))?;
-        for Violation { check, count, examples } in &self.violations {
-            writeln!(output, "FAILED           {check}, {count} times\n  {}", examples.join("\n  "))?;
-        }
-        if self.violations.is_empty() { writeln!(output, "checks           all passed") } else { Ok(()) }
     }
 }
 

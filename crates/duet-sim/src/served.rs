@@ -1,15 +1,20 @@
-//! zlib's CRC-32 of fetched rows, as little-endian `i32`.
+//! The rows that phones fetch, and zlib's CRC-32 of them as little-endian `i32`.
 
 use crc32fast::Hasher;
 use duet_model::Row;
 use rayon::prelude::*;
+
+/// Returns a version's row as a phone decodes it.
+pub(crate) fn serve_row(row: &Row) -> Row {
+    *row
+}
 
 /// Returns the checksum of `rows`.
 pub(crate) fn compute_crc32(rows: &[Row]) -> u32 {
     crc32fast::hash(bytemuck::cast_slice(rows))
 }
 
-/// The checksum of each row of a model. Combining these reads 4 bytes for each fetched row instead of 272, and so
+/// The checksum of each served row of a model. Combining these reads 4 bytes for each fetched row instead of 272, and so
 /// stays in the cache.
 pub(crate) struct RowChecksums {
     crc32s: Vec<u32>,
@@ -26,7 +31,7 @@ impl RowChecksums {
             hasher.finalize()
         };
         Self {
-            crc32s: rows.par_chunks(1).map(compute_crc32).collect(),
+            crc32s: rows.par_iter().map(|row| compute_crc32(&[serve_row(row)])).collect(),
             shift_tables: std::array::from_fn(|index| std::array::from_fn(|byte| shift((byte as u32) << (8 * index)))),
         }
     }
@@ -54,7 +59,7 @@ mod tests {
         let checksums = RowChecksums::new(&rows);
         for count in 0..=300 {
             let indices: Vec<u32> = (0..count).map(|_| rng.random_range(0..50)).collect();
-            let selected_rows: Vec<Row> = indices.iter().map(|&index| rows[index as usize]).collect();
+            let selected_rows: Vec<Row> = indices.iter().map(|&index| serve_row(&rows[index as usize])).collect();
             assert_eq!(checksums.combine_rows(&indices), compute_crc32(&selected_rows), "{count} rows");
         }
     }

@@ -1,0 +1,95 @@
+//! The update that a session uploads.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use duet_client::{Phone, PreparedUpload, TrainingInput};
+use duet_model::{DIMENSION, LANE_COUNT, Row};
+use duet_protocol::UploadId;
+use rand::rngs::ChaCha12Rng;
+use rand::{Rng, RngExt};
+use rand_distr::StandardNormal;
+
+use super::Load;
+use super::plan::SessionPlan;
+use crate::history::UploadKind;
+use crate::scenario::{UpdateSource, Updates};
+
+/// A Gaussian update has normal values in the embedding and the bias, and then two counts.
+const NORMAL_LANE_COUNT: usize = DIMENSION + 1;
+const COUNT_LANE_COUNT: usize = 2;
+
+impl Load {
+    /// Fills the outbox, and returns the upload's ID and its plaintext.
+    pub(super) async fn prepare_upload(
+        &self,
+        phone: &mut Phone,
+        plan: SessionPlan,
+        mut input: TrainingInput,
+        mut rng: ChaCha12Rng,
+    ) -> Result<(UploadId, Vec<(u32, Row)>)> {
+        let (version, updates) = (input.version, &self.scenario.updates);
+        let rated_rows: Vec<u32> = input.ratings.iter().map(|rating| rating.row).collect();
+        if plan.upload == Some(UploadKind::Malformed) {
+            let catalog = phone.get_connection().get_deployment().get_catalog();
+            let rows: Vec<(u32, Row)> = rated_rows.into_iter().zip(input.rows).collect();
+            let (mut shares, _) = duet_dpf::generate_update(catalog, &rows, &mut rand::rng())?;
+            duet_dpf::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
+            return Ok((phone.prepare_shares(version, shares).await?, rows));
+        }
+        if updates.source == UpdateSource::Rule && !plan.has_hostile_values {
+            // A record holds only the rated rows of each fetch and update. Cover rows change no size and no server work.
+            input.cover_rows.clear();
+            // The training rule withholds some rated rows, and the upload adds zero to those.
+            let mut rows: BTreeMap<u32, Row> = rated_rows.into_iter().map(|row| (row, [0; LANE_COUNT])).collect();
+            let (upload_id, trained_rows) = get_complete_rows(phone.prepare_upload(input, rng).await?)?;
+            rows.extend(trained_rows);
+            return Ok((upload_id, rows.into_iter().collect()));
+        }
+        let indices =
+            if plan.has_hostile_values { self.ratings.list_popular_rows(rated_rows.len()) } else { rated_rows };
+        let is_gaussian = updates.source == UpdateSource::Gaussian && !plan.has_hostile_values;
+        let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, &mut rng) } else { rng.random() });
+        get_complete_rows(phone.prepare_rows(version, indices.into_iter().map(draw_row).collect()).await?)
+    }
+}
+
+fn get_complete_rows(upload: PreparedUpload) -> Result<(UploadId, Vec<(u32, Row)>)> {
+    let PreparedUpload { upload_id, rows, dropped_rows } = upload;
+    ensure!(dropped_rows.is_empty(), "the key of upload {upload_id} omits {} rows", dropped_rows.len());
+    Ok((upload_id, rows))
+}
+
+fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {
+    let mut row = [0; LANE_COUNT];
+    let draw_lane =
+        || (updates.lane_mean + updates.lane_deviation * rng.sample::<f64, _>(StandardNormal)).round() as i32;
+    row[..NORMAL_LANE_COUNT].fill_with(draw_lane);
+    row[NORMAL_LANE_COUNT..][..COUNT_LANE_COUNT].fill(1);
+    row
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::{Stream, create_rng};
+
+    #[test]
+    fn gaussian_rows_have_the_mean_the_deviation_and_two_counts() {
+        let updates = Updates { source: UpdateSource::Gaussian, lane_mean: -3.0, lane_deviation: 7.0 };
+        let mut rng = create_rng(1, Stream::Sessions, 0);
+        let rows: Vec<Row> = (0..20_000).map(|_| draw_gaussian_row(&updates, &mut rng)).collect();
+        assert!(rows.iter().all(|row| row[65..] == [1, 1, 0]));
+        for lane in [0, 64] {
+            let get_moment =
+                |power| rows.iter().map(|row| f64::from(row[lane] + 3).powi(power)).sum::<f64>() / 20_000.0;
+            assert!(get_moment(1).abs() < 0.2 && (get_moment(2).sqrt() - 7.0).abs() < 0.2, "lane {lane}");
+        }
+    }
+
+    #[test]
+    fn a_key_that_omits_a_row_is_an_error() {
+        let upload = PreparedUpload { upload_id: UploadId([0; 16]), rows: Vec::new(), dropped_rows: vec![7] };
+        assert!(get_complete_rows(upload).unwrap_err().to_string().contains("omits 1 rows"));
+    }
+}
