@@ -9,17 +9,16 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use duet_local::NodeId;
+use duet_local::{NodeId, TemporaryDirectory};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use tempfile::TempDir;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/interposer.so"));
 const LIBRARY_FILE: &str = "interposer.so";
 
 /// Holds the library and the sockets. The cluster's directory may forbid execution, or be too long for a socket's path.
 pub(super) struct Interposer {
-    directory: TempDir,
+    directory: TemporaryDirectory,
 }
 
 /// An operation that a node is about to make, and for which it waits.
@@ -38,7 +37,7 @@ pub(super) enum Operation {
 
 impl Interposer {
     pub fn install() -> Result<Self> {
-        let directory = TempDir::with_prefix("duet-disks-")?;
+        let directory = TemporaryDirectory::create()?;
         fs::write(directory.path().join(LIBRARY_FILE), LIBRARY).context("cannot write the library for disk faults")?;
         Ok(Self { directory })
     }
