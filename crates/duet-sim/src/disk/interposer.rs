@@ -15,6 +15,11 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/interposer.so"));
 const LIBRARY_FILE: &str = "interposer.so";
+/// A descriptor that a starting node inherited would hold another node's file lock beyond that node's death.
+#[cfg(target_os = "linux")]
+const RECEIVE_FLAGS: RecvFlags = RecvFlags::CMSG_CLOEXEC;
+#[cfg(not(target_os = "linux"))]
+const RECEIVE_FLAGS: RecvFlags = RecvFlags::empty();
 
 /// Holds the library and the sockets. The cluster's directory may forbid execution, or be too long for a socket's path.
 pub(super) struct Interposer {
@@ -67,7 +72,7 @@ impl Request {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let buffers = &mut [IoSliceMut::new(bytemuck::bytes_of_mut(&mut fields))];
-        if retry_on_intr(|| recvmsg(&connection, buffers, &mut control, RecvFlags::WAITALL))?.bytes == 0 {
+        if retry_on_intr(|| recvmsg(&connection, buffers, &mut control, RECEIVE_FLAGS))?.bytes == 0 {
             return Ok(None);
         }
         let descriptor = control.drain().find_map(|message| match message {
