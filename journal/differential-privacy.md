@@ -12,11 +12,15 @@ adds, and a rule that still learns when the count lane is noisy.
 - **A session limit on the phone.** Composing over rounds would charge a listener for rounds that they were not in.
   Sampling gives no amplification, because the operators know the lists.
 - **Truncation instead of random rounding,** so that the bound holds for the integers that are uploaded.
-- **`prio`'s sampler.** It is exact, and so the same on every platform, which a retry on another worker needs. It takes
-  16 microseconds a sample. A table of rounded probabilities or a rounded normal would be far faster, but neither is the
-  distribution that the guarantee is about.
+- **`prio`'s sampler, at first.** It is exact, and so the same on every platform, which a retry on another worker needs. It takes
+  16 microseconds a sample. [noise-sampler.md](noise-sampler.md) describes the table that replaced it.
 - **Larger divisors.** Noise accumulates in rows that nobody corrects. The divisors grow with the noise of a whole run, so
   that such rows decode to nearly zero.
+
+- **No app-supplied updates.** Up to 0.2.2, `prepare_rows` and `prepare_shares` neither clipped an update nor counted it
+  as a session. Clipping would work for rows but not for opaque key shares, and would silently change what the app sent, so
+  both now fail. `prepare_upload` also validates its input again: its fields are public, and the norm is bounded over
+  the list of ratings, which assumes distinct rows.
 
 ## Tuning
 
