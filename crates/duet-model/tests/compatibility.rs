@@ -1,0 +1,31 @@
+//! A deployment with the unit 64 trains as it did in version 0.2.2.
+
+use duet_model::{LANE_COUNT, Participation, Rating, SessionInput, Settings, generate_initial_rows, train};
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+
+/// The expected hash is from running this test on version 0.2.2. With one round an epoch a rare row has no embedding
+/// step, so the only later change of the rule does not apply.
+#[test]
+fn unit_64_gives_the_rows_of_version_0_2_2() {
+    let settings = Settings { rounds_per_epoch: 1, ..Settings::create_with_max_unit() };
+    let mut rows = vec![[0; LANE_COUNT]; 60];
+    generate_initial_rows(&settings, 1, 0, &mut rows);
+    let mut participations = vec![Participation::default(); 20];
+    let mut rng = ChaCha12Rng::seed_from_u64(1);
+    for version in 0..8 {
+        let fetched_rows = rows.clone();
+        for (phone, participation) in (0..).zip(&mut participations) {
+            let create_rating = |row: u32| Rating { row, value: (1 + (row * row + phone) % 5) as f32 };
+            let ratings = Vec::from_iter((0..3 * phone).map(create_rating));
+            let input = SessionInput { version, ratings: &ratings, rated_rows: &fetched_rows, cover_rows: &[] };
+            let update = train(&settings, participation, input, &mut rng);
+            participation.record_ack(&update.pending, version);
+            for (row, lanes) in update.rows {
+                rows[row as usize].iter_mut().zip(lanes).for_each(|(sum, lane)| *sum += lane);
+            }
+        }
+    }
+    let bytes: Vec<u8> = rows.as_flattened().iter().flat_map(|lane| lane.to_le_bytes()).collect();
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "c1cf97f44acc5861");
+}
