@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_protocol::{Party, Version};
+use duet_protocol::{Party, Round, Version};
 
 use crate::{EPOCH_DURATION, Rules};
 
@@ -29,6 +29,13 @@ pub enum LedgerError {
     Checkpoint(&'static str),
     #[error("version {0} is not published")]
     UnknownVersion(Version),
+    #[error("round {round} is not open yet; the open round is {open_round}")]
+    RoundNotOpen { round: Round, open_round: Round },
+    #[error(
+        "round {round} has {upload_count} uploads, expected min_round_size={min_round_size}; outside development the \
+         minimum is also at least a quarter of the recent rounds' size"
+    )]
+    RoundTooSmall { round: Round, upload_count: u32, min_round_size: u32 },
     #[error("block {height} has the rules {rules:?}, expected {:?}", Rules::LATEST)]
     OutdatedRules { height: u64, rules: Rules },
     #[error("block {height} ends an epoch after {duration:?} on the helper's clock, expected {EPOCH_DURATION:?}")]

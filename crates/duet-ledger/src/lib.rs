@@ -21,7 +21,7 @@ pub use block::{
     Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, MultisetHash,
     Publication, Receipt, Submission, SubmissionResult, Verdict,
 };
-pub use chain::{Chain, Checkpoint, SealedRound, compute_min_round_size};
+pub use chain::{Chain, Checkpoint, RetainedModel, SealedRound, compute_min_round_size};
 pub use command::{Change, Command, CosignReply, Proposal, Settings};
 pub use error::LedgerError;
 pub use format::{LedgerSnapshot, LogEntry};

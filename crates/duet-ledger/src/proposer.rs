@@ -1,11 +1,12 @@
 //! Decides what the leader's next block holds, and when.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use duet_protocol::Round;
 
-use crate::{BlockBody, Chain, EPOCH_DURATION, Policy, Publication, Submission};
+use crate::{BlockBody, Chain, EPOCH_DURATION, LedgerError, Policy, Publication, Submission};
 
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
 const MAX_BLOCK_UPLOADS: usize = 16_384;
@@ -66,9 +67,20 @@ impl<T> Proposer<T> {
         Ok(())
     }
 
-    /// Seals `round` in the next block, if it is open and has the minimum size.
-    pub fn request_seal(&mut self, round: Round) {
-        self.requested_seal = Some(round);
+    /// Seals `round` in the next block. A round that is already sealed needs nothing, and no other round is affected.
+    pub fn request_seal(&mut self, chain: &Chain, round: Round) -> Result<(), LedgerError> {
+        let (upload_count, min_round_size) = (chain.get_open_upload_count(), chain.get_min_round_size());
+        match round.cmp(&chain.get_open_round()) {
+            Ordering::Less => Ok(()),
+            Ordering::Greater => Err(LedgerError::RoundNotOpen { round, open_round: chain.get_open_round() }),
+            Ordering::Equal if upload_count < min_round_size => {
+                Err(LedgerError::RoundTooSmall { round, upload_count, min_round_size })
+            }
+            Ordering::Equal => {
+                self.requested_seal = Some(round);
+                Ok(())
+            }
+        }
     }
 
     /// Records whether either operator refuses uploads for lack of disk space.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::Row;
-use duet_ledger::{BlobId, Change};
+use duet_ledger::{BlobId, Change, RetainedModel};
 use duet_protocol::{
     Deployment, Party, Payload, Round, SignedVersion, UploadId, Version, VersionRecord, decode_list, hash_bytes,
 };
@@ -14,8 +14,8 @@ use serde::Serialize;
 
 use crate::PrimaryClient;
 use crate::api::{
-    Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, LocateBlob, ReadBlob,
-    SealRound, StoreBlob,
+    Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, ListModels,
+    LocateBlob, ReadBlob, SealRound, StoreBlob,
 };
 
 /// For queries that are polled.
@@ -49,9 +49,9 @@ pub struct CoordinatorStatus {
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum MissingVersionError {
     /// It has no signed record of the version.
-    #[error("version {0} is not published, or is past retained_lists")]
+    #[error("version {0} is not published, or is past retained_lists and retained_list_days")]
     Record(Version),
-    /// It has the record, but not the rows.
+    /// It has published the version, but no longer has the rows.
     #[error("the model of version {0} is past retained_models")]
     Model(Version),
 }
@@ -118,21 +118,31 @@ impl Admin {
 
     /// Returns the rows of a published version from this operator's workers, verified against its record.
     pub async fn download_model(&self, version: Version) -> Result<Vec<Row>> {
-        let model_hash = self.get_version(version).await?.record.model_hash;
-        let manifest = self.primary.call_with_retry(GetManifest { version }, CALL_TIMEOUT).await?;
-        let manifest = manifest.ok_or(MissingVersionError::Model(version))?;
-        ensure!(
-            VersionRecord::compute_model_hash(&manifest) == model_hash,
-            "the manifest does not match version {version}"
-        );
+        let model = self.primary.call_with_retry(GetManifest { version }, CALL_TIMEOUT).await?;
+        let Some((signed, manifest)) = model else {
+            let is_published = self.get_head().await?.is_some_and(|head| head.record.version > version);
+            bail!(if is_published {
+                MissingVersionError::Model(version)
+            } else {
+                MissingVersionError::Record(version)
+            });
+        };
+        let record = signed.verify(&self.deployment)?;
+        ensure!(record.version == version && manifest.matches(record), "the manifest does not match version {version}");
         let mut rows: Vec<Row> = bytemuck::zeroed_vec(self.deployment.get_parameters().catalog_rows as usize);
         let mut remainder: &mut [u8] = bytemuck::cast_slice_mut(&mut rows);
-        let downloads: Vec<_> = BlobId::list_shards(version, &manifest).map(|id| self.download_blob(id)).collect();
+        let downloads: Vec<_> =
+            BlobId::list_shards(version, &manifest.shards).map(|id| self.download_blob(id)).collect();
         let mut shards = stream::iter(downloads).buffered(TRANSFER_CONCURRENCY);
         while let Some(shard) = shards.try_next().await? {
             remainder.split_off_mut(..shard.len()).context("the shards exceed the catalog")?.copy_from_slice(&shard);
         }
         Ok(rows)
+    }
+
+    /// Returns the versions that [`Admin::download_model`] can return, oldest first.
+    pub async fn list_models(&self) -> Result<Vec<RetainedModel>> {
+        Ok(self.primary.call_with_retry(ListModels {}, CALL_TIMEOUT).await?)
     }
 
     /// Gives this operator's workers the version 0 that the deployment's `initial_model_hash` names.
@@ -170,9 +180,9 @@ impl Admin {
         Ok(self.primary.call_with_retry(Configure { change }, CALL_TIMEOUT).await?)
     }
 
-    /// Asks the leader to seal the open round. It fails if the round is below the minimum size.
-    pub async fn seal_round(&self) -> Result<()> {
-        Ok(self.primary.call(SealRound {}, CALL_TIMEOUT).await?)
+    /// Asks the leader to seal `round`, unless it is already sealed. It fails if the round is below the minimum size.
+    pub async fn seal_round(&self, round: Round) -> Result<()> {
+        Ok(self.primary.call(SealRound { round }, CALL_TIMEOUT).await?)
     }
 
     async fn store_blob(&self, address: &str, id: BlobId, bytes: &[u8]) -> Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! Only a primary executes a [`PrimaryMethod`]. Other coordinators answer `None`.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use duet_control::{
     WorkerLoad, WorkerStatus,
 };
 use duet_ledger::{
-    Attestation, BlobId, Change, Checkpoint, CosignReply, MultisetHash, Proposal, Receipt, Submission, SubmissionResult,
+    Attestation, BlobId, Change, Checkpoint, CosignReply, Manifest, MultisetHash, Proposal, Receipt, RetainedModel,
+    Submission, SubmissionResult,
 };
 use duet_protocol::{
     Digest, InclusionProof, Payload, Round, SealingKey, SealingKeyId, Secret, Signed, SignedVersion, UploadId, Version,
@@ -71,8 +73,8 @@ define_methods! {
     /// Returns this coordinator's view of its Raft group.
     Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
 
-    /// Starts a worker's session.
-    Primary Register { registration: Registration } -> (Admission, WorkerSecrets), callers: [WORKER];
+    /// Starts a worker's session. It is bulk because a worker can store hundreds of thousands of lists.
+    Primary Register { registration: Registration } -> (Admission, WorkerSecrets), callers: [WORKER], bulk: true;
     /// Sends a worker's events, and shows that it is alive.
     Primary Report { session: Session, load: WorkerLoad, events: Vec<Event> } -> (), callers: [WORKER];
     /// Returns a worker's next commands as soon as some are due, or none after a few seconds.
@@ -85,7 +87,7 @@ define_methods! {
     Primary LocateBlob { id: BlobId } -> Vec<WorkerInfo>, callers: [WORKER, ADMIN];
     /// Returns the list of a round that is sealed or was published recently.
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
-    /// Returns a published version whose record is retained.
+    /// Returns a published version whose list is retained.
     Primary GetVersion { version: Version } -> Option<SignedVersion>, callers: [WORKER, ADMIN];
     /// Executes a gateway's batch. A [`PollCommands`] call in it is answered at once.
     Primary ExecuteCalls { calls: Vec<Call> } -> Replies, callers: [WORKER];
@@ -100,17 +102,21 @@ define_methods! {
     Primary GetCheckpoint {} -> Checkpoint, callers: [PEER_COORDINATOR], bulk: true;
     /// Helper: adopts a later co-signed state.
     Primary PutCheckpoint { checkpoint: Checkpoint } -> (), callers: [PEER_COORDINATOR], bulk: true;
+    /// Returns some of the latest records in `versions`, newest first.
+    Primary GetRecords { versions: Range<Version> } -> Vec<Arc<SignedVersion>>, callers: [PEER_COORDINATOR];
 
     /// Returns the latest published version, confirmed by a quorum during the call.
     Primary GetHead {} -> Option<SignedVersion>, callers: [ADMIN];
-    /// Returns the shard hashes of a retained model.
-    Primary GetManifest { version: Version } -> Option<Vec<Digest>>, callers: [ADMIN];
+    /// Returns the record and the manifest of a retained model.
+    Primary GetManifest { version: Version } -> Option<(Arc<SignedVersion>, Arc<Manifest>)>, callers: [ADMIN];
+    /// Returns the retained models, oldest first.
+    Primary ListModels {} -> Vec<RetainedModel>, callers: [ADMIN];
     /// Returns the state of the rounds and of the workers.
     Primary GetLedgerStatus {} -> LedgerStatus, callers: [WORKER, COORDINATOR, ADMIN];
     /// Changes a setting.
     Primary Configure { change: Change } -> (), callers: [ADMIN];
-    /// Leader: seals the open round, if it has the minimum size.
-    Primary SealRound {} -> (), callers: [ADMIN];
+    /// Leader: seals `round` if it has the minimum size. It has no effect if that round is already sealed.
+    Primary SealRound { round: Round } -> (), callers: [ADMIN];
 
     /// Passes a call to the primary in this worker's next batch.
     Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
@@ -211,6 +217,8 @@ pub struct LedgerStatus {
     pub open_upload_count: u32,
     /// The size at which this operator, if it is the leader, seals a round.
     pub round_size: u32,
+    /// The fewest uploads with which the open round can be sealed. It follows the size of the recent rounds.
+    pub min_round_size: u32,
     /// The rate at which uploads entered the ledger in the last 10 seconds.
     pub uploads_per_second: f64,
     /// Whether this operator's administrator has paused the rounds.

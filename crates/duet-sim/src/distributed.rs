@@ -142,8 +142,7 @@ fn explain_retention(error: anyhow::Error, scenario: &Scenario) -> anyhow::Error
 
 async fn publish_round(scenario: &Scenario, operators: &Operators, round: Round) -> Result<()> {
     let status = retry_request(|| operators.get_admin(Party::Leader).get_ledger_status()).await?;
-    let (upload_count, min_round_size) =
-        (status.open_upload_count, operators.deployment.get_parameters().min_round_size);
+    let (upload_count, min_round_size) = (status.open_upload_count, status.min_round_size);
     ensure!(
         status.open_round != round || upload_count >= min_round_size,
         "round {round} cannot be sealed: it has {upload_count} uploads, and min_round_size={min_round_size}"

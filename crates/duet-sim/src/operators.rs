@@ -80,7 +80,7 @@ impl Operators {
             while *recorder.open_round.borrow() <= round {
                 match self.leader.get_ledger_status().await {
                     Ok(status) if status.open_round > round => break,
-                    Ok(_) if self.leader.seal_round().await.is_ok() => {
+                    Ok(_) if self.leader.seal_round(round).await.is_ok() => {
                         let time_us = recorder.get_time_us();
                         recorder.lock_history().requested_seals_us.insert(round, time_us);
                     }

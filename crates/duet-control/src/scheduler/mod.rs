@@ -3,6 +3,7 @@
 //! The caller passes in workers' messages with the `handle_*` methods, calls [`Scheduler::step`] every few
 //! milliseconds, and delivers the results of [`Scheduler::poll_commands`].
 
+mod archive;
 mod broadcast;
 mod build;
 mod evaluation;

@@ -1,11 +1,13 @@
 //! Where each blob is stored, the repair of missing copies, and garbage collection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::{Digest, Version};
+use duet_protocol::{Digest, Round, Version};
 
+use super::archive::{ArchiveSweep, RepairProgress};
 use super::membership::Membership;
 use crate::{Task, WorkerCommand, WorkerId};
 
@@ -14,14 +16,11 @@ use crate::{Task, WorkerCommand, WorkerId};
 const REPAIR_DELAY: Duration = Duration::from_millis(1500);
 /// Spreads the repair of a lost disk over all workers.
 const MAX_TASKS_PER_WORKER: usize = 32;
-/// A catch-up ends after this long without a restored blob, so that one that neither operator has cannot stop the rounds.
-/// It allows several attempts, [`REPAIR_DELAY`] apart.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Storage {
     holders: BTreeMap<BlobId, Vec<WorkerId>>,
-    /// When each blob that lacks copies is next repaired.
+    /// When each blob that lacked copies at the last scan is next repaired.
     repair_times: BTreeMap<BlobId, Duration>,
     /// Rotates the choice among equally good targets.
     repair_count: usize,
@@ -29,8 +28,13 @@ pub(super) struct Storage {
     is_repair_expected: bool,
     /// Before the first scan, the workers' registrations have listed every copy.
     has_scanned: bool,
-    /// During a catch-up: the fewest required blobs that a scan found without any copy, and the time of that scan.
-    catch_up: Option<(usize, Duration)>,
+    /// During a catch-up: the progress of the active and recent blobs that have no copy. Older ones follow afterwards.
+    catch_up: Option<RepairProgress>,
+    sweep: ArchiveSweep,
+    /// The number of blobs in `repair_times` that are active or recent.
+    recent_underreplicated_count: usize,
+    /// The workers whose copies counted at the last scan.
+    active_workers: BTreeSet<WorkerId>,
 }
 
 impl Storage {
@@ -43,6 +47,7 @@ impl Storage {
 
     pub(super) fn remove_copy(&mut self, blob: BlobId, worker: WorkerId) {
         self.is_repair_expected = true;
+        self.sweep.invalidate_windows();
         if let Some(holders) = self.holders.get_mut(&blob) {
             holders.retain(|holder| *holder != worker);
             if holders.is_empty() {
@@ -53,6 +58,7 @@ impl Storage {
 
     pub(super) fn remove_worker(&mut self, worker: WorkerId) {
         self.is_repair_expected = true;
+        self.sweep.invalidate_windows();
         let lost_blobs = self.holders.extract_if(.., |_, holders| {
             holders.retain(|holder| *holder != worker);
             holders.is_empty()
@@ -69,24 +75,25 @@ impl Storage {
         self.get_holders(blob).iter().filter(|holder| membership.is_active(**holder)).count()
     }
 
-    /// Returns the number of required blobs that lacked copies at the last scan.
+    /// Returns the number of required blobs that lacked copies when they were last examined.
     pub(super) fn count_underreplicated(&self) -> usize {
-        self.repair_times.len()
+        self.recent_underreplicated_count + self.sweep.count_underreplicated()
     }
 
     pub(super) fn is_repair_expected(&self) -> bool {
-        self.is_repair_expected
+        self.is_repair_expected || self.sweep.count_unverified_windows() > 0
     }
 
-    /// Returns whether `worker` holds a blob that lacked copies at the last scan.
+    /// Returns whether `worker` may hold a blob that lacks copies.
     pub(super) fn is_needed(&self, worker: WorkerId) -> bool {
-        self.repair_times.keys().any(|blob| self.get_holders(blob).contains(&worker))
+        self.sweep.count_unverified_windows() > 0
+            || self.repair_times.keys().any(|blob| self.get_holders(blob).contains(&worker))
     }
 
     /// Starts a catch-up if no shard of the latest version is stored, as after a wipe or a restore of every disk.
     pub(super) fn detect_total_loss(&mut self, now: Duration, chain: &Chain) {
         if chain.get_latest_version().is_some_and(|latest| self.list_shards(latest.record.version).next().is_none()) {
-            self.catch_up = Some((usize::MAX, now));
+            self.catch_up = Some(RepairProgress::new(now));
         }
     }
 
@@ -101,9 +108,17 @@ impl Storage {
     }
 
     pub(super) fn collect_garbage(&mut self, chain: &Chain, membership: &mut Membership) {
-        for (blob, holders) in self.holders.extract_if(.., |blob, _| chain.is_garbage(blob)) {
-            for holder in holders {
-                membership.workers.entry(holder).and_modify(|worker| worker.send_later(WorkerCommand::Delete(blob)));
+        // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
+        let oldest = chain.get_listed_versions().start;
+        let [start, end] = [oldest, oldest.max(ArchiveSweep::get_recent_versions(chain).start)]
+            .map(|version| BlobId::List { round: Round(version.0.saturating_sub(1)), hash: Digest::default() });
+        for range in [(Bound::Unbounded, Bound::Excluded(start)), (Bound::Included(end), Bound::Unbounded)] {
+            for (blob, holders) in self.holders.extract_if(range, |blob, _| chain.is_garbage(blob)) {
+                for holder in holders {
+                    if let Some(worker) = membership.workers.get_mut(&holder) {
+                        worker.send_later(WorkerCommand::Delete(blob));
+                    }
+                }
             }
         }
     }
@@ -117,12 +132,7 @@ impl Storage {
     ) {
         let delay = REPAIR_DELAY + 2 * membership.get_batch_interval();
         let in_progress = membership.list_tasks();
-        let underreplicated: Vec<BlobId> = chain
-            .list_required_blobs()
-            .chain(self.list_shards(chain.get_next_version()))
-            .filter(|blob| self.count_copies(blob, membership) < copy_count)
-            .collect();
-        self.update_catch_up(now, underreplicated.iter().filter(|blob| self.get_holders(blob).is_empty()).count());
+        let underreplicated = self.find_underreplicated(now, chain, membership, copy_count);
         let mut repair_times = BTreeMap::new();
         let mut has_capacity = true;
         for blob in underreplicated {
@@ -147,13 +157,34 @@ impl Storage {
         (self.repair_times, self.has_scanned) = (repair_times, true);
     }
 
-    fn update_catch_up(&mut self, now: Duration, lost_count: usize) {
-        self.catch_up = self
-            .catch_up
-            .map(
-                |(fewest_count, time)| if lost_count < fewest_count { (lost_count, now) } else { (fewest_count, time) },
-            )
-            .filter(|(_, time)| lost_count > 0 && now < *time + CATCH_UP_TIMEOUT);
+    /// Returns the examined blobs that lack copies, the most urgent first.
+    fn find_underreplicated(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        membership: &Membership,
+        copy_count: usize,
+    ) -> Vec<BlobId> {
+        let active_workers = membership.workers.keys().copied().filter(|id| membership.is_active(*id)).collect();
+        if !std::mem::replace(&mut self.active_workers, active_workers).is_subset(&self.active_workers) {
+            self.sweep.invalidate_windows();
+        }
+        let older_versions = self.sweep.select_versions(chain);
+        let lacks_copies = |blob: &BlobId| self.count_copies(blob, membership) < copy_count;
+        let mut recent: Vec<BlobId> = chain
+            .list_active_blobs()
+            .chain(self.list_shards(chain.get_next_version()))
+            .chain(chain.list_archived_blobs(ArchiveSweep::get_recent_versions(chain)))
+            .filter(lacks_copies)
+            .collect();
+        let older: Vec<BlobId> = chain.list_archived_blobs(older_versions).filter(lacks_copies).collect();
+        let [recent_lost_count, older_lost_count] =
+            [&recent, &older].map(|blobs| blobs.iter().filter(|blob| self.get_holders(blob).is_empty()).count());
+        self.catch_up = self.catch_up.and_then(|progress| progress.record_count(now, recent_lost_count));
+        self.recent_underreplicated_count = recent.len();
+        self.sweep.record_visit(now, older.len(), older_lost_count);
+        recent.extend(older);
+        recent
     }
 
     /// Orders one more copy of `blob`, and returns whether a worker could take it.

@@ -7,11 +7,11 @@ use duet_control::{
     AccumulatorReport, Conditions, Event, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo,
     WorkerLoad,
 };
-use duet_ledger::BlobId;
+use duet_ledger::{BlobId, BlockBody, Policy};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Round, Version};
 
-use crate::fixture::{LedgerPair, create_digest, create_manifest, create_upload};
+use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
 
 const STEP_MS: u64 = 100;
 /// Longer than every delay of the scheduler, and shorter than `worker_timeout`.
@@ -460,4 +460,41 @@ fn a_worker_that_two_others_cannot_reach_is_excluded_while_they_suffice() {
     harness.workers.remove(&1);
     harness.run_for(2 * SETTLING_MS);
     assert!(!harness.scheduler.is_excluded(harness.now, ids[0]));
+}
+
+#[test]
+fn old_lists_are_repaired_in_the_background_and_a_drain_waits_for_them() {
+    const VERSION_COUNT: u64 = 6200;
+    let mut harness = Harness::new(0);
+    harness.pair = LedgerPair::new(Keys::new(1, 2), Policy::new(1));
+    for version in 0..VERSION_COUNT {
+        let submissions = vec![harness.pair.create_submission(&[create_upload(version, version)])];
+        let publication = harness.pair.create_publication();
+        harness.pair.commit_block(BlockBody { publication, submissions, ..harness.pair.create_body() });
+    }
+    let required: Vec<BlobId> = harness.pair.get_chain().list_required_blobs().collect();
+    // Worker 0 holds one of the two copies of a list in each of the two older windows.
+    let is_rare = |blob: &BlobId| matches!(blob, BlobId::List { round: Round(5 | 3000), .. });
+    for (number, filter) in [(0, Some(true)), (1, None), (2, Some(false))] {
+        let blobs = required.iter().copied().filter(|blob| filter.is_none_or(|value| is_rare(blob) == value)).collect();
+        harness.add_worker(number, Registration { blobs, ..create_registration(number) });
+    }
+    let commands = harness.run_for(5000);
+    assert!(!commands.iter().any(|(_, command)| matches!(command, WorkerCommand::Delete(_))));
+    assert_eq!(list_restores(&commands), []);
+
+    harness.conditions.draining_addresses.insert("worker-0".into());
+    let is_drained = |harness: &Harness| harness.scheduler.list_workers().iter().any(|worker| worker.is_drained);
+    let mut restored = Vec::new();
+    for _ in 0..20_000 / STEP_MS {
+        for (number, blob) in list_restores(&harness.run_for(STEP_MS)) {
+            assert!(!is_drained(&harness));
+            harness.report_events(number, vec![Event::Stored(blob), Event::TaskEnded(Task::Restore(blob))]);
+            restored.push((number, blob));
+        }
+        assert!(restored.len() == 2 || !is_drained(&harness));
+    }
+    assert!(restored.len() == 2 && restored.iter().all(|(number, blob)| *number == 2 && is_rare(blob)), "{restored:?}");
+    assert!(is_drained(&harness));
+    assert_eq!(harness.scheduler.get_progress(harness.pair.get_chain()).underreplicated_blob_count, 0);
 }

@@ -15,6 +15,7 @@ use duet_protocol::{
     VersionRecord, hash_value,
 };
 pub(crate) use execution::Delta;
+pub use retention::RetainedModel;
 use retention::Retention;
 pub use round_size::compute_min_round_size;
 pub(crate) use summary::Counters;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Digest, SignedVersion, Version};
 
 use super::{Chain, Checkpoint};
@@ -18,6 +19,15 @@ const SERVED_VERSION_COUNT: u64 = 2;
 /// The latest records in an exported checkpoint, and the records in a backfill. They take about 25 ms to verify, and are
 /// more than the largest `max_staleness`.
 const RECORDS_PER_MESSAGE: usize = 256;
+
+/// A published version whose model is retained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RetainedModel {
+    /// The version.
+    pub version: Version,
+    /// The hours of the ledger's time that have begun since its publication, unless that was under the first rules.
+    pub age_hours: Option<u64>,
+}
 
 /// A policy, and what it keeps of the current state.
 #[derive(Clone)]
@@ -79,8 +89,12 @@ impl Retention {
 
 impl Chain {
     /// Returns the published versions whose models are retained, oldest first.
-    pub fn list_retained_models(&self) -> impl DoubleEndedIterator<Item = Version> {
-        self.state.manifests.keys().copied()
+    pub fn list_retained_models(&self) -> impl Iterator<Item = RetainedModel> {
+        let (marks, hour) = (&self.state.hour_marks, self.state.summary.counters.get_hour());
+        self.state.manifests.keys().map(move |&version| {
+            let mark = marks[..marks.partition_point(|mark| mark.version <= version)].last();
+            RetainedModel { version, age_hours: mark.map(|mark| hour - mark.hour) }
+        })
     }
 
     /// Returns the published versions whose records and lists the policy keeps. Some of these may be missing.

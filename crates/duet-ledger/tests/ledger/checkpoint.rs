@@ -12,18 +12,18 @@ use crate::fixture::{Keys, create_populated_pair};
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct CheckpointFields {
-    head: Option<CosignedHeader>,
-    rules: Rules,
-    counters: (u64, Round, u32, Version, Digest),
-    running_hashes: [BTreeMap<u64, Digest>; 2],
-    extension: (Round, [u32; 2], Digest),
+pub struct CheckpointFields {
+    pub head: Option<CosignedHeader>,
+    pub rules: Rules,
+    pub counters: (u64, Round, u32, Version, Digest),
+    pub running_hashes: [BTreeMap<u64, Digest>; 2],
+    pub extension: (Round, [u32; 2], Digest),
     batches: BTreeMap<Round, Vec<Batch>>,
-    segments: BTreeMap<u64, Vec<Digest>>,
+    pub segments: BTreeMap<u64, Vec<Digest>>,
     lists: BTreeMap<Round, Vec<UploadId>>,
     hour_marks: Vec<(u64, Version)>,
-    history: BTreeMap<Version, SignedVersion>,
-    manifests: BTreeMap<Version, Manifest>,
+    pub history: BTreeMap<Version, SignedVersion>,
+    pub manifests: BTreeMap<Version, Manifest>,
 }
 
 #[test]

@@ -12,6 +12,7 @@ use duet_protocol::{
 };
 
 pub const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
+/// The shards of the 2,000 rows in [`Keys::new`].
 pub const SHARD_COUNT: u32 = 2;
 pub const MAX_ROUND_SIZE: u32 = 200;
 /// The output of the sparsity check that the leader reports for every upload.
@@ -32,7 +33,6 @@ impl Keys {
 
     pub fn with_parameters(parameters: Parameters) -> Self {
         let secrets = [1, 2].map(|byte| OperatorSecret(Secret([byte; 32])));
-        assert_eq!(parameters.get_shard_count(), SHARD_COUNT);
         let [leader, helper] =
             secrets.each_ref().map(|secret| Profile::new(secret.derive_public_keys(), parameters.clone()));
         let deployment = Arc::new(Deployment::new(leader, helper).unwrap());

@@ -10,3 +10,6 @@ mod model_check;
 mod proposer;
 mod reference;
 mod replay;
+mod retention;
+mod round_size;
+mod time;

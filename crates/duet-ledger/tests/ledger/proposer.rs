@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_ledger::{BlockBody, NextBlock, Policy, Proposer};
+use duet_ledger::{BlockBody, LedgerError, NextBlock, Policy, Proposer};
 use duet_protocol::Round;
 
 use crate::fixture::{LedgerPair, create_upload};
@@ -35,9 +35,25 @@ fn an_idle_proposer_only_advances_the_epoch_and_serves_requests() {
     pair.advance_epoch();
     proposer.request_block();
     assert_eq!(poll_block(&mut proposer, &pair, 10_000).unwrap().body, pair.create_body());
-    proposer.request_seal(Round(0));
-    assert_eq!(poll_block(&mut proposer, &pair, 10_000).unwrap().body.seal, Some(Round(0)));
     assert!(poll_block(&mut proposer, &pair, 19_999).is_none());
+}
+
+#[test]
+fn a_request_seals_only_the_round_that_it_names() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let mut proposer = create_idle_proposer(&pair);
+    pair.submit_uploads(&[create_upload(0, 0)]);
+    let error = proposer.request_seal(pair.get_chain(), Round(0)).unwrap_err();
+    assert!(matches!(error, LedgerError::RoundTooSmall { upload_count: 1, min_round_size: 2, .. }), "{error}");
+    let error = proposer.request_seal(pair.get_chain(), Round(1)).unwrap_err();
+    assert!(matches!(error, LedgerError::RoundNotOpen { .. }), "{error}");
+    // The round fills up, and the next one reaches the minimum, before the request arrives.
+    pair.fill_round();
+    pair.submit_uploads(&[create_upload(1, 0), create_upload(2, 0)]);
+    proposer.request_seal(pair.get_chain(), Round(0)).unwrap();
+    assert!(poll_block(&mut proposer, &pair, 0).is_none());
+    proposer.request_seal(pair.get_chain(), Round(1)).unwrap();
+    assert_eq!(poll_block(&mut proposer, &pair, 0).unwrap().body.seal, Some(Round(1)));
 }
 
 #[test]
@@ -99,7 +115,7 @@ fn a_paused_proposer_only_publishes_and_advances_the_epoch() {
     pair.fill_round();
     pair.submit_uploads(&[create_upload(8, 0), create_upload(9, 0)]);
     queue_uploads(&mut proposer, &mut pair, 1);
-    proposer.request_seal(Round(1));
+    proposer.request_seal(pair.get_chain(), Round(1)).unwrap();
     let publication = pair.create_publication();
     let next_block = proposer.poll_block(Duration::from_secs(60), pair.get_chain(), publication.clone(), true).unwrap();
     assert_eq!(next_block.body, BlockBody { publication, advances_epoch: true, ..pair.create_body() });

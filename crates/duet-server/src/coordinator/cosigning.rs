@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use duet_ledger::{Block, Checkpoint, Command, CosignReply, NextBlock, Proposal, Publication, SubmissionResult};
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
@@ -37,12 +37,9 @@ impl PrimaryState {
         result.await.context("the outcome of the submission is unknown")
     }
 
-    pub(super) async fn handle_seal_round(self: Arc<Self>, _: SealRound) -> Result<()> {
-        let (round, upload_count) =
-            self.coordinator.read_chain(|chain| (chain.get_open_round(), chain.get_open_upload_count()));
-        let minimum = self.coordinator.deployment.get_parameters().min_round_size;
-        ensure!(upload_count >= minimum, "round {round} has {upload_count} uploads, expected min_round_size={minimum}");
-        self.proposer.lock().request_seal(round);
+    pub(super) async fn handle_seal_round(self: Arc<Self>, SealRound { round }: SealRound) -> Result<()> {
+        let mut proposer = self.proposer.lock();
+        self.coordinator.read_chain(|chain| proposer.request_seal(chain, round))?;
         self.proposer_signal.notify_one();
         Ok(())
     }

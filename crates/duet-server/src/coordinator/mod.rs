@@ -1,5 +1,6 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
+mod backfill;
 mod cosigning;
 mod gateways;
 mod mismatch;
@@ -98,7 +99,9 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_get_version))
             .merge(self.route(PrimaryState::handle_get_head))
             .merge(self.route(PrimaryState::handle_get_height))
+            .merge(self.route(PrimaryState::handle_get_records))
             .merge(self.route(PrimaryState::handle_get_manifest))
+            .merge(self.route(PrimaryState::handle_list_models))
             .merge(self.route(PrimaryState::handle_get_ledger_status))
             .merge(self.route(PrimaryState::handle_configure))
             .merge(match self.party {
@@ -143,6 +146,7 @@ impl Coordinator {
             tokio::select! {
                 result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_batch_interval) => result?,
                 () = term.run() => {}
+                () = term.run_backfill() => {}
             }
             self.term.send_replace(None);
             tracing::info!(term = number, "is no longer the primary");

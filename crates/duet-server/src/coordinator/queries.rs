@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
-use duet_ledger::Command;
-use duet_protocol::{Digest, Payload, Secret, SignedVersion, encode_list};
+use duet_ledger::{Command, Manifest, RetainedModel};
+use duet_protocol::{Payload, Secret, SignedVersion, encode_list};
 
 use super::refusal::find_refusal;
 use super::term::PrimaryState;
 use crate::api::{
-    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetVersion, LedgerStatus, ReadList,
+    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetVersion, LedgerStatus, ListModels,
+    ReadList,
 };
 
 impl PrimaryState {
@@ -25,17 +26,35 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_get_version(self: Arc<Self>, request: GetVersion) -> Result<Option<SignedVersion>> {
-        let version = self.coordinator.read_chain(|chain| chain.get_version(request.version).cloned());
+        let version = self.coordinator.read_chain(|chain| {
+            // An old model keeps its record, but not its list.
+            chain
+                .get_version(request.version)
+                .filter(|_| chain.get_listed_versions().contains(&request.version))
+                .cloned()
+        });
         if version.is_none() {
             self.check_synchronized()?;
         }
         Ok(version.map(Arc::unwrap_or_clone))
     }
 
-    pub(super) async fn handle_get_manifest(self: Arc<Self>, request: GetManifest) -> Result<Option<Vec<Digest>>> {
-        Ok(self
+    pub(super) async fn handle_get_manifest(
+        self: Arc<Self>,
+        GetManifest { version }: GetManifest,
+    ) -> Result<Option<(Arc<SignedVersion>, Arc<Manifest>)>> {
+        let model = self
             .coordinator
-            .read_chain(|chain| chain.get_manifest(request.version).map(|manifest| manifest.shards.clone())))
+            .read_chain(|chain| chain.get_version(version).cloned().zip(chain.get_manifest(version).cloned()));
+        if model.is_none() {
+            self.check_synchronized()?;
+        }
+        Ok(model)
+    }
+
+    pub(super) async fn handle_list_models(self: Arc<Self>, _: ListModels) -> Result<Vec<RetainedModel>> {
+        self.check_synchronized()?;
+        Ok(self.coordinator.read_chain(|chain| chain.list_retained_models().collect()))
     }
 
     pub(super) async fn handle_read_list(self: Arc<Self>, request: ReadList) -> Result<Option<Payload>> {
@@ -71,7 +90,8 @@ impl PrimaryState {
                 published_upload_count: latest_record.map_or(0, |record| record.list.upload_count),
                 open_round: chain.get_open_round(),
                 open_upload_count: chain.get_open_upload_count(),
-                round_size: self.coordinator.policy.round_size,
+                round_size: chain.clamp_round_size(self.coordinator.policy.round_size),
+                min_round_size: chain.get_min_round_size(),
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: settings.is_paused,
                 refusal: None,

@@ -2,7 +2,7 @@
 //!
 //! Each shard uploads as fast as it can. An ack for the *extra round*, the one after the scenario's last full round,
 //! shows that every full round is sealed. The extra round must itself be published for its acks to be checked, so each
-//! shard adds at least its part of `min_round_size` to it, and at most its part of a full round.
+//! shard adds at least its part of the minimum size to it, and at most its part of a full round.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

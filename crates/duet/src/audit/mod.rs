@@ -63,29 +63,35 @@ pub struct Auditor<'a, Records> {
 
 impl<Records: PublicRecords> Auditor<'_, Records> {
     /// Checks the versions from the latest back to `checkpoint`, the head of an earlier audit, or else back to the
-    /// oldest that both operators retain.
+    /// oldest that both operators retain. An upload after the checkpoint may repeat one before it, so the lists of the
+    /// `max_staleness` versions up to the checkpoint are read again.
     pub async fn check_history(&self, checkpoint: Option<&SignedVersion>) -> Result<Report> {
         let checkpoint = checkpoint.map(|signed| signed.verify(self.deployment)).transpose();
         let checkpoint = checkpoint.context("the checkpoint is invalid")?;
         let head = self.find_head().await?;
         let (first, last) = (checkpoint.map_or(Version(0), |record| record.version), head.record.version);
         ensure!(last >= first, "an operator's latest version is {last}, but version {first} was already published");
+        let lookback_count = if last > first { self.get_max_staleness() - 1 } else { 0 };
+        let start = Version(first.0.saturating_sub(lookback_count).max(first.0.min(1)));
         let (mut oldest, mut upload_count, mut window) = (head.clone(), 0, ListWindow::default());
-        let mut publications = stream::iter((first.0..=last.0).rev())
+        let mut publications = stream::iter((start.0..=last.0).rev())
             .map(|version| self.check_publication(Version(version), last))
             .buffered(DOWNLOAD_CONCURRENCY);
         while let Some(Some((signed, list))) = publications.try_next().await? {
             let version = signed.record.version;
             if version == last { check_same(&signed.record, &head.record) } else { check_link(&signed, &oldest) }?;
-            upload_count += list.len() as u64;
+            if let Some(record) = checkpoint.filter(|record| record.version == version) {
+                check_same(&signed.record, record)?;
+            }
+            upload_count += if version >= first { list.len() as u64 } else { 0 };
             window.add_list(version, list, self.get_max_staleness())?;
             oldest = signed;
         }
-        if let Some(record) = checkpoint {
-            ensure!(oldest.record.version == first, "version {first} of the checkpoint is no longer retained");
-            check_same(&oldest.record, record)?;
-        }
-        Ok(Report { first_version: oldest.record.version, upload_count, head })
+        ensure!(
+            checkpoint.is_none() || oldest.record.version == start,
+            "version {start} is no longer retained, and is needed to continue from the checkpoint at version {first}"
+        );
+        Ok(Report { first_version: oldest.record.version.max(first), upload_count, head })
     }
 
     /// Checks that the uploads that `ack` vouches for are in the published list of its round, and returns that round.

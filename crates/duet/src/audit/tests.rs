@@ -151,6 +151,27 @@ async fn a_checkpoint_exposes_a_rollback_and_a_fork() {
 }
 
 #[tokio::test]
+async fn a_checkpoint_hides_no_repeated_upload() {
+    let lists: [&[u8]; 6] = [&[1, 2], &[3, 4], &[5, 6], &[7, 8], &[9, 10], &[11, 12]];
+    for first in 1..lists.len() {
+        for second in first + 1..=lists.len().min(first + MAX_STALENESS as usize) {
+            let (mut lists, repeated) = (lists, [lists[first - 1][0], 99]);
+            lists[second - 1] = &repeated;
+            let history = History::new(&lists);
+            for checkpoint in &history.versions[0][..second] {
+                let expected = format!("applied twice, in versions {first} and {second}");
+                assert_violation(history.get_auditor().check_history(Some(checkpoint)).await, &expected);
+            }
+        }
+    }
+    let mut history = History::new(&lists);
+    history.lists[1][1] = None;
+    let check = async |version: usize| history.get_auditor().check_history(Some(&history.versions[0][version])).await;
+    assert_violation(check(3).await, "version 2 is no longer retained");
+    assert_eq!(check(4).await.unwrap().first_version, Version(4));
+}
+
+#[tokio::test]
 async fn an_ack_must_be_signed_and_in_its_list() {
     let history = History::new_valid();
     let check = async |ack| history.get_auditor().check_ack(&ack, Version(4)).await;

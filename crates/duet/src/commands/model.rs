@@ -33,11 +33,13 @@ enum Action {
         /// A .npy or .safetensors matrix of floats between -4 and 4, with a row for each track and at most 64 columns
         file: PathBuf,
     },
+    /// Show the versions that can be exported, and their ages
+    List,
     /// Write a published version as float embeddings
     Export {
         /// A .npy file for the embeddings, or a .safetensors file for embeddings, biases and rater_counts
         file: PathBuf,
-        /// The version [default: the latest]
+        /// The version, from `duet model list` [default: the latest]
         #[arg(long, value_name = "N")]
         model_version: Option<u64>,
         /// Convert this file of rows, trained without operator noise, instead of downloading a version
@@ -52,6 +54,7 @@ enum Action {
 pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
     match action {
         Action::Import { file } => import_model(&config, &file),
+        Action::List => list_models(&config),
         Action::Export { file, model_version, rows, unit } => {
             let (settings, rows) = match rows {
                 Some(path) => (Settings { unit, ..Settings::default() }, read_rows(&path)?),
@@ -93,6 +96,14 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
     );
     runtime::block_on(async { config.open_admin()?.import_model(&rows).await })?;
     println!("Imported {} rows. Version 0 is published once both operators have them.", rows.len());
+    Ok(())
+}
+
+fn list_models(config: &ConfigArgument) -> Result<()> {
+    for model in runtime::block_on(async { config.open_admin()?.list_models().await })? {
+        let age = model.age_hours.map_or("unknown".into(), |hours| format!("about {hours} h"));
+        println!("version {}, age {age}", model.version);
+    }
     Ok(())
 }
 

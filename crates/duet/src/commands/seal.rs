@@ -14,7 +14,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Seal the leader's open round before it is full, and wait until it is published
 ///
-/// Fails if the round has uploads, but fewer than min_round_size. An empty round stays open.
+/// Fails if the round has uploads, but fewer than the minimum that `duet status` shows. An empty round stays open.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  duet seal --config leader/duet.toml")]
 pub struct Arguments {
@@ -43,7 +43,7 @@ async fn publish_open_round(admin: &Admin) -> Result<Round> {
     while status.published_version < Some(next_round.get_input_version()) {
         // A new primary does not know of an earlier request.
         if status.open_round < next_round {
-            admin.seal_round().await?;
+            admin.seal_round(status.open_round).await?;
         }
         sleep(POLL_INTERVAL).await;
         status = admin.get_ledger_status().await?;

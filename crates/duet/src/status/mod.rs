@@ -70,6 +70,7 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
     vec![
         ("Published version", format!("{version}, with {published_upload_count} uploads")),
         ("Open round", format!("{open_round}, with {open_upload_count} of {round_size} uploads")),
+        ("Minimum round size", format!("{} uploads", ledger.min_round_size)),
         ("Throughput", format!("{:.1} uploads/s", ledger.uploads_per_second)),
         ("Awaiting evaluation", format!("{} uploads", progress.backlog_upload_count)),
         ("Lacking copies", format!("{} files", progress.underreplicated_blob_count)),

@@ -158,6 +158,8 @@ async fn retention_deletes_old_rounds_and_the_audit_covers_the_rest() {
     let admin = cluster.get_admin(Party::Helper).unwrap();
     admin.download_model(Version(6)).await.unwrap();
     // The first version of the current hour outlives its record's retention.
+    let models = run_duet(directory.path(), "model --config helper/duet.toml list").await;
+    assert_eq!(models, [0, 6, 7].map(|version| format!("version {version}, age about 0 h\n")).concat());
     run_duet(directory.path(), "model --config helper/duet.toml export old.npy --model-version 0").await;
     assert!(admin.download_model(Version(5)).await.unwrap_err().to_string().contains("retained_models"));
 }

@@ -28,7 +28,13 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let parameters = Parameters::new(500, MIN_ROUND_SIZE, 20);
         let options = LocalOptions::new(PROGRAM, directory.path().join("cluster"), parameters);
-        let cluster = LocalCluster::create(LocalOptions { retained_models, ..options }).unwrap();
+        let cluster = LocalCluster::create(LocalOptions {
+            retained_models,
+            retained_hourly_models: 0,
+            retained_daily_models: 0,
+            ..options
+        })
+        .unwrap();
         cluster.start_all().unwrap();
         cluster.wait_until_ready().await.unwrap();
         write_scenario(directory.path(), tables);
@@ -138,6 +144,6 @@ async fn a_deleted_version_fails_the_check_with_the_required_retention() {
     let fixture = Fixture::start_with_retention("", 2).await;
     let output = fixture.run_check(&fixture.run_load(0, 1));
     let text = describe_output(&output);
-    let expected = "version 1 is past retained_models; set policy.retained_models at both operators to at least 5";
+    let expected = "version 0 is past retained_models; set policy.retained_models at both operators to at least 5";
     assert!(!output.status.success() && text.contains(expected), "{text}");
 }

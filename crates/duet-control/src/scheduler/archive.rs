@@ -1,0 +1,103 @@
+//! Chooses the old lists and models that a scan examines. A month of short rounds has too many for every scan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use duet_ledger::Chain;
+use duet_protocol::Version;
+
+/// The versions in one window. A scan examines the latest two windows, and one older window.
+const WINDOW_VERSION_COUNT: u64 = 2048;
+/// A wait for repairs ends after this long without one, so that a blob that neither operator has cannot prolong it. It
+/// allows several attempts.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Tells whether a number of outstanding repairs still falls.
+#[derive(Clone, Copy)]
+pub(super) struct RepairProgress {
+    fewest_count: usize,
+    time: Duration,
+}
+
+impl RepairProgress {
+    pub(super) fn new(now: Duration) -> Self {
+        Self { fewest_count: usize::MAX, time: now }
+    }
+
+    /// Returns `None` if `count` is 0, or has not fallen for [`STALL_TIMEOUT`].
+    pub(super) fn record_count(self, now: Duration, count: usize) -> Option<Self> {
+        let progress = if count < self.fewest_count { Self { fewest_count: count, time: now } } else { self };
+        (count > 0 && now < progress.time + STALL_TIMEOUT).then_some(progress)
+    }
+}
+
+/// Visits the older windows in turn, from the latest, and stays on one while it is being repaired.
+#[derive(Default)]
+pub(super) struct ArchiveSweep {
+    /// The indices of the older windows.
+    windows: Range<u64>,
+    current: u64,
+    progress: Option<RepairProgress>,
+    /// The blobs that lacked copies at each window's last visit.
+    underreplicated_counts: BTreeMap<u64, usize>,
+    /// The windows in which every stored blob had its copies, at a visit since a copy was last lost.
+    verified_windows: BTreeSet<u64>,
+}
+
+impl ArchiveSweep {
+    /// Returns the versions that every scan examines.
+    pub(super) fn get_recent_versions(chain: &Chain) -> Range<Version> {
+        let window = (chain.get_next_version().0 / WINDOW_VERSION_COUNT).saturating_sub(1);
+        Version(window * WINDOW_VERSION_COUNT)..chain.get_next_version()
+    }
+
+    /// Returns the older versions that this scan examines, which may be none.
+    pub(super) fn select_versions(&mut self, chain: &Chain) -> Range<Version> {
+        let oldest = chain
+            .list_retained_models()
+            .next()
+            .map_or(Version(0), |model| model.version)
+            .min(chain.get_listed_versions().start);
+        self.windows = oldest.0 / WINDOW_VERSION_COUNT..Self::get_recent_versions(chain).start.0 / WINDOW_VERSION_COUNT;
+        self.underreplicated_counts.retain(|window, _| self.windows.contains(window));
+        self.verified_windows.retain(|window| self.windows.contains(window));
+        if self.windows.is_empty() {
+            return Version(0)..Version(0);
+        }
+        if !self.windows.contains(&self.current) {
+            (self.current, self.progress) = (self.windows.end - 1, None);
+        }
+        Version(self.current * WINDOW_VERSION_COUNT)..Version((self.current + 1) * WINDOW_VERSION_COUNT)
+    }
+
+    /// Records that `underreplicated_count` blobs of the selected versions lack copies, of which `lost_count` have none.
+    pub(super) fn record_visit(&mut self, now: Duration, underreplicated_count: usize, lost_count: usize) {
+        if self.windows.is_empty() {
+            return;
+        }
+        self.underreplicated_counts.insert(self.current, underreplicated_count);
+        if underreplicated_count == lost_count {
+            self.verified_windows.insert(self.current);
+        }
+        self.progress = self.progress.unwrap_or(RepairProgress::new(now)).record_count(now, underreplicated_count);
+        if self.progress.is_none() {
+            self.current = self.current.wrapping_sub(1);
+        }
+    }
+
+    /// Records that any blob may have lost a copy.
+    pub(super) fn invalidate_windows(&mut self) {
+        self.verified_windows.clear();
+    }
+
+    /// Returns the number of older windows in which a stored blob may lack copies.
+    pub(super) fn count_unverified_windows(&self) -> usize {
+        self.windows.clone().count() - self.verified_windows.len()
+    }
+
+    /// Returns the number of older blobs that lacked copies when they were last examined.
+    pub(super) fn count_underreplicated(&self) -> usize {
+        self.underreplicated_counts.values().sum()
+    }
+}

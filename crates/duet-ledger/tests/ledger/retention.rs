@@ -1,0 +1,168 @@
+//! Which models, records and lists an operator keeps, and that nothing else can make it delete them.
+
+use std::collections::BTreeSet;
+
+use duet_ledger::{BlobId, BlockBody, Chain, Command, EPOCHS_PER_HOUR, Ledger, Policy, Rules};
+use duet_protocol::{Party, Version};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+
+use crate::cosigning::apply_invalid_command;
+use crate::fixture::{Keys, LedgerPair, create_manifest, create_upload};
+use crate::time::{EPOCHS_PER_DAY, skip_epochs};
+
+fn create_pair(policy: Policy) -> LedgerPair {
+    let mut pair = LedgerPair::new(Keys::new(2, 2), policy);
+    pair.publish_version();
+    pair
+}
+
+fn create_minimal_policy() -> Policy {
+    Policy {
+        retained_models: 0,
+        retained_hourly_models: 0,
+        retained_daily_models: 0,
+        retained_lists: 0,
+        retained_list_days: 0,
+        ..Policy::new(2)
+    }
+}
+
+fn list_models(chain: &Chain) -> Vec<u64> {
+    chain.list_retained_models().map(|model| model.version.0).collect()
+}
+
+/// Returns the number of messages that it takes.
+fn backfill_records(ledger: &mut Ledger, source: &Chain) -> usize {
+    let (mut end, mut message_count) = (Version(u64::MAX), 0);
+    while let Some(versions) = ledger.get_chain().find_missing_records(end) {
+        let records = source.list_records(versions.clone());
+        end = records.last().map_or(versions.start, |oldest| oldest.record.version);
+        ledger.apply(Command::Backfill(records)).unwrap();
+        message_count += 1;
+    }
+    message_count
+}
+
+#[test]
+fn the_least_retention_is_two_models_and_the_lists_of_the_staleness_window() {
+    let mut pair = create_pair(create_minimal_policy());
+    pair.complete_rounds(5);
+    let chain = pair.get_chain();
+    assert_eq!((list_models(chain), chain.get_listed_versions()), (vec![4, 5], Version(3)..Version(6)));
+    assert!(chain.get_version(Version(2)).is_none());
+    for version in (0..10).map(Version) {
+        let shard = BlobId::list_shards(version, &create_manifest(version).shards).next().unwrap();
+        assert_eq!(chain.is_garbage(&shard), version < Version(4));
+    }
+}
+
+/// Compares the chain with the epochs in which the versions were published, at irregular intervals.
+#[test]
+fn models_and_lists_are_kept_by_time() {
+    for seed in 0..8 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (hourly_count, daily_count, day_count) = (rng.random_range(1..6), rng.random_range(1..4), 1 + seed % 3);
+        let mut pair = create_pair(Policy {
+            retained_hourly_models: hourly_count,
+            retained_daily_models: daily_count,
+            retained_list_days: day_count as u32,
+            ..create_minimal_policy()
+        });
+        let (mut epochs, mut blobs, mut garbage) = (vec![0], BTreeSet::new(), BTreeSet::new());
+        for _ in 0..60 {
+            let max_epoch_count = [30, 2 * EPOCHS_PER_HOUR, EPOCHS_PER_DAY][rng.random_range(0..3)];
+            skip_epochs(&mut pair, rng.random_range(1..max_epoch_count));
+            pair.complete_rounds(1);
+            let (chain, epoch, latest) = (pair.get_chain(), pair.get_chain().get_epoch(), epochs.len());
+            epochs.push(epoch);
+
+            let list_firsts = |period: u64, count: u32| {
+                let epochs = &epochs;
+                let is_first = move |&index: &usize| index == 0 || epochs[index - 1] / period < epochs[index] / period;
+                (0..=latest).rev().filter(is_first).take(count as usize)
+            };
+            let periodic = list_firsts(EPOCHS_PER_HOUR, hourly_count).chain(list_firsts(EPOCHS_PER_DAY, daily_count));
+            let expected: BTreeSet<u64> = periodic.chain([latest - 1, latest]).map(|version| version as u64).collect();
+            assert_eq!(list_models(chain), Vec::from_iter(expected), "seed {seed}");
+
+            let count_older = |age: u64| epochs.iter().filter(|published| epoch - **published > age).count() as u64;
+            let first_listed = chain.get_listed_versions().start.0;
+            assert!(first_listed <= count_older(day_count * EPOCHS_PER_DAY), "seed {seed}: a list was deleted early");
+            // The versions of the last expired hour stay until a later one expires.
+            let last_expired = epochs[..count_older(day_count * EPOCHS_PER_DAY + EPOCHS_PER_HOUR) as usize].last();
+            let deletable_count = last_expired.map_or(0, |last| {
+                epochs.iter().filter(|published| **published / EPOCHS_PER_HOUR < last / EPOCHS_PER_HOUR).count()
+            });
+            assert!(first_listed as usize >= deletable_count.min(latest.saturating_sub(2)), "seed {seed}");
+
+            let required: BTreeSet<BlobId> = chain.list_required_blobs().collect();
+            blobs.extend(required.clone());
+            let new_garbage: BTreeSet<BlobId> = blobs.iter().copied().filter(|blob| chain.is_garbage(blob)).collect();
+            assert!(new_garbage.is_superset(&garbage) && new_garbage == &blobs - &required, "seed {seed}");
+            garbage = new_garbage;
+            pair.helper = pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper);
+            assert_eq!(pair.helper.get_chain().get_checkpoint(), pair.get_chain().get_checkpoint(), "seed {seed}");
+        }
+        assert!(pair.get_chain().get_listed_versions().start > Version(0), "seed {seed}");
+    }
+}
+
+#[test]
+fn lists_of_the_first_rules_are_kept_for_30_days_after_the_upgrade() {
+    let mut pair = LedgerPair::new(Keys::new(1, 2), Policy { retained_lists: 0, ..Policy::new(1) });
+    for version in 0..10 {
+        let submissions = vec![pair.create_submission(&[create_upload(version, version)])];
+        let publication = pair.create_publication();
+        pair.commit_block(BlockBody { rules: Rules::V1, publication, submissions, ..pair.create_body() });
+    }
+    pair.advance_epoch();
+    skip_epochs(&mut pair, 100 * EPOCHS_PER_DAY);
+    pair.publish_version();
+    skip_epochs(&mut pair, 30 * EPOCHS_PER_DAY);
+    assert_eq!(pair.get_chain().get_listed_versions().start, Version(0));
+    let ages: Vec<_> = pair.get_chain().list_retained_models().map(|model| model.age_hours).collect();
+    assert_eq!(ages, [None, Some(30 * 24)]);
+    skip_epochs(&mut pair, EPOCHS_PER_HOUR);
+    assert_eq!(pair.get_chain().get_listed_versions().start, Version(8));
+}
+
+#[test]
+fn a_checkpoint_that_omits_old_versions_deletes_nothing() {
+    let mut pair = create_pair(Policy::new(2));
+    pair.leader = pair.keys.restore_ledger(Party::Leader, &create_minimal_policy(), &pair.leader);
+    pair.complete_rounds(5);
+    let (lagging, emptied) = (pair.helper.clone(), pair.keys.create_ledger(Party::Helper, &pair.policy));
+    pair.complete_rounds(10);
+    let adoption = Command::Adopt(Box::new(pair.leader.get_chain().export_checkpoint()));
+    for (mut ledger, expected_models, first_missing) in [(lagging, vec![0, 14, 15], 6), (emptied, vec![14, 15], 0)] {
+        ledger.apply(adoption.clone()).unwrap();
+        let ledger = pair.keys.restore_ledger(Party::Helper, &pair.policy, &ledger);
+        let chain = ledger.get_chain();
+        assert!(!pair.helper.get_chain().list_required_blobs().any(|blob| chain.is_garbage(&blob)));
+        assert_eq!(list_models(chain), expected_models);
+        assert_eq!(chain.find_missing_records(Version(u64::MAX)), Some(Version(first_missing)..Version(13)));
+    }
+}
+
+#[test]
+fn a_checkpoint_has_few_records_and_a_backfill_brings_the_rest() {
+    let mut pair = create_pair(Policy::new(2));
+    pair.complete_rounds(600);
+    let mut ledger = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    ledger.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    assert_eq!(ledger.get_chain().find_missing_records(Version(u64::MAX)), Some(Version(1)..Version(345)));
+
+    let mut forged = (**pair.get_chain().get_version(Version(5)).unwrap()).clone();
+    forged.record.list.upload_count += 1;
+    apply_invalid_command(&mut ledger, Command::Backfill(vec![forged.into()]));
+    let mut later = pair.clone();
+    later.complete_rounds(1);
+    apply_invalid_command(
+        &mut ledger,
+        Command::Backfill(vec![later.get_chain().get_latest_version().unwrap().clone()]),
+    );
+
+    assert_eq!(backfill_records(&mut ledger, pair.get_chain()), 2);
+    assert_eq!(ledger.get_chain().get_checkpoint(), pair.get_chain().get_checkpoint());
+}

@@ -1,0 +1,114 @@
+//! Outside development, no path seals a round below a quarter of the recent rounds' size.
+
+use std::time::Duration;
+
+use duet_ledger::{BlockBody, Command, LedgerError, Policy, Proposer, Rules};
+use duet_protocol::{Parameters, Party, Round};
+
+use crate::fixture::{Keys, LedgerPair, create_upload};
+use crate::replay::read_recorded_parameters;
+use crate::time::{EPOCHS_PER_DAY, skip_epochs};
+
+const USUAL_SIZE: u32 = 8000;
+
+fn create_body(pair: &LedgerPair, rules: Rules, round_size: u32) -> BlockBody {
+    BlockBody { rules, round_size, publication: pair.create_publication(), ..BlockBody::default() }
+}
+
+/// Commits `body` with `upload_count` new uploads, and returns the size of the open round if the block seals it.
+fn add_uploads(pair: &mut LedgerPair, mut body: BlockBody, upload_count: u32) -> Option<u32> {
+    let (round, height) = (pair.get_chain().get_open_round(), pair.get_chain().get_height());
+    let base_version = pair.get_chain().get_next_version().0.saturating_sub(1);
+    let uploads: Vec<_> =
+        (0..upload_count).map(|index| create_upload(height << 32 | u64::from(index), base_version)).collect();
+    body.submissions = uploads.chunks(64).map(|uploads| pair.create_submission(uploads)).collect();
+    pair.commit_block(body);
+    pair.helper.get_chain().get_sealed_round(round).map(|sealed| sealed.summary.upload_count)
+}
+
+/// Returns ledgers whose first round was sealed at [`USUAL_SIZE`], under `rules`.
+fn create_pair(min_round_size: u32, rules: Rules) -> LedgerPair {
+    let parameters = Parameters { min_round_size, max_round_size: 200_000, ..read_recorded_parameters() };
+    let mut pair = LedgerPair::new(Keys::with_parameters(parameters), Policy::new(USUAL_SIZE));
+    let body = create_body(&pair, rules, USUAL_SIZE);
+    assert_eq!(add_uploads(&mut pair, body, USUAL_SIZE), Some(USUAL_SIZE));
+    pair
+}
+
+/// Plays a leader that asks for the smallest round after each upload, and returns the size that it gets.
+fn seal_smallest_round(pair: &mut LedgerPair) -> u32 {
+    let (min_round_size, body) = (pair.get_chain().get_min_round_size(), create_body(pair, Rules::LATEST, 0));
+    let body = BlockBody { seal: Some(pair.get_chain().get_open_round()), ..body };
+    assert_eq!(add_uploads(pair, body.clone(), min_round_size - 1), None);
+    add_uploads(pair, BlockBody { publication: None, ..body }, 1).unwrap()
+}
+
+#[test]
+fn small_rounds_do_not_lower_the_minimum() {
+    let mut pair = create_pair(1000, Rules::LATEST);
+    // These are more rounds than the chain keeps lists of.
+    assert_eq!([(); 6].map(|()| seal_smallest_round(&mut pair)), [2000; 6]);
+    let restored = pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper);
+    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    assert_eq!([restored, adopter].map(|ledger| ledger.get_chain().get_min_round_size()), [2000; 2]);
+}
+
+/// These sizes are part of the released rules.
+#[test]
+fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
+    let mut pair = create_pair(1000, Rules::LATEST);
+    let sizes = [(); 8].map(|()| {
+        skip_epochs(&mut pair, EPOCHS_PER_DAY);
+        seal_smallest_round(&mut pair)
+    });
+    assert_eq!(sizes, [2000, 1750, 1532, 1340, 1173, 1026, 1000, 1000]);
+}
+
+#[test]
+fn a_seal_raises_the_minimum_within_its_block() {
+    let mut pair = create_pair(1000, Rules::LATEST);
+    let body = create_body(&pair, Rules::LATEST, 200_000);
+    assert_eq!(add_uploads(&mut pair, body, 11_999), None);
+    let body = create_body(&pair, Rules::LATEST, 0);
+    assert_eq!(add_uploads(&mut pair, body, 3000), Some(12_000));
+    assert_eq!((pair.get_chain().get_open_round(), pair.get_chain().get_open_upload_count()), (Round(2), 2999));
+}
+
+#[test]
+fn an_upgraded_deployment_starts_from_its_sealed_and_published_rounds() {
+    for is_published in [false, true] {
+        let mut pair = create_pair(1000, Rules::V1);
+        if is_published {
+            let body = create_body(&pair, Rules::V1, 0);
+            assert_eq!(add_uploads(&mut pair, body, 1000), Some(1000), "the first rules allow a small round");
+        }
+        let body = create_body(&pair, Rules::LATEST, 0);
+        assert_eq!(add_uploads(&mut pair, body, 2000), Some(2000));
+        let body = create_body(&pair, Rules::V1, 0);
+        assert_eq!(add_uploads(&mut pair, body, 1999), None, "a block with the first rules is no way around it");
+    }
+}
+
+#[test]
+fn a_development_deployment_has_only_its_fixed_minimum() {
+    assert_eq!(seal_smallest_round(&mut create_pair(999, Rules::LATEST)), 999);
+}
+
+#[test]
+fn the_deadline_full_disks_and_an_administrator_wait_for_the_minimum() {
+    for (round_deadline, are_disks_full) in [(Duration::from_secs(1), false), (Duration::MAX, true)] {
+        let mut pair = create_pair(1000, Rules::LATEST);
+        let mut proposer = Proposer::<()>::new(Policy { round_deadline, ..pair.policy.clone() }, Duration::ZERO);
+        proposer.set_disks_full(are_disks_full);
+        proposer.poll_block(Duration::ZERO, pair.get_chain(), None, false);
+        for (upload_count, expected) in [(1999, None), (1, Some(Round(1)))] {
+            let body = pair.create_body();
+            add_uploads(&mut pair, body, upload_count);
+            let block = proposer.poll_block(Duration::from_secs(60), pair.get_chain(), None, false).unwrap();
+            assert_eq!(block.body.seal, expected);
+            let result = proposer.request_seal(pair.get_chain(), Round(1));
+            assert_eq!(matches!(result, Err(LedgerError::RoundTooSmall { .. })), expected.is_none());
+        }
+    }
+}
