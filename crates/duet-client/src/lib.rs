@@ -10,11 +10,13 @@ mod phone;
 mod retry;
 mod storage;
 
-pub use connection::{Attempt, BodyStream, Connection, ConnectionOptions, Interceptor, VerifiedAck, Worker};
+pub use connection::{
+    Attempt, BodyStream, Connection, ConnectionOptions, FetchedRows, Interceptor, SealedFetch, VerifiedAck, Worker,
+};
 pub use duet_model::{Rating, Row};
 pub use duet_protocol::http::{ErrorCode, Outcome};
 pub use duet_protocol::{Deployment, PublicKey, Round, UploadId, Version};
 pub use error::Error;
-pub use phone::{FetchedRows, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, SessionReport, TrainingInput};
+pub use phone::{MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, SessionReport, TrainingInput};
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

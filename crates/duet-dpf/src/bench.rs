@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
+use bytemuck::Zeroable;
 use memmap2::MmapMut;
 use rand::{Rng, RngExt};
 use serde::Serialize;
@@ -11,8 +12,9 @@ use serde::Serialize;
 use crate::huge_pages::map_huge_pages;
 use crate::kernels::EncryptBlocks;
 use crate::{
-    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, FetchKey, KeyShares, MAX_ROWS, Party,
-    ROW_BYTES, Row, UPDATE_BATCH_SIZE, UpdateKey, generate_fetch, generate_update,
+    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, FetchEvaluator, FetchKey, KeyShares, MAX_ROWS,
+    Party, ROW_BYTES, Row, ServingRow, ServingTable, UPDATE_BATCH_SIZE, UpdateKey, add_answer, generate_fetch,
+    generate_update,
 };
 
 /// A batch runs up to this often for each party, and the report has the medians.
@@ -173,25 +175,27 @@ impl Benchmark<'_> {
 
     fn measure_fetches(&mut self) -> Samples {
         let phones = &self.phones[..FETCH_BATCH_SIZE];
-        let mut memory = allocate_table(self.row_count())?;
-        let table = &mut memory[..self.row_count() * ROW_BYTES];
-        rand::rng().fill_bytes(table);
-        let model: &[Row] = bytemuck::cast_slice(table);
+        let (catalog, record_hash) = (self.evaluator.catalog(), rand::random());
+        let mut rows = vec![ServingRow::zeroed(); self.row_count()];
+        rand::rng().fill_bytes(bytemuck::cast_slice_mut(&mut rows));
+        let table = ServingTable::from_rows(catalog, &record_hash, &rows)
+            .map_err(|_| Error::OutOfMemory { row_count: rows.len() })?;
+        let evaluator = FetchEvaluator::new(catalog.clone(), self.evaluator.backend());
         let mut samples = Vec::new();
         for _ in list_repetitions() {
             let [leader, helper] = PARTIES.map(|party| {
-                self.time_per_row(phones.len(), &mut samples, |evaluator| {
+                self.time_per_row(phones.len(), &mut samples, |_| {
                     let decode_fetch = |Phone { fetch, .. }: &Phone| {
-                        FetchKey::decode(evaluator.catalog(), party, &fetch.public_share, fetch.secret_share(party))
+                        FetchKey::decode(catalog, party, &fetch.public_share, fetch.secret_share(party))
                     };
                     let keys: Result<Vec<_>, _> = phones.iter().map(decode_fetch).collect();
-                    keys.map(|keys| evaluator.answer_fetches(&keys, 0, table))
+                    evaluator.answer_fetches(&keys?, &table)
                 })
             });
-            for ((phone, leader), helper) in phones.iter().zip(leader?).zip(helper?) {
-                let answer: Vec<u8> = leader.iter().zip(helper).map(|(a, b)| a ^ b).collect();
-                let expected = phone.rows.iter().map(|&(row, _)| Some(model[row as usize]));
-                verify_result("fetch", phone.decoder.decode(&answer)?.into_iter().eq(expected))?;
+            for ((phone, mut answer), helper) in phones.iter().zip(leader?).zip(helper?) {
+                add_answer(&mut answer, &helper);
+                let expected = phone.rows.iter().map(|&(row, _)| Some(rows[row as usize]));
+                verify_result("fetch", phone.decoder.decode(&record_hash, &answer)?.into_iter().eq(expected))?;
             }
         }
         Ok(samples)

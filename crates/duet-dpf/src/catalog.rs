@@ -3,11 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use crate::fetch::ROWS_PER_LEAF;
+use crate::fetch::{Answer, SELECTION_BYTES, count_packed_bytes};
 use crate::narrow::PAYLOAD_BYTES;
 use crate::positions::LeafOrder;
-use crate::prg::{BLOCK_BYTES, Seed};
+use crate::prg::Seed;
 use crate::proof::PROOF_BYTES;
+use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
 use crate::slots::{SLOT_COUNT, SlotHash};
 use crate::tree::{Arity, Shape};
@@ -70,7 +71,7 @@ impl Catalog {
 
     /// Returns the size of a fetch key's public share.
     pub fn fetch_public_bytes(&self) -> usize {
-        HEADER_BYTES + self.fetch_shape().encoded_bytes() + SLOT_COUNT * BLOCK_BYTES
+        HEADER_BYTES + count_packed_bytes(self.fetch_shape()) + SLOT_COUNT * SELECTION_BYTES
     }
 
     /// Returns the size of either secret share of a fetch key.
@@ -80,7 +81,7 @@ impl Catalog {
 
     /// Returns the size of an answer to a fetch.
     pub fn fetch_answer_bytes(&self) -> usize {
-        SLOT_COUNT * ROW_BYTES
+        Answer::BYTES
     }
 
     pub(crate) fn slot_hash(&self) -> &SlotHash {

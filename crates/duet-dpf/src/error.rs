@@ -45,6 +45,12 @@ pub enum Error {
         /// The level that the word corrects; the top level is 0.
         level: usize,
     },
+    /// The answer to a fetch is not the one that the version implies. Which test failed depends on the rows.
+    #[error("the fetch answer failed verification")]
+    InvalidAnswer,
+    /// The memory of a serving table has changed since it was written.
+    #[error("the serving table does not match its checksums")]
+    DamagedTable,
     /// The name is not that of a back end which this processor supports.
     #[error("backend={0:?} is not supported on this processor; supported: {names}", names = list_backend_names())]
     UnsupportedBackend(String),

@@ -2,16 +2,11 @@
 
 use std::fmt;
 
-use crate::kernels::{
-    AccumulateUpdates, AnswerFetches, ComputeCheckTerms, FetchScratch, MAX_GROUP_NODES, Model, OrderCache,
-    TreeExpander, UpdateScratch,
-};
+use crate::kernels::{AccumulateUpdates, ComputeCheckTerms, MAX_GROUP_NODES, TreeExpander, UpdateScratch};
 use crate::narrow::UpdateResources;
 use crate::pool::Pool;
 use crate::slots::Candidates;
-use crate::{
-    Backend, Catalog, Challenge, CheckState, FETCH_BATCH_SIZE, FetchKey, ROW_BYTES, Row, TILE_ROWS, UpdateKey,
-};
+use crate::{Backend, Catalog, Challenge, CheckState, Row, TILE_ROWS, UpdateKey};
 
 /// Evaluates keys over the rows of one catalog. Build it once and share it between threads.
 ///
@@ -22,15 +17,13 @@ pub struct Evaluator {
     backend: Backend,
     /// The slots of each row or node index, and of enough further indices to complete a group of nodes.
     candidates: Vec<Candidates>,
-    fetch_orders: OrderCache,
     update_scratch: Pool<UpdateScratch>,
-    fetch_scratch: Pool<FetchScratch>,
     check_scratch: Pool<TreeExpander>,
     pub(crate) updates: UpdateResources,
 }
 
 impl Evaluator {
-    /// Precomputes the slots of every row, which take 4 bytes a row. Fetches later cache 8 more.
+    /// Precomputes the slots of every row, which take 4 bytes a row.
     ///
     /// # Panics
     /// If this processor does not support `backend`.
@@ -43,9 +36,7 @@ impl Evaluator {
             catalog,
             backend,
             candidates,
-            fetch_orders: OrderCache::default(),
             update_scratch: Pool::default(),
-            fetch_scratch: Pool::default(),
             check_scratch: Pool::default(),
             updates: UpdateResources::default(),
         }
@@ -79,26 +70,6 @@ impl Evaluator {
                 scratch,
             })
         });
-    }
-
-    /// Returns each key's partial answer over `rows`, the little-endian rows of the model from `first_row`.
-    ///
-    /// The XOR of the partial answers over all rows is the operator's answer. Fastest with [`FETCH_BATCH_SIZE`] keys,
-    /// 250,000 rows or more on huge pages, and the same ranges as in earlier calls.
-    ///
-    /// # Panics
-    /// If `first_row` is not a multiple of [`TILE_ROWS`], the last row is partial, or the rows extend beyond the
-    /// catalog.
-    pub fn answer_fetches(&self, keys: &[FetchKey], first_row: u32, rows: &[u8]) -> Vec<Vec<u8>> {
-        let (rows, partial_row) = rows.as_chunks::<ROW_BYTES>();
-        assert!(partial_row.is_empty(), "rows ends with a partial row of {} bytes", partial_row.len());
-        let first_row = self.validate_range(first_row, rows.len());
-        self.fetch_scratch.lend_value(|scratch| {
-            let (candidates, orders, model) = (&self.candidates, &self.fetch_orders, Model { first_row, rows });
-            let answer_batch =
-                |keys| self.backend.run_kernel(AnswerFetches { candidates, orders, keys, model, scratch });
-            keys.chunks(FETCH_BATCH_SIZE).flat_map(answer_batch).collect()
-        })
     }
 
     /// Derives the challenge of the sparsity check from the operators' shared secret `verify_key`.

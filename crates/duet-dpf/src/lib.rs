@@ -47,11 +47,11 @@ pub use catalog::{Catalog, MAX_CATALOG_ROWS};
 pub use check::{Challenge, CheckState};
 pub use error::Error;
 pub use evaluator::Evaluator;
-pub use fetch::{FetchDecoder, FetchKey, generate_fetch};
+pub use fetch::{FETCH_RANGE_ROWS, FetchDecoder, FetchEvaluator, FetchKey, add_answer, generate_fetch};
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use narrow::{Accumulator, Layout, LegacyUpdateKey};
-pub use serving::{SERVING_ROW_BYTES, ServingRow};
+pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};
 pub use shares::{KeyShares, Party};
 pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};
 pub use update::{UpdateKey, corrupt_update, generate_update};
@@ -70,7 +70,7 @@ pub const TILE_ROWS: usize = 1024;
 pub const UPDATE_BATCH_SIZE: usize = 64;
 /// Rows in one call at which [`Evaluator::accumulate_updates`] reaches full speed. Half as many cost 4% more each.
 pub const UPDATE_RANGE_ROWS: usize = 32 * TILE_ROWS;
-/// Keys in one call at which [`Evaluator::answer_fetches`] reaches full speed.
+/// Keys in one call at which [`FetchEvaluator::answer_fetches`] reaches full speed.
 pub const FETCH_BATCH_SIZE: usize = 64;
 
 /// One row of the model, or a change to it. All arithmetic on lanes wraps.

@@ -35,7 +35,7 @@ fn build_update(
     rng: &mut dyn CryptoRng,
 ) -> Result<(KeyShares, Vec<u32>), Error> {
     let indices: Vec<u32> = rows.iter().map(|(row, _)| *row).collect();
-    let plan = plan_key(catalog, catalog.update_shape(), 1, &indices, rng)?;
+    let plan = plan_key(catalog, catalog.update_shape(), &indices, rng)?;
     let values: HashMap<u32, &Row> = rows.iter().map(|(row, value)| (*row, value)).collect();
     if values.len() < rows.len() {
         return Err(Error::DuplicateRow);

@@ -26,8 +26,8 @@ pub enum Error {
     NotIncluded(UploadId),
     #[error("the response is from version {actual}, expected at least {minimum}")]
     StaleVersion { minimum: Version, actual: Version },
-    #[error("the helper did not answer this fetch from version {0}")]
-    HelperTag(Version),
+    #[error(transparent)]
+    Answer(duet_dpf::Error),
     #[error("invalid key: {0}")]
     Key(#[from] duet_dpf::Error),
     #[error("invalid deployment: {0}")]

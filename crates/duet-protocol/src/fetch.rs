@@ -1,10 +1,12 @@
 //! The response to a fetch, and the mask that hides the helper's answer from the leader.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_dpf::Catalog;
+use duet_dpf::{Catalog, FetchDecoder, ServingRow};
 
-use crate::codec::check_length;
 use crate::{Deployment, Digest, Domain, Error, Payload, Secret, SignedVersion, Version, VersionRecord};
+
+/// The bytes of the mask that are generated at once.
+const MASK_CHUNK_BYTES: usize = 4096;
 
 /// The secret that a phone shares with the helper for one fetch.
 #[derive(Clone, Debug)]
@@ -18,22 +20,46 @@ impl MaskSecret {
         Self { secret, message_id }
     }
 
-    /// XORs the mask into `answer`. The mask depends on `record`, because the same mask over two versions would show
-    /// the leader which rows changed.
-    pub fn apply_mask(&self, record: &VersionRecord, answer: &mut [u8]) {
-        let mut mask = vec![0; answer.len()];
-        blake3::Hasher::new_keyed(&self.derive(Domain::FetchMask, record).0).finalize_xof().fill(&mut mask);
-        answer.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+    /// Masks the helper's `answer` from the version of `record`, tag included.
+    ///
+    /// Each call draws a new nonce. The leader can send a request twice, and two different answers under one mask would
+    /// show it some of the helper's selection bits.
+    pub fn mask_answer(
+        &self,
+        record: &VersionRecord,
+        mut answer: Vec<u8>,
+        rng: &mut impl rand::CryptoRng,
+    ) -> MaskedAnswer {
+        let mut nonce = [0; 16];
+        rng.fill_bytes(&mut nonce);
+        self.apply_mask(record, nonce, &mut answer);
+        MaskedAnswer { nonce, bytes: answer.into() }
     }
 
-    /// Returns the tag that shows the phone that the helper answered this fetch from `record`.
-    pub fn compute_tag(&self, record: &VersionRecord) -> Digest {
-        Digest(self.derive(Domain::FetchTag, record).0)
+    /// Removes the mask. The result is pseudorandom unless the helper answered this fetch from the version of `record`.
+    pub fn unmask_answer(&self, record: &VersionRecord, answer: &MaskedAnswer) -> Vec<u8> {
+        let mut bytes = answer.bytes.to_vec();
+        self.apply_mask(record, answer.nonce, &mut bytes);
+        bytes
     }
 
-    fn derive(&self, domain: Domain, record: &VersionRecord) -> Secret {
-        self.secret.derive(domain, &(self.message_id, record.version, record.model_hash))
+    fn apply_mask(&self, record: &VersionRecord, nonce: [u8; 16], answer: &mut [u8]) {
+        let key = self.secret.derive(Domain::FetchMask, &(self.message_id, record.compute_hash(), nonce));
+        let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&key.0).finalize_xof(), [0; MASK_CHUNK_BYTES]);
+        for chunk in answer.chunks_mut(MASK_CHUNK_BYTES) {
+            stream.fill(&mut mask[..chunk.len()]);
+            duet_dpf::add_answer(chunk, &mask);
+        }
     }
+}
+
+/// An answer under the mask that only the helper and the phone can compute.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MaskedAnswer {
+    /// Selects the mask.
+    pub nonce: [u8; 16],
+    /// The XOR of the answer and the mask.
+    pub bytes: Payload,
 }
 
 /// The body of a successful fetch.
@@ -41,31 +67,35 @@ impl MaskSecret {
 pub struct FetchResponse {
     /// The version that both operators answered from.
     pub version: SignedVersion,
-    /// See [`MaskSecret::compute_tag`].
-    pub helper_tag: Digest,
-    /// The XOR of the leader's answer, the helper's answer and the mask.
-    pub answer: Payload,
+    /// The XOR of both operators' answers.
+    pub answer: MaskedAnswer,
 }
 
 impl FetchResponse {
-    /// Returns a bound on the encoded length, for clients that limit what they read.
-    pub fn get_max_length(catalog: &Catalog) -> usize {
-        catalog.fetch_answer_bytes() + 1024
+    /// Combines both operators' answers from `version`.
+    pub fn new(version: SignedVersion, mut leader_answer: Vec<u8>, helper_answer: &MaskedAnswer) -> Self {
+        duet_dpf::add_answer(&mut leader_answer, &helper_answer.bytes);
+        Self { version, answer: MaskedAnswer { nonce: helper_answer.nonce, bytes: leader_answer.into() } }
     }
 
-    /// Verifies the response and returns the unmasked answer.
-    pub fn open(&self, deployment: &Deployment, secret: &MaskSecret, min_version: Version) -> Result<Vec<u8>, Error> {
+    /// Returns a bound on the encoded length, for clients that limit what they read.
+    pub fn get_max_length(catalog: &Catalog) -> usize {
+        catalog.fetch_answer_bytes() + 640
+    }
+
+    /// Verifies the version and the answer, and returns the rows as [`FetchDecoder::decode`] does.
+    pub fn open(
+        &self,
+        deployment: &Deployment,
+        secret: &MaskSecret,
+        decoder: &FetchDecoder,
+        min_version: Version,
+    ) -> Result<Vec<Option<ServingRow>>, Error> {
         let record = self.version.verify(deployment)?;
         if record.version < min_version {
             return Err(Error::StaleVersion { minimum: min_version, actual: record.version });
         }
-        // `blake3::Hash` compares in constant time.
-        if blake3::Hash::from(self.helper_tag.0) != secret.compute_tag(record).0 {
-            return Err(Error::HelperTag(record.version));
-        }
-        check_length("the fetch answer", deployment.get_catalog().fetch_answer_bytes(), self.answer.len())?;
-        let mut answer = self.answer.to_vec();
-        secret.apply_mask(record, &mut answer);
-        Ok(answer)
+        let answer = secret.unmask_answer(record, &self.answer);
+        decoder.decode(&record.compute_hash().0, &answer).map_err(Error::Answer)
     }
 }

@@ -17,7 +17,6 @@ pub enum Domain {
     RequestSignature = 5,
     SealingKeySignature = 6,
     FetchMask = 7,
-    FetchTag = 8,
     MerkleLeaf = 9,
     MerkleNode = 10,
     BlockHeader = 11,

@@ -25,7 +25,7 @@ pub use codec::{Payload, WIRE_VERSION, decode, encode};
 pub use deployment::{Deployment, OperatorKeys, PROFILE_VERSION, Parameters, Profile};
 pub use duet_dpf::Party;
 pub use error::Error;
-pub use fetch::{FetchResponse, MaskSecret};
+pub use fetch::{FetchResponse, MaskSecret, MaskedAnswer};
 pub use hash::{Domain, hash_bytes, hash_value};
 pub use ids::{DeviceId, Digest, Round, SealingKeyId, Secret, UploadId, Version};
 pub use operator::{OperatorSecret, WorkerSecrets};

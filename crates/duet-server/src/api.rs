@@ -16,8 +16,8 @@ use duet_ledger::{
     Submission, SubmissionResult,
 };
 use duet_protocol::{
-    Digest, InclusionProof, Payload, Round, SealingKey, SealingKeyId, Secret, Signed, SignedVersion, UploadId, Version,
-    WorkerSecrets,
+    Digest, InclusionProof, MaskedAnswer, Payload, Round, SealingKey, SealingKeyId, Secret, Signed, SignedVersion,
+    UploadId, Version, WorkerSecrets,
 };
 use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
@@ -139,8 +139,8 @@ define_methods! {
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.
     Worker ReadBlob { id: BlobId, searches_operator: bool } -> Payload, callers: [WORKER, ADMIN, PEER_WORKER], bulk: true;
-    /// Returns a shard of the version that this worker is loading, once it has the shard.
-    Worker ReadModelShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
+    /// Returns a serving shard of the version that this worker is loading, once it has the shard.
+    Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
     /// Looks for an upload in the list of a published round.
     Worker SearchList { round: Round, list_hash: Digest, upload_id: UploadId } -> Option<InclusionProof>, callers: [WORKER];
 }
@@ -155,15 +155,6 @@ pub struct RelayReply {
     pub receipt: Signed<Receipt>,
     /// The helper's opening for each upload, or why it has none.
     pub openings: Vec<Result<CheckOpening, Failure>>,
-}
-
-/// The helper's answer to one fetch.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct MaskedAnswer {
-    /// The answer under the phone's mask.
-    pub answer: Payload,
-    /// Shows the phone which version the helper used.
-    pub tag: Digest,
 }
 
 /// One shard of a sum of update shares.

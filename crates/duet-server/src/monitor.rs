@@ -103,6 +103,7 @@ pub(crate) struct WorkerMetrics {
     pub(crate) stored_bytes: Gauge,
     pub(crate) has_space: Gauge,
     pub(crate) corrupt_blobs: Counter,
+    pub(crate) damaged_serving_shards: Counter,
 }
 
 impl WorkerMetrics {
@@ -138,6 +139,11 @@ impl WorkerMetrics {
             loaded_version: monitor.register_gauge("loaded_version", "The newest version in memory, or -1"),
             stored_bytes: monitor.register_gauge("stored_bytes", "The size of all blobs on this worker's disk"),
             has_space: monitor.register_gauge("has_space", "1 while the disk has room for uploads"),
+            damaged_serving_shards: monitor.register_metric(
+                "damaged_serving_shards",
+                "The shards of serving tables that were found damaged in memory",
+                Counter::default(),
+            ),
             corrupt_blobs: monitor.register_metric(
                 "corrupt_blobs",
                 "The stored blobs that failed verification",

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::history::{AttemptResult, Fetch, History, Interval, PhoneId, Upload, UploadKind};
 use crate::scenario::Action;
-use crate::served::serve_row;
+use duet_dpf::serve_row;
 
 const BUFFER_BYTES: usize = 1 << 20;
 

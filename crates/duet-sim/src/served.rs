@@ -1,13 +1,9 @@
 //! The rows that phones fetch, and zlib's CRC-32 of them as little-endian `i32`.
 
 use crc32fast::Hasher;
+use duet_dpf::serve_row;
 use duet_model::Row;
 use rayon::prelude::*;
-
-/// Returns a version's row as a phone decodes it.
-pub(crate) fn serve_row(row: &Row) -> Row {
-    *row
-}
 
 /// Returns the checksum of `rows`.
 pub(crate) fn compute_crc32(rows: &[Row]) -> u32 {

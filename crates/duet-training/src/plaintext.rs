@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 
+use duet_dpf::serve_row;
 use duet_model::{
     NoiseSampler, Participation, Rating, Row, SessionInput, Update, generate_initial_rows, select_cover_rows,
     select_ratings, train,
@@ -89,7 +90,9 @@ impl<'a> PlaintextBackend<'a> {
             version: round - staleness,
             ratings: &ratings,
             rated_rows: &gather_rows(rows, &ratings),
-            cover_rows: &Vec::from_iter(cover_indices.into_iter().map(|index| (index, rows[index as usize]))),
+            cover_rows: &Vec::from_iter(
+                cover_indices.into_iter().map(|index| (index, serve_row(&rows[index as usize]))),
+            ),
         };
         train(&self.plan.settings, participation, input, &mut rng)
     }
@@ -120,7 +123,7 @@ impl Backend for PlaintextBackend<'_> {
     }
 }
 
-/// Returns the row of each rating.
+/// Returns the row of each rating, as a phone fetches it.
 pub(crate) fn gather_rows(rows: &[Row], ratings: &[Rating]) -> Vec<Row> {
-    ratings.iter().map(|rating| rows[rating.row as usize]).collect()
+    ratings.iter().map(|rating| serve_row(&rows[rating.row as usize])).collect()
 }

@@ -2,6 +2,7 @@
 
 mod directory;
 mod discovery;
+mod fetch;
 mod interceptor;
 mod pool;
 mod records;
@@ -13,9 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use duet_protocol::http::{FETCH_PATH, Outcome, UPLOAD_PATH};
-use duet_protocol::{
-    ACK_BYTES, Ack, Deployment, FetchResponse, MaskSecret, Party, Request, RequestKind, Round, UploadId, Version,
-};
+use duet_protocol::{ACK_BYTES, Ack, Deployment, FetchResponse, Party, Request, RequestKind, Round, UploadId, Version};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
@@ -26,6 +25,7 @@ use tokio::sync::watch;
 
 use self::directory::Directory;
 use self::discovery::ServiceCache;
+pub use self::fetch::{FetchedRows, SealedFetch};
 pub use self::interceptor::{Attempt, BodyStream, Interceptor};
 use self::pool::SocketPool;
 use self::socket::Traffic;
@@ -152,23 +152,6 @@ impl Connection {
         let connected_url = self.own_pool.as_ref().and_then(|pool| pool.get_last_url());
         let connected_worker = connected_url.and_then(|url| directory.find_candidate(&url, excluded));
         connected_worker.map_or_else(|| directory.choose_worker(excluded), Ok)
-    }
-
-    /// Sends a fetch once, and returns the version and the unmasked answer.
-    pub async fn send_fetch(
-        &self,
-        worker: &Worker,
-        token: &str,
-        request: &Request,
-        mask_secret: &MaskSecret,
-    ) -> Result<(Version, Vec<u8>), Error> {
-        let verify = |body: &[u8]| {
-            let response: FetchResponse = duet_protocol::decode(body)?;
-            let answer = response.open(self.get_deployment(), mask_secret, request.get_header().version)?;
-            self.record_version(response.version.record.version);
-            Ok(((response.version.record.version, answer), None))
-        };
-        self.make_attempt(worker, token, request, verify).await
     }
 
     /// Sends an upload once. [`Error::get_outcome`] says what a failure means for the attempt.

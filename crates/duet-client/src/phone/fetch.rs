@@ -2,31 +2,48 @@
 
 use std::time::Duration;
 
-use duet_protocol::{Request, Version};
+use duet_protocol::Request;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Phone, create_secret_rng, wait_for_deadline};
-use crate::{Error, Row};
+use crate::{Error, FetchedRows, SealedFetch};
 
 /// Key generation is faster for rows that are close together, and loading the state is slower with more ratings. A fetch
 /// is therefore sent 1 to 2 times this long after both start. It is 100 times a key's generation on a server core.
 const FETCH_DELAY: Duration = Duration::from_millis(50);
 
-/// The result of one fetch. It depends on the row indices, so it has no `Debug` output.
-#[derive(Clone)]
-pub struct FetchedRows {
-    /// The version that all rows come from.
-    pub version: Version,
-    /// The rows in the order requested. A row is `None` if it had no slot in the key, about once in 2^39 fetches.
-    pub rows: Vec<Option<Row>>,
-}
-
 impl Phone {
     /// Privately fetches up to 300 rows, from a version at least as high as any that this phone has seen.
     ///
-    /// The version is stored before the rows are returned.
+    /// The rows are verified, and their version is stored before they are returned. After a response that fails
+    /// verification, the phone fetches again from another worker with a new key.
     pub async fn fetch_rows(&mut self, row_indices: &[u32]) -> Result<FetchedRows, Error> {
-        let token = self.get_token()?;
+        let (phone, token) = (&*self, self.get_token()?);
+        let fetch = self.seal_fetch(row_indices).await?;
+        let min_version = fetch.request.get_header().version;
+        let reusable_fetch = &Mutex::new(Some(fetch));
+        let send = |worker| async move {
+            let fetch = reusable_fetch.lock().take();
+            let fetch = match fetch {
+                Some(fetch) => fetch,
+                None => phone.seal_fetch(row_indices).await?,
+            };
+            let result = phone.connection.send_fetch(&worker, token, &fetch).await;
+            if !matches!(result, Err(Error::InvalidResponse { .. })) {
+                *reusable_fetch.lock() = Some(fetch);
+            }
+            result
+        };
+        let fetched = self.retry_attempt(send).await?;
+        if fetched.version > min_version {
+            self.raise_min_version(fetched.version).await?;
+        }
+        Ok(fetched)
+    }
+
+    /// Generates and seals a new key, in a time that does not depend on `row_indices`.
+    async fn seal_fetch(&self, row_indices: &[u32]) -> Result<SealedFetch, Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         let min_delay = FETCH_DELAY.min(*self.options.upload_delay.start());
         let send_at = Instant::now() + rand::random_range(min_delay..=2 * min_delay);
@@ -35,16 +52,12 @@ impl Phone {
         let sealing = self.store.read(move |state| {
             let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
             let (shares, decoder) = duet_dpf::generate_fetch(deployment.get_catalog(), &row_indices, rng)?;
-            Ok((Request::seal_fetch(deployment, &sealing_keys, &device_key, state.min_version, shares, rng)?, decoder))
+            let (request, mask_secret) =
+                Request::seal_fetch(deployment, &sealing_keys, &device_key, state.min_version, shares, rng)?;
+            Ok(SealedFetch { request, mask_secret, decoder })
         });
-        let ((request, mask_secret), decoder) = &sealing.await?;
+        let fetch = sealing.await?;
         wait_for_deadline(send_at).await;
-        let connection = &self.connection;
-        let send = |worker| async move { connection.send_fetch(&worker, token, request, mask_secret).await };
-        let (version, answer) = self.retry_attempt(send).await?;
-        if version > request.get_header().version {
-            self.raise_min_version(version).await?;
-        }
-        Ok(FetchedRows { version, rows: decoder.decode(&answer)? })
+        Ok(fetch)
     }
 }

@@ -14,7 +14,6 @@ use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
 
-pub use self::fetch::FetchedRows;
 pub use self::outbox::PreparedUpload;
 pub use self::session::{MAX_CANDIDATE_COUNT, SessionReport, TrainingInput};
 use self::state::StateStore;

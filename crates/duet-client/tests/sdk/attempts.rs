@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use duet_client::*;
 use duet_model::{NoiseSettings, Settings};
-use duet_protocol::{Request, RequestKind};
+use duet_protocol::{Party, Request, RequestKind};
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::mock::*;
@@ -158,7 +158,9 @@ async fn invalid_fetch_responses_yield_no_rows() {
     cluster.lock().publish_version();
     for (fault, min_version, expected) in [
         (Fault::StaleVersion, 1, "from version 0, expected at least 1"),
-        (Fault::StaleHelper, 0, "the helper did not answer this fetch from version 1"),
+        (Fault::StaleHelper, 0, "the fetch answer failed verification"),
+        (Fault::AlteredAnswer(Party::Leader, 0), 0, "the fetch answer failed verification"),
+        (Fault::AlteredAnswer(Party::Helper, 56_327), 0, "the fetch answer failed verification"),
         (Fault::ForgedSignature, 0, "invalid signature on the block header"),
         (Fault::OversizedResponse, 0, "length limit exceeded"),
     ] {
@@ -169,6 +171,21 @@ async fn invalid_fetch_responses_yield_no_rows() {
         assert!(error.to_string().contains(expected), "{fault:?}: {error}");
         assert_eq!(phone.get_min_version().await.unwrap(), Version(min_version));
     }
+}
+
+#[tokio::test]
+async fn fetch_gets_a_new_key_after_an_altered_answer_but_not_after_a_refusal() {
+    let cluster = MockCluster::start(2);
+    let (mut phone, _) = cluster.create_phone();
+    cluster.lock().faults.extend([Fault::Error(ErrorCode::Overloaded), Fault::AlteredAnswer(Party::Helper, 5)]);
+    let rows = phone.fetch_rows(&[1]).await.unwrap().rows;
+    let operators = cluster.lock();
+    assert_eq!(rows, [Some(operators.list_served_rows()[1])]);
+    let [refused, altered, accepted] = operators.list_requests(RequestKind::Fetch)[..] else {
+        panic!("expected 3 fetches")
+    };
+    assert!(refused.as_bytes() == altered.as_bytes());
+    assert_ne!(altered.get_upload_id(), accepted.get_upload_id());
 }
 
 #[tokio::test]

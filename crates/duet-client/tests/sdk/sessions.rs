@@ -17,8 +17,8 @@ async fn fetch_returns_the_requested_rows_in_order() {
     let mut rng = ChaCha12Rng::seed_from_u64(1);
     for row_count in [0, 1, 2, 299, 300] {
         let indices: Vec<u32> = (0..row_count).map(|_| rng.random_range(0..CATALOG_ROWS)).collect();
-        let expected: Vec<_> =
-            indices.iter().map(|&index| Some(cluster.lock().get_latest_rows()[index as usize])).collect();
+        let rows = cluster.lock().list_served_rows();
+        let expected: Vec<_> = indices.iter().map(|&index| Some(rows[index as usize])).collect();
         assert_eq!(phone.fetch_rows(&indices).await.unwrap().rows, expected);
     }
 }
@@ -38,6 +38,7 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
     let mut participation = Participation::default();
     for round in 0..3 {
         let mut rng = ChaCha12Rng::seed_from_u64(round);
+        let served_rows = cluster.lock().list_served_rows();
         let input = phone.fetch_training_input(&ratings, &mut rng).await.unwrap();
         let upload = phone.prepare_upload(input, rng).await.unwrap();
         assert_eq!(phone.flush_outbox().await.unwrap().unwrap().get_round(), Round(round));
@@ -45,9 +46,9 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
 
         let mut rng = ChaCha12Rng::seed_from_u64(round);
         let selected = select_ratings(&ratings, &mut rng);
-        let fetched: Vec<Row> = selected.iter().map(|rating| expected_rows[rating.row as usize]).collect();
+        let fetched: Vec<Row> = selected.iter().map(|rating| served_rows[rating.row as usize]).collect();
         let cover_indices = select_cover_rows(&participation, &selected, expected_rows.len() as u32, &mut rng);
-        let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, expected_rows[index as usize])));
+        let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, served_rows[index as usize])));
         let input = SessionInput { version: round, ratings: &selected, rated_rows: &fetched, cover_rows };
         let update = train(settings, &participation, input, &mut rng);
         participation.record_ack(&update.pending, round);
@@ -153,7 +154,7 @@ async fn recommend_ranks_unrated_candidates_with_ordinary_fetches() {
     phone.run_session(&ratings).await.unwrap();
 
     let operators = cluster.lock();
-    let rows = operators.get_latest_rows();
+    let rows = operators.list_served_rows();
     let rated_rows: Vec<Row> = ratings.iter().map(|rating| rows[rating.row as usize]).collect();
     let unrated = (0..400).filter(|index| index % 2 == 1 || *index >= 200).map(|index| (index, &rows[index as usize]));
     let listener = Listener::fit(&cluster.deployment.get_parameters().learning, &ratings, &rated_rows);

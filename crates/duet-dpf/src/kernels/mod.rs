@@ -21,7 +21,7 @@ mod vector;
 pub(crate) use aes_floor::EncryptBlocks;
 pub use backends::Backend;
 pub(crate) use check::{CheckTerms, ComputeCheckTerms};
-pub(crate) use fetch::{AnswerFetches, FetchScratch, Model, OrderCache};
+pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan};
 pub(crate) use narrow::{CHUNK_PARENTS, Chunk, Entry, EvaluateChunk, GroupFormat, PackKeys, TILE_LEAVES};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{MAX_GROUP_NODES, TreeExpander};

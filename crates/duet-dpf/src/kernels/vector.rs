@@ -2,6 +2,7 @@
 
 use bytemuck::Pod;
 
+use super::fetch::BitMatrices;
 use crate::ROW_BYTES;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, RoundKeys};
@@ -15,12 +16,10 @@ pub(crate) trait Vector: Pod {
     const LANE_COUNT: usize = 4 * Self::WIDTH;
     /// Bits in the index of a lookup: 2 if lookups stay within a block, or 4 if they span four blocks.
     const LOOKUP_BITS: usize = 2;
-    /// Vectors that [`slice_blocks`](Self::slice_blocks) fills.
-    const PACKED_VECTORS: usize = 8;
     /// A set of lanes.
     type Mask: Copy;
-    /// A linear map from a byte to a byte, over GF(2).
-    type BitMatrix: Pod;
+    /// How the fetch kernel multiplies.
+    type Matrices: BitMatrices<Self>;
 
     /// Repeats `block`.
     fn splat(block: Block) -> Self;
@@ -74,11 +73,8 @@ pub(crate) trait Vector: Pod {
     /// Returns the carry-less product of two scalars.
     fn multiply_carryless(a: u64, b: u64) -> u128;
 
-    /// Sets at least the first `matrix_count` matrices of each half. Matrix `m` of half `h` maps the byte `1 << i` to
-    /// byte `8 * h + m` of `columns[i]`.
-    fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[Self::BitMatrix; 8]; 2]);
-    /// Applies `matrix` to each byte. The bytes are public, and the matrix is secret.
-    fn transform_bytes(self, matrix: &Self::BitMatrix) -> Self;
+    /// Within each block, returns the bytes that the public `indices` name. An index is below 16, or 0x80 for zero.
+    fn look_up_bytes(self, indices: Self) -> Self;
 
     /// Repeats `half` in both halves of each block.
     fn splat_half(half: u64) -> Self;
@@ -147,55 +143,26 @@ pub(crate) trait Vector: Pod {
         [first, second, third, fourth]
     }
 
+    /// Exchanges the odd fields of `field_bits` bits with the even fields of `other`.
+    #[inline(always)]
+    fn exchange_fields(self, other: Self, field_bits: u32) -> [Self; 2] {
+        let even_fields = Self::splat(Block::MAX / ((1 << field_bits) + 1));
+        let difference = self.shift_right(field_bits).xor(other).and(even_fields);
+        [self.xor(difference.shift_left(field_bits)), other.xor(difference)]
+    }
+
     /// Exchanges field `i` of vector `j` with field `j` of vector `i`, in every run of 8 fields of `field_bits` bits.
     #[inline(always)]
     fn transpose_fields(mut vectors: [Self; 8], field_bits: u32) -> [Self; 8] {
         unroll!(distance in [1, 2, 4] {
-            let shift = distance as u32 * field_bits;
-            // Alternating runs of `shift` ones and zeros.
-            let mask = Self::splat(Block::MAX / ((1 << shift) + 1));
             for low in 0..8 {
                 if low & distance == 0 {
-                    let difference = vectors[low].shift_right(shift).xor(vectors[low + distance]).and(mask);
-                    vectors[low] = vectors[low].xor(difference.shift_left(shift));
-                    vectors[low + distance] = vectors[low + distance].xor(difference);
+                    [vectors[low], vectors[low + distance]] =
+                        vectors[low].exchange_fields(vectors[low + distance], distance as u32 * field_bits);
                 }
             }
         });
         vectors
-    }
-
-    /// Bit-slices `vectors`: each byte of the result has one bit of vector `i` as its bit `i`. The order of those bytes
-    /// is up to the back end.
-    #[inline(always)]
-    fn slice_vectors(vectors: [Self; 8]) -> [Self; 8] {
-        Self::transpose_fields(vectors, 1)
-    }
-
-    /// The inverse of [`slice_vectors`](Self::slice_vectors).
-    #[inline(always)]
-    fn restore_vectors(slices: [Self; 8]) -> [Self; 8] {
-        Self::transpose_fields(slices, 1)
-    }
-
-    /// Bit-slices `blocks` into the first [`PACKED_VECTORS`](Self::PACKED_VECTORS) vectors.
-    #[inline(always)]
-    fn slice_blocks(blocks: [Block; 8]) -> [Self; 8] {
-        let mut vectors = [Self::zeroed(); 8];
-        for index in 0..8 {
-            vectors[index] = Self::splat(blocks[index]);
-        }
-        Self::slice_vectors(vectors)
-    }
-
-    /// The inverse of [`slice_blocks`](Self::slice_blocks).
-    #[inline(always)]
-    fn restore_blocks(slices: [Self; 8]) -> [Block; 8] {
-        let (vectors, mut blocks) = (Self::restore_vectors(slices), [0; 8]);
-        for index in 0..8 {
-            blocks[index] = vectors[index].to_blocks()[0];
-        }
-        blocks
     }
 
     /// Adds the lanes to those at the start of `destination`.

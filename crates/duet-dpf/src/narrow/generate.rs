@@ -68,7 +68,7 @@ fn build_update(
         return Err(Error::DuplicateRow);
     }
     let hash_nodes = |leaves_per_node: usize, nodes: &[u32]| order.hash_nodes(leaves_per_node, nodes);
-    let plan = plan_tree(catalog.row_count(), shape, 1, &positions, &hash_nodes, rng);
+    let plan = plan_tree(catalog.row_count(), shape, &positions, &hash_nodes, rng);
     let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
     let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.narrow_public_bytes());
     let states = generate_tree(shape, &plan, &nonce, &roots, rng, &mut public_share);

@@ -54,6 +54,11 @@ impl ServingRow {
     }
 }
 
+/// Returns `row` as a phone that fetches it sees it.
+pub fn serve_row(row: &Row) -> Row {
+    ServingRow::new(row, [0; 3]).decode()
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -69,7 +74,7 @@ mod tests {
         }
         assert_eq!(decoded[64..], [row[64], row[65], row[66], 0]);
         assert_eq!(served.get_annotations(), [1, 2, 3]);
-        assert_eq!(ServingRow::new(&decoded, [0; 3]).decode(), decoded);
+        assert_eq!(serve_row(&decoded), decoded);
     }
 
     proptest! {

@@ -27,13 +27,12 @@ impl TreePlan {
 pub(crate) fn plan_key(
     catalog: &Catalog,
     shape: &Shape,
-    rows_per_leaf: usize,
     requested_rows: &[u32],
     rng: &mut dyn CryptoRng,
 ) -> Result<TreePlan, Error> {
     check_rows(catalog, requested_rows)?;
     let hash_nodes = |_, nodes: &[u32]| catalog.slot_hash().hash_indices(nodes.iter().copied());
-    Ok(plan_tree(catalog.row_count(), shape, rows_per_leaf, requested_rows, &hash_nodes, rng))
+    Ok(plan_tree(catalog.row_count(), shape, requested_rows, &hash_nodes, rng))
 }
 
 /// Fails unless one key can hold `requested_rows`.
@@ -48,19 +47,34 @@ pub(crate) fn check_rows(catalog: &Catalog, requested_rows: &[u32]) -> Result<()
     Ok(())
 }
 
-/// Pads `requested_rows` with random rows, and assigns the slots of a tree with `rows_per_leaf` rows in a leaf.
-/// `hash_nodes` takes the number of rows below each node of a level, and some of its nodes.
-///
-/// The padding makes the phone's work independent of the number of requested rows. If a level has no
-/// assignment, the rows below one of its nodes are dropped, padding in preference to requested rows.
+/// Plans a tree with one row in each leaf. See [`assign_levels`].
 pub(crate) fn plan_tree(
     row_count: u32,
     shape: &Shape,
-    rows_per_leaf: usize,
     requested_rows: &[u32],
     hash_nodes: &dyn Fn(usize, &[u32]) -> Vec<Candidates>,
     rng: &mut dyn CryptoRng,
 ) -> TreePlan {
+    let node_rows: Vec<usize> =
+        (0..shape.level_count()).rev().map(|level| shape.count_leaves_per_node(level)).collect();
+    let mut levels = assign_levels(row_count, &node_rows, requested_rows, hash_nodes, rng);
+    let rows = levels[0].clone();
+    levels.reverse();
+    TreePlan { rows, levels }
+}
+
+/// Pads `requested_rows` with random rows, and assigns the slots of the nodes above them. `node_rows` has the number of
+/// rows below each node of each level. `hash_nodes` takes that number, and some of the level's nodes.
+///
+/// The padding makes the phone's work independent of the number of requested rows. If a level has no
+/// assignment, the rows below one of its nodes are dropped, padding in preference to requested rows.
+pub(crate) fn assign_levels(
+    row_count: u32,
+    node_rows: &[usize],
+    requested_rows: &[u32],
+    hash_nodes: &dyn Fn(usize, &[u32]) -> Vec<Candidates>,
+    rng: &mut dyn CryptoRng,
+) -> Vec<Vec<Placement>> {
     let padding = std::iter::repeat_with(|| rng.random_range(0..row_count));
     let padded_count = MAX_ROWS.min(row_count as usize);
     let mut rows: Vec<u32> =
@@ -72,16 +86,8 @@ pub(crate) fn plan_tree(
             assign_slots(&nodes, &hash_nodes(rows_per_node, &nodes))
                 .map_err(|node| rows.iter().copied().filter(|&row| get_node(row) != node).collect())
         };
-        let plan = assign_level(1).and_then(|row_placements| {
-            let levels =
-                (0..shape.level_count()).map(|level| match rows_per_leaf * shape.count_leaves_per_node(level) {
-                    1 => Ok(row_placements.clone()),
-                    rows_per_node => assign_level(rows_per_node),
-                });
-            Ok(TreePlan { levels: levels.collect::<Result<_, _>>()?, rows: row_placements })
-        });
-        match plan {
-            Ok(plan) => return plan,
+        match node_rows.iter().copied().map(assign_level).collect() {
+            Ok(levels) => return levels,
             Err(remaining_rows) => rows = remaining_rows,
         }
     }

@@ -5,14 +5,15 @@ use duet_dpf::{
 };
 use rand::RngExt;
 
+use crate::fetch::Operators;
 use crate::support::{Fixture, PARTIES};
 
 #[test]
 fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
-    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (180_673, 55_361));
+    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (180_673, 55_537));
     assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7336, 16]);
-    assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 95_744));
+    assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 56_328));
 }
 
 #[test]
@@ -39,7 +40,10 @@ fn invalid_requests_are_errors() {
     }
     assert_eq!(generate_update(&catalog, &[(4, [0; LANE_COUNT]); 2], &mut rng).err(), Some(Error::DuplicateRow));
     let decoder = generate_fetch(&catalog, &[1], &mut rng).unwrap().1;
-    assert_eq!(decoder.decode(&[0; 3]).unwrap_err().to_string(), "the fetch answer has 3 bytes, expected 95744");
+    assert_eq!(
+        decoder.decode(&[0; 32], &[0; 3]).unwrap_err().to_string(),
+        "the fetch answer has 3 bytes, expected 56328"
+    );
 }
 
 #[test]
@@ -73,7 +77,7 @@ fn each_spare_bit_and_other_versions_are_rejected() {
 #[test]
 fn fuzzed_shares_are_rejected_or_evaluate() {
     let mut fixture = Fixture::new(100);
-    let (evaluator, model) = (fixture.build_fastest_evaluator(), fixture.generate_model());
+    let (evaluator, operators) = (fixture.build_fastest_evaluator(), Operators::new(&mut fixture));
     let challenge = evaluator.prepare_challenge(&[0; 32]);
     let valid_shares =
         [fixture.generate_random_update(), generate_fetch(&fixture.catalog, &[], &mut fixture.rng).unwrap().0];
@@ -97,8 +101,7 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
                 evaluator.start_checks(&challenge, &keys).len()
             })
         } else {
-            FetchKey::decode(&catalog, party, &parts[0], &parts[1])
-                .map(|key| evaluator.answer_fetches(&[key], 0, &model).len())
+            FetchKey::decode(&catalog, party, &parts[0], &parts[1]).map(|key| operators.answer_fetches(&[key]).len())
         };
         assert_eq!(matches!(result, Err(Error::InvalidLength { .. })), is_resized, "case={case}");
         accepted_count += result.unwrap_or(0);
@@ -125,7 +128,7 @@ fn every_bit_of_a_share_is_balanced_whatever_the_rows() {
             assert!(one_count == 0 || (24..=104).contains(&one_count), "bit={bit} one_count={one_count}");
             zero_bit_count += usize::from(one_count == 0);
         }
-        assert_eq!(zero_bit_count, 3 * 352 * 4, "only the spare bits of three levels are constant");
+        assert_eq!(zero_bit_count, 2 * 352 * 4, "only the spare bits of the update key's two levels are constant");
     }
 }
 
@@ -136,6 +139,6 @@ fn debug_output_holds_no_secret() {
     let key = fixture.decode_fetch(Party::Leader, &shares);
     assert_eq!(
         format!("{shares:?} {decoder:?} {key:?}"),
-        "KeyShares { public_bytes: 11649, .. } FetchDecoder { .. } FetchKey { .. }"
+        "KeyShares { public_bytes: 12881, .. } FetchDecoder { .. } FetchKey { .. }"
     );
 }

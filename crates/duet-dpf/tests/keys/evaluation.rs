@@ -1,12 +1,11 @@
 //! Keys reconstruct what was asked for, and every back end computes exactly what the reference does.
 
 use duet_dpf::{
-    Backend, Evaluator, FETCH_BATCH_SIZE, KeyShares, LANE_COUNT, MAX_ROWS, Party, ROW_BYTES, Row, TILE_ROWS,
-    UPDATE_BATCH_SIZE, bench, generate_fetch, generate_update,
+    Backend, Evaluator, LANE_COUNT, MAX_ROWS, Party, Row, TILE_ROWS, UPDATE_BATCH_SIZE, bench, generate_update,
 };
 use rand::RngExt;
 
-use crate::reference::{add_row, finish_check, xor_bytes};
+use crate::reference::{add_row, finish_check};
 use crate::support::{Fixture, PARTIES};
 
 /// Around each boundary: a vector, a fetch leaf, the padding, a tile, the first binary level of an update key and
@@ -20,13 +19,11 @@ const ROW_COUNTS: [u32; 28] = [
 fn keys_reconstruct_the_requested_rows() {
     for row_count in ROW_COUNTS {
         let mut fixture = Fixture::new(row_count);
-        let (evaluator, model) = (fixture.build_fastest_evaluator(), fixture.generate_model());
+        let evaluator = fixture.build_fastest_evaluator();
         for rows in fixture.list_row_sets() {
             let (shares, expected) = fixture.generate_update(&rows);
             assert!(fixture.reconstruct_update(&evaluator, &shares) == expected, "row_count={row_count}");
             assert!(fixture.run_check(&evaluator, &shares), "row_count={row_count}");
-            let expected: Vec<_> = rows.iter().map(|&row| Some(read_row(&model, row))).collect();
-            assert!(fetch_rows(&mut fixture, &model, &rows) == expected, "row_count={row_count}");
         }
     }
 }
@@ -36,7 +33,6 @@ fn backends_match_the_reference_for_each_catalog_size() {
     for (case, row_count) in ROW_COUNTS.into_iter().enumerate() {
         let mut fixture = Fixture::new(row_count);
         compare_updates(&mut fixture, PARTIES[case % 2], &[1]);
-        compare_fetches(&mut fixture, PARTIES[case % 2], &[1, 4]);
         compare_checks(&mut fixture, PARTIES[case % 2]);
     }
 }
@@ -44,47 +40,26 @@ fn backends_match_the_reference_for_each_catalog_size() {
 #[test]
 fn backends_match_the_reference_for_each_batch_size() {
     let mut fixture = Fixture::new(1030);
-    let (updates, fetches) = (UPDATE_BATCH_SIZE, FETCH_BATCH_SIZE);
+    let updates = UPDATE_BATCH_SIZE;
     compare_updates(&mut fixture, Party::Leader, &[0, 2, 3, 4, 5, 16, 17, 32, 33, updates - 1, updates, updates + 1]);
-    compare_fetches(&mut fixture, Party::Helper, &[0, 2, 3, 4, 7, 8, 9, 17, fetches - 1, fetches, fetches + 1]);
 }
 
 #[test]
 fn batches_span_several_chunks_and_levels() {
     let mut fixture = Fixture::new(100_003);
-    compare_fetches(&mut fixture, Party::Leader, &[2, 9]);
     compare_updates(&mut fixture, Party::Leader, &[1]);
     compare_updates(&mut Fixture::new(36_867), Party::Helper, &[10]);
 }
 
 #[test]
-fn a_fetch_spans_full_chunks_with_new_and_cached_row_orders() {
-    // Two chunks of the largest size, in which some buckets exceed the 64 rows that are added at once.
-    let mut fixture = Fixture::new(640 * TILE_ROWS as u32);
-    let (evaluator, model) = (fixture.build_fastest_evaluator(), fixture.generate_model());
-    let shares = generate_fetch(&fixture.catalog, &[5], &mut fixture.rng).unwrap().0;
-    let expected = fixture.reference.answer_fetch(Party::Leader, &shares.public_share, &shares.leader_share, &model);
-    let keys = [(); 3].map(|()| fixture.decode_fetch(Party::Leader, &shares));
-    for split in [0, 0, 7 * TILE_ROWS] {
-        let (head, tail) = model.split_at(split * ROW_BYTES);
-        let mut actual = evaluator.answer_fetches(&keys, 0, head).remove(2);
-        xor_bytes(&mut actual, &evaluator.answer_fetches(&keys, split as u32, tail)[2]);
-        assert!(actual == expected, "split={split}");
-    }
-}
-
-#[test]
 fn pooled_buffers_carry_nothing_into_a_later_call() {
     let mut fixture = Fixture::new(3001);
-    let model = fixture.generate_model();
-    let (mut update_keys, mut fetch_keys) = (Vec::new(), Vec::new());
+    let mut update_keys = Vec::new();
     for _ in 0..34 {
         let update_shares = fixture.generate_random_update();
-        let fetch_shares = generate_fetch(&fixture.catalog, &[], &mut fixture.rng).unwrap().0;
         update_keys.push(fixture.decode_update(Party::Leader, &update_shares));
-        fetch_keys.push(fixture.decode_fetch(Party::Leader, &fetch_shares));
     }
-    // The first call is the largest, so no later one gets new buffers. They alternate between both fetch kernels.
+    // The first call is the largest, so no later one gets new buffers.
     let calls = [(0..34, 0..3001), (5..6, 1024..1061), (7..10, 0..1500), (1..3, 2048..3001), (9..18, 1024..1025)];
     for reused_evaluator in fixture.list_evaluators() {
         for (keys, rows) in calls.clone() {
@@ -92,8 +67,7 @@ fn pooled_buffers_carry_nothing_into_a_later_call() {
             let [actual, expected] = [&reused_evaluator, &new_evaluator].map(|evaluator| {
                 let mut accumulator = vec![[0; LANE_COUNT]; rows.len()];
                 evaluator.accumulate_updates(&update_keys[keys.clone()], rows.start as u32, &mut accumulator);
-                let row_bytes = &model[rows.start * ROW_BYTES..rows.end * ROW_BYTES];
-                (accumulator, evaluator.answer_fetches(&fetch_keys[keys.clone()], rows.start as u32, row_bytes))
+                accumulator
             });
             assert!(actual == expected, "{reused_evaluator:?} keys={keys:?} rows={rows:?}");
         }
@@ -116,17 +90,6 @@ fn rows_without_an_assignment_are_dropped_and_reported() {
         let is_included = rows.contains(&row) && !dropped_rows.contains(&row);
         assert_eq!(value, [if is_included { 7 } else { 0 }; LANE_COUNT]);
     }
-    let model = fixture.generate_model();
-    for (&row, value) in rows.iter().zip(fetch_rows(&mut fixture, &model, &rows)) {
-        assert_eq!(value, (!dropped_rows.contains(&row)).then(|| read_row(&model, row)));
-    }
-}
-
-#[test]
-fn a_fetch_may_repeat_rows() {
-    let mut fixture = Fixture::new(500);
-    let model = fixture.generate_model();
-    assert_eq!(fetch_rows(&mut fixture, &model, &[9, 3, 9]), [9, 3, 9].map(|row| Some(read_row(&model, row))));
 }
 
 #[test]
@@ -139,19 +102,6 @@ fn rows_beyond_the_catalog_are_never_evaluated() {
 fn the_benchmark_verifies_its_results() {
     let report = bench::run_benchmark(777, Backend::detect(), 2.try_into().unwrap()).unwrap();
     assert_eq!((report.row_count, report.thread_count, report.backend.parse()), (777, 2, Ok(Backend::detect())));
-}
-
-fn read_row(model: &[u8], row: u32) -> Row {
-    bytemuck::pod_read_unaligned(&model[row as usize * ROW_BYTES..][..ROW_BYTES])
-}
-
-fn fetch_rows(fixture: &mut Fixture, model: &[u8], rows: &[u32]) -> Vec<Option<Row>> {
-    let (shares, decoder) = generate_fetch(&fixture.catalog, rows, &mut fixture.rng).unwrap();
-    let keys = PARTIES.map(|party| fixture.decode_fetch(party, &shares));
-    let [mut answer, helper_answer] =
-        fixture.build_fastest_evaluator().answer_fetches(&keys, 0, model).try_into().unwrap();
-    xor_bytes(&mut answer, &helper_answer);
-    decoder.decode(&answer).unwrap()
 }
 
 /// Returns a random tile boundary at which to split the catalog into two ranges, either of which may be empty.
@@ -174,35 +124,6 @@ fn compare_updates(fixture: &mut Fixture, party: Party, batch_sizes: &[usize]) {
             let (mut actual, split) = (initial.clone(), choose_split(fixture));
             evaluator.accumulate_updates(&keys, 0, &mut actual[..split]);
             evaluator.accumulate_updates(&keys, split as u32, &mut actual[split..]);
-            assert!(actual == expected, "{evaluator:?} batch_size={batch_size} split={split}");
-        }
-    }
-}
-
-/// `batch_sizes` is ascending.
-fn compare_fetches(fixture: &mut Fixture, party: Party, batch_sizes: &[usize]) {
-    let unaligned_model = [&[0], &fixture.generate_model()[..]].concat();
-    let model = &unaligned_model[1..];
-    let (mut keys, mut expected) = (Vec::new(), Vec::new());
-    for &batch_size in batch_sizes {
-        while keys.len() < batch_size {
-            let rows = fixture.sample_rows();
-            let shares: KeyShares = generate_fetch(&fixture.catalog, &rows, &mut fixture.rng).unwrap().0;
-            expected.push(fixture.reference.answer_fetch(
-                party,
-                &shares.public_share,
-                shares.secret_share(party),
-                model,
-            ));
-            keys.push(fixture.decode_fetch(party, &shares));
-        }
-        for evaluator in fixture.list_evaluators() {
-            let split = choose_split(fixture);
-            let (head, tail) = model.split_at(split * ROW_BYTES);
-            let mut actual = evaluator.answer_fetches(&keys, 0, head);
-            for (answer, part) in actual.iter_mut().zip(evaluator.answer_fetches(&keys, split as u32, tail)) {
-                xor_bytes(answer, &part);
-            }
             assert!(actual == expected, "{evaluator:?} batch_size={batch_size} split={split}");
         }
     }

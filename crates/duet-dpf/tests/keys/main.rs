@@ -2,6 +2,7 @@
 
 mod decoding;
 mod evaluation;
+mod fetch;
 mod reference;
 mod sparsity;
 mod support;

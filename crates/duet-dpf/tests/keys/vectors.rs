@@ -6,8 +6,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use duet_dpf::{
-    Backend, Catalog, Evaluator, FetchKey, KeyShares, LANE_COUNT, ROW_BYTES, Row, UpdateKey, generate_fetch,
-    generate_update,
+    Backend, Catalog, Evaluator, FetchEvaluator, FetchKey, KeyShares, LANE_COUNT, Row, ServingRow, ServingTable,
+    UpdateKey, generate_fetch, generate_update,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
@@ -20,6 +20,7 @@ use crate::support::PARTIES;
 const ROW_COUNT: u32 = 90_111;
 const SLOT_SEED: [u8; 32] = [0x11; 32];
 const VERIFY_KEY: [u8; 32] = [0x22; 32];
+const RECORD_HASH: [u8; 32] = [0x33; 32];
 const ROWS: [u32; 5] = [0, 1, 31, 4242, ROW_COUNT - 1];
 const KEY_NAMES: [&str; 2] = ["update", "fetch"];
 
@@ -66,7 +67,9 @@ fn get_value(row: u32) -> Row {
 fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     let catalog = Catalog::new(ROW_COUNT, SLOT_SEED).unwrap();
     let evaluator = Evaluator::new(catalog.clone(), Backend::detect());
-    let model: Vec<Row> = (0..ROW_COUNT).map(get_value).collect();
+    let model: Vec<_> = (0..ROW_COUNT).map(|row| ServingRow::new(&get_value(row), [0; 3])).collect();
+    let serving_table = ServingTable::from_rows(&catalog, &RECORD_HASH, &model).unwrap();
+    let fetch_evaluator = FetchEvaluator::new(catalog.clone(), Backend::detect());
     let [(leader_table, leader_answer, leader_check), (helper_table, helper_answer, helper_check)] =
         PARTIES.map(|party| {
             let update_keys =
@@ -75,7 +78,7 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
                 [FetchKey::decode(&catalog, party, &fetch.public_share, fetch.secret_share(party)).unwrap()];
             let mut table = vec![[0; LANE_COUNT]; model.len()];
             evaluator.accumulate_updates(&update_keys, 0, &mut table);
-            let answer = evaluator.answer_fetches(&fetch_keys, 0, bytemuck::cast_slice(&model)).remove(0);
+            let answer = fetch_evaluator.answer_fetches(&fetch_keys, &serving_table).unwrap().remove(0);
             (table, answer, evaluator.start_checks(&evaluator.prepare_challenge(&VERIFY_KEY), &update_keys).remove(0))
         });
 
@@ -87,7 +90,7 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     xor_bytes(&mut answer, &helper_answer);
     let rows = ROWS.map(|row| {
         let slots = Reference::new(ROW_COUNT, &SLOT_SEED).list_slots(row as usize);
-        let holds_row = |slot: &usize| answer[slot * ROW_BYTES..].starts_with(bytemuck::bytes_of(&get_value(row)));
+        let holds_row = |slot: &usize| answer[slot * 96..].starts_with(bytemuck::bytes_of(&model[row as usize]));
         json!({"row": row, "candidate_slots": slots, "answer_slot": slots.into_iter().find(holds_row).unwrap()})
     });
     let check_output = leader_check.finish(&helper_check.opening());
@@ -104,6 +107,7 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
         "row_count": ROW_COUNT,
         "slot_seed": hex::encode(SLOT_SEED),
         "verify_key": hex::encode(VERIFY_KEY),
+        "record_hash": hex::encode(RECORD_HASH),
         "rows": rows,
         "leader": describe_party(&leader_table, &leader_answer, leader_check.opening()),
         "helper": describe_party(&helper_table, &helper_answer, helper_check.opening()),

@@ -1,6 +1,9 @@
 //! A deployment with fixed keys, and the operators' side of each message.
 
-use duet_dpf::{Backend, Evaluator, FetchDecoder, LANE_COUNT, Row, generate_fetch, generate_update};
+use duet_dpf::{
+    Backend, Evaluator, FetchDecoder, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, generate_fetch,
+    generate_update,
+};
 use duet_protocol::*;
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -41,16 +44,16 @@ impl Fixture {
 
     /// Answers `request` from the rows of [`create_row`], as both operators would.
     pub fn answer_fetch(&self, request: &Request, version: SignedVersion) -> FetchResponse {
-        let table: Vec<u8> = (0..CATALOG_ROWS).flat_map(create_row).flat_map(i32::to_le_bytes).collect();
-        let (catalog, evaluator) = (self.deployment.get_catalog(), self.create_evaluator());
-        let [(leader_answer, _), (mut answer, secret)] = PARTIES.map(|party| {
+        let (catalog, record) = (self.deployment.get_catalog(), &version.record);
+        let rows: Vec<_> = (0..CATALOG_ROWS).map(create_serving_row).collect();
+        let table = ServingTable::from_rows(catalog, &record.compute_hash().0, &rows).unwrap();
+        let evaluator = FetchEvaluator::new(catalog.clone(), Backend::detect());
+        let [(leader_answer, _), (helper_answer, secret)] = PARTIES.map(|party| {
             let (key, secret) = request.open_fetch(catalog, party, &derive_opening_key(request, party)).unwrap();
-            (evaluator.answer_fetches(&[key], 0, &table).remove(0), secret)
+            (evaluator.answer_fetches(&[key], &table).unwrap().remove(0), secret)
         });
-        let secret = secret.unwrap();
-        secret.apply_mask(&version.record, &mut answer);
-        let answer: Vec<u8> = answer.iter().zip(leader_answer).map(|(left, right)| left ^ right).collect();
-        FetchResponse { helper_tag: secret.compute_tag(&version.record), version, answer: answer.into() }
+        let helper_answer = secret.unwrap().mask_answer(record, helper_answer, &mut ChaCha12Rng::seed_from_u64(0));
+        FetchResponse::new(version, leader_answer, &helper_answer)
     }
 
     /// Returns the nonzero rows of the update in `request`.
@@ -128,4 +131,8 @@ pub fn flip_bit(bytes: &[u8], bit_index: usize) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     bytes[bit_index / 8] ^= 1 << (bit_index % 8);
     bytes
+}
+
+pub fn create_serving_row(index: u32) -> ServingRow {
+    ServingRow::new(&create_row(index), [0; 3])
 }

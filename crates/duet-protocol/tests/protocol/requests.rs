@@ -36,7 +36,10 @@ fn session_fits_the_byte_budget_at_two_million_rows() {
     let sent_bytes: usize =
         [RequestKind::Fetch, RequestKind::Upload].map(|kind| Request::get_length(&catalog, kind)).iter().sum();
     assert!(sent_bytes <= 250_000, "{sent_bytes}");
-    assert!(FetchResponse::get_max_length(&catalog) + ACK_BYTES <= 100_000);
+    assert!(
+        FetchResponse::get_max_length(&catalog) + ACK_BYTES <= 60_000 - 1_300,
+        "service discovery takes up to 1,300 bytes"
+    );
 }
 
 #[test]
@@ -106,20 +109,31 @@ fn fetch_response_is_bound_to_its_request_and_version() {
     let (request, secret, decoder) = fixture.seal_fetch(1);
     let [first, second] =
         [Round(0), Round(1)].map(|round| fixture.answer_fetch(&request, fixture.sign_version(round, &[])));
-    let answer = first.open(&fixture.deployment, &secret, Version(1)).unwrap();
-    assert_eq!(decoder.decode(&answer).unwrap(), FETCHED_ROWS.map(|index| Some(create_row(index))));
-    assert_ne!(first.answer, second.answer, "equal rows in two versions must have different masks");
-
-    let open = |response: FetchResponse, secret, min_version| {
-        response.open(&fixture.deployment, secret, min_version).unwrap_err()
+    let open = |response: &FetchResponse, secret, min_version| {
+        response.open(&fixture.deployment, secret, &decoder, min_version)
     };
-    assert!(matches!(open(first.clone(), &secret, Version(2)), Error::StaleVersion { .. }));
+    assert_eq!(open(&first, &secret, Version(1)).unwrap(), FETCHED_ROWS.map(|index| Some(create_serving_row(index))));
+    assert!(matches!(open(&first, &secret, Version(2)), Err(Error::StaleVersion { .. })));
+
     let other_secret = fixture.seal_fetch(2).1;
-    assert!(matches!(open(first.clone(), &other_secret, Version(0)), Error::HelperTag(_)));
     let relabeled = FetchResponse { version: second.version, ..first.clone() };
-    assert!(matches!(open(relabeled, &secret, Version(0)), Error::HelperTag(_)));
-    let truncated = FetchResponse { answer: Payload(first.answer.0.slice(1..)), ..first };
-    assert!(matches!(open(truncated, &secret, Version(0)), Error::Length { .. }));
+    let [mut renumbered, mut truncated] = [first.clone(), first.clone()];
+    renumbered.answer.nonce[0] ^= 1;
+    truncated.answer.bytes.0.truncate(100);
+    for (response, secret) in [(&first, &other_secret), (&relabeled, &secret), (&renumbered, &secret)] {
+        assert!(matches!(open(response, secret, Version(0)), Err(Error::Answer(duet_dpf::Error::InvalidAnswer))));
+    }
+    assert!(matches!(open(&truncated, &secret, Version(0)), Err(Error::Answer(duet_dpf::Error::InvalidLength { .. }))));
+}
+
+#[test]
+fn each_answer_has_its_own_mask_up_to_the_last_byte_of_the_tag() {
+    let fixture = Fixture::new();
+    let (secret, record) = (fixture.seal_fetch(1).1, fixture.sign_version(Round(0), &[]).record);
+    let zeros = vec![0; fixture.deployment.get_catalog().fetch_answer_bytes()];
+    let [first, second] = [(); 2].map(|()| secret.mask_answer(&record, zeros.clone(), &mut rand::rng()));
+    assert!(first.bytes.chunks(8).zip(second.bytes.chunks(8)).all(|(first, second)| first != second));
+    assert_eq!(secret.unmask_answer(&record, &first), zeros);
 }
 
 #[test]
@@ -127,6 +141,7 @@ fn longest_fetch_response_is_within_its_bound() {
     let fixture = Fixture::new();
     let mut response = fixture.answer_fetch(&fixture.seal_fetch(1).0, fixture.sign_version(Round(0), &[]));
     response.version.record.noise_contributions = Some(Default::default());
+    response.version.record.serving_hash = Some(Default::default());
     assert!(encode(&response).len() <= FetchResponse::get_max_length(fixture.deployment.get_catalog()));
 }
 

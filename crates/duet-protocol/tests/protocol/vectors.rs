@@ -38,7 +38,7 @@ fn derive_vectors(fixture: &Fixture, fetch: &Request, upload: &Request) -> Vec<(
     let values = json!({
         "deployment_id": fixture.deployment.get_id(),
         "device_seed": DEVICE_SEED,
-        "fetched_rows": rows_to_json(&FETCHED_ROWS.map(|index| (index, create_row(index)))),
+        "fetched_rows": rows_to_json(&FETCHED_ROWS.map(|index| (index, create_serving_row(index).decode()))),
         "helper_opening_seed": opening_seeds[1],
         "leader_opening_seed": opening_seeds[0],
         "record_hash": version.record.compute_hash(),
@@ -82,10 +82,10 @@ fn committed_vectors_match() {
     let opening_key = derive_opening_key(&fetch, Party::Helper);
     let secret = fetch.open_fetch(deployment.get_catalog(), Party::Helper, &opening_key).unwrap().1.unwrap();
     let response: FetchResponse = decode(&read_vector("fetch-response.bin")).unwrap();
-    let answer = response.open(&deployment, &secret, Version(1)).unwrap();
+    let answer = secret.unmask_answer(response.version.verify(&deployment).unwrap(), &response.answer);
     for index in FETCHED_ROWS {
-        let expected = create_row(index).map(i32::to_le_bytes);
-        assert!(answer.chunks(duet_dpf::ROW_BYTES).any(|slot| slot == expected.as_flattened()), "row {index}");
+        let expected = create_serving_row(index);
+        assert!(answer.chunks(96).any(|slot| slot.starts_with(bytemuck::bytes_of(&expected))), "row {index}");
     }
 }
 

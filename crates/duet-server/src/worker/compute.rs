@@ -21,6 +21,7 @@ pub(crate) enum Priority {
     /// Scans of the model for waiting phones.
     Fetch,
     /// Scans while evaluation runs first.
+    #[allow(dead_code)]
     DeferredFetch,
     /// Work that a publication waits for.
     Evaluation,

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::admission::AdmissionControl;
 use super::fetch::Fetcher;
-use super::fetch::model::Models;
+use super::fetch::ServingTables;
 use super::ingest::Ingest;
 use super::storage::Storage;
 use super::view::View;
@@ -43,7 +43,7 @@ pub(crate) struct PhoneApi {
     metrics: Arc<WorkerMetrics>,
     admission: Arc<AdmissionControl>,
     storage: Arc<Storage>,
-    models: Arc<Models>,
+    tables: Arc<ServingTables>,
     ingest: Arc<Ingest>,
     fetcher: Arc<Fetcher>,
 }
@@ -52,7 +52,7 @@ impl PhoneApi {
     pub(crate) fn new(
         shared: &Shared,
         storage: Arc<Storage>,
-        models: Arc<Models>,
+        tables: Arc<ServingTables>,
         ingest: Arc<Ingest>,
         fetcher: Arc<Fetcher>,
     ) -> Self {
@@ -62,7 +62,7 @@ impl PhoneApi {
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
             storage,
-            models,
+            tables,
             ingest,
             fetcher,
         }
@@ -139,7 +139,7 @@ async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure>
 
 async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {
     if version == "latest" {
-        let latest = api.models.get_announced_version();
+        let latest = api.tables.get_announced_version();
         return latest.map(Json).ok_or_else(|| Failure::new(ErrorCode::UnknownVersion, "no version is published yet"));
     }
     let _permit = api.admission.admit_public_read().await?;

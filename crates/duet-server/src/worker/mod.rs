@@ -40,8 +40,7 @@ use self::aggregation::Aggregator;
 use self::aggregation::accumulators::Accumulators;
 use self::compute::Compute;
 pub use self::events::EventQueue;
-use self::fetch::Fetcher;
-use self::fetch::model::Models;
+use self::fetch::{Fetcher, ServingTables, TableLoader};
 use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
@@ -138,20 +137,20 @@ impl Worker {
         let network = Arc::new(Network::new(shared));
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
         let accumulators = Arc::new(Accumulators::default());
-        let models = Arc::new(Models::new(shared, network.clone(), storage.clone(), accumulators.clone()));
-        let aggregator =
-            Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), models.clone(), accumulators));
+        let tables = Arc::new(ServingTables::default());
+        let loader = Arc::new(TableLoader::new(shared, network.clone(), storage.clone(), tables.clone()));
+        let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), accumulators));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone()));
-        let fetcher = Arc::new(Fetcher::new(shared, network.clone(), models.clone(), aggregator.clone()));
-        let session = PrimarySession::new(shared, network.clone(), storage.clone(), models.clone(), aggregator.clone());
-        let api = PhoneApi::new(shared, storage.clone(), models.clone(), ingest.clone(), fetcher.clone());
+        let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
+        let session = PrimarySession::new(shared, network.clone(), storage.clone(), tables.clone(), aggregator.clone());
+        let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone());
         let forwarder = Arc::new(Forwarder::new(shared.uplink.direct.clone()));
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
                 .route(|Ping {}| std::future::ready(Ok(())))
                 .merge(network.create_router())
                 .merge(storage.create_router())
-                .merge(models.create_router())
+                .merge(loader.create_router())
                 .merge(aggregator.create_router())
                 .merge(ingest.create_router())
                 .merge(fetcher.create_router())
@@ -164,7 +163,8 @@ impl Worker {
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
         loops.spawn(aggregator.run_evaluation());
-        loops.spawn(models.run_model_loader());
+        loops.spawn(loader.clone().run_loader());
+        loops.spawn(loader.run_repairs());
         loops.spawn(storage.store.clone().run_scrubber());
         Self { rpc_router, https_router: Arc::new(api).create_router(), loops }
     }

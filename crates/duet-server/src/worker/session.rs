@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::aggregation::Aggregator;
 use super::events::EventQueue;
-use super::fetch::model::Models;
+use super::fetch::ServingTables;
 use super::keyring::Keyring;
 use super::network::Network;
 use super::storage::Storage;
@@ -42,7 +42,7 @@ pub(crate) struct PrimarySession {
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     storage: Arc<Storage>,
-    models: Arc<Models>,
+    tables: Arc<ServingTables>,
     aggregator: Arc<Aggregator>,
     monitor: Monitor,
 }
@@ -52,7 +52,7 @@ impl PrimarySession {
         shared: &Shared,
         network: Arc<Network>,
         storage: Arc<Storage>,
-        models: Arc<Models>,
+        tables: Arc<ServingTables>,
         aggregator: Arc<Aggregator>,
     ) -> Self {
         Self {
@@ -64,7 +64,7 @@ impl PrimarySession {
             uplink: shared.uplink.clone(),
             network,
             storage,
-            models,
+            tables,
             aggregator,
             monitor: shared.monitor.clone(),
         }
@@ -158,7 +158,7 @@ impl PrimarySession {
                     }
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     WorkerCommand::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
-                    WorkerCommand::LoadModel(command) => self.models.announce_version(command),
+                    WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
                     WorkerCommand::Evaluate(assignment) => self.aggregator.start_evaluation(assignment),
                     WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
                         if !self.aggregator.accumulators.verify_or_discard(round, multiset_hash) {
@@ -203,7 +203,7 @@ impl PrimarySession {
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
             uploads_per_second: self.aggregator.accumulators.get_rate(),
-            loaded_version: self.models.get_loaded_version(),
+            loaded_version: self.tables.get_loaded_version(),
         };
         self.metrics.has_space.set(load.has_space.into());
         self.metrics.loaded_version.set(load.loaded_version.map_or(-1, |version| version.0 as i64));
@@ -217,7 +217,7 @@ impl PrimarySession {
         let count_members = |side| self.view.get_directory(side).members.len();
         let has_peers = count_members(Side::Own) >= status.copy_count as usize
             && (self.identity.party == Party::Helper || count_members(Side::Peer) > 0);
-        if has_peers && status.sealing_keys.is_some() && self.models.get_loaded_version().is_some() {
+        if has_peers && status.sealing_keys.is_some() && self.tables.get_loaded_version().is_some() {
             self.monitor.set_ready(true);
         }
     }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 
 use duet_client::{Attempt, Interceptor, MemoryStorage, Rating};
 use duet_config::PARTIES;
-use duet_dpf::TILE_ROWS;
+use duet_dpf::{Backend, FetchEvaluator, ServingRow, ServingTable, TILE_ROWS};
 use duet_protocol::{Party, Request, RequestKind, UploadId, Version};
 use duet_server::Segment;
 use futures::{StreamExt, stream};
@@ -57,7 +57,9 @@ async fn an_operators_view_is_independent_of_the_ratings() {
     assert_eq!(groups[0].transfer_sizes, groups[1].transfer_sizes);
 
     let model = cluster.download_model(Party::Leader, Version(0)).await;
-    let evaluator = cluster.create_evaluator();
+    let evaluator = FetchEvaluator::new(cluster.create_evaluator().catalog().clone(), Backend::detect());
+    let rows: Vec<_> = model.iter().map(|row| ServingRow::new(row, [0; 3])).collect();
+    let table = ServingTable::from_rows(evaluator.catalog(), &[0; 32], &rows).unwrap();
     for party in PARTIES {
         let stored = read_stored_uploads(&cluster, party);
         assert_eq!(stored.len(), 2 * GROUP_SIZE);
@@ -84,7 +86,7 @@ async fn an_operators_view_is_independent_of_the_ratings() {
         compare("fetch answers", RequestKind::Fetch, &[1], &|fetch| {
             let (key, _) =
                 fetch.open_fetch(evaluator.catalog(), party, &cluster.derive_opening_key(party, fetch)).unwrap();
-            evaluator.answer_fetches(&[key], 0, bytemuck::cast_slice(&model)).remove(0)
+            evaluator.answer_fetches(&[key], &table).unwrap().remove(0)
         });
         check_logs(party, &groups);
     }

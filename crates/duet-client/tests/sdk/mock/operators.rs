@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use duet_dpf::{Backend, Evaluator, LANE_COUNT, Row};
+use duet_dpf::{Backend, Evaluator, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, serve_row};
 use duet_model::Settings;
 use duet_protocol::http::{Endpoint, ErrorCode, ServiceInfo};
 use duet_protocol::*;
@@ -40,6 +40,8 @@ pub enum Fault {
     StaleVersion,
     /// The helper answers from version 0, and the leader attaches the latest record.
     StaleHelper,
+    /// One operator flips the lowest bit of this byte of its answer.
+    AlteredAnswer(Party, usize),
 }
 
 pub struct Operators {
@@ -84,6 +86,11 @@ impl Operators {
 
     pub fn get_latest_rows(&self) -> &[Row] {
         &self.versions.last().unwrap().1
+    }
+
+    /// Returns the latest rows as phones fetch them.
+    pub fn list_served_rows(&self) -> Vec<Row> {
+        self.get_latest_rows().iter().map(serve_row).collect()
     }
 
     pub fn list_requests(&self, kind: RequestKind) -> Vec<&Request> {
@@ -135,17 +142,22 @@ impl Operators {
         let (first, latest) = (&self.versions[0], self.versions.last().unwrap());
         let (signed, rows) =
             if matches!(fault, Some(Fault::StaleVersion | Fault::StaleHelper)) { first } else { latest };
-        let [(leader_answer, _), (mut answer, secret)] = PARTIES.map(|party| {
-            let opening_key = self.derive_opening_key(request, party);
-            let (key, secret) = request.open_fetch(self.deployment.get_catalog(), party, &opening_key).unwrap();
-            (self.evaluator.answer_fetches(&[key], 0, &encode_rows(rows)).remove(0), secret)
+        let catalog = self.deployment.get_catalog();
+        let rows: Vec<_> = rows.iter().map(|row| ServingRow::new(row, [0; 3])).collect();
+        let table = ServingTable::from_rows(catalog, &signed.record.compute_hash().0, &rows).unwrap();
+        let evaluator = FetchEvaluator::new(catalog.clone(), Backend::detect());
+        let [(leader_answer, _), (helper_answer, secret)] = PARTIES.map(|party| {
+            let (key, secret) = request.open_fetch(catalog, party, &self.derive_opening_key(request, party)).unwrap();
+            let mut answer = evaluator.answer_fetches(&[key], &table).unwrap().remove(0);
+            if let Some(Fault::AlteredAnswer(culprit, offset)) = fault {
+                answer[offset] ^= u8::from(culprit == party);
+            }
+            (answer, secret)
         });
-        let secret = secret.unwrap();
-        secret.apply_mask(&signed.record, &mut answer);
-        answer.iter_mut().zip(leader_answer).for_each(|(byte, leader_byte)| *byte ^= leader_byte);
+        let helper_answer = secret.unwrap().mask_answer(&signed.record, helper_answer, &mut rand::rng());
         let mut version = if fault == Some(Fault::StaleHelper) { latest.0.clone() } else { signed.clone() };
         forge_signature(&mut version.header, fault);
-        FetchResponse { version, helper_tag: secret.compute_tag(&signed.record), answer: answer.into() }
+        FetchResponse::new(version, leader_answer, &helper_answer)
     }
 
     fn answer_upload(&mut self, request: &Request, fault: Option<Fault>) -> Ack {

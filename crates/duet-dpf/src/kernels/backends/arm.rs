@@ -4,8 +4,8 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::nibble_tables::{NibbleTables, build_tables};
 use super::{define_backend, intrinsic_methods};
+use crate::kernels::fetch::NibbleTables;
 use crate::kernels::vector::{MAX_WIDTH, Vector};
 use crate::prg::Block;
 
@@ -13,7 +13,7 @@ define_backend!(Neon(uint8x16_t, vreg), is_aarch64_feature_detected, ["neon", "a
 
 impl Vector for Neon {
     type Mask = Self;
-    type BitMatrix = NibbleTables;
+    type Matrices = NibbleTables;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { cast(block) }
@@ -72,13 +72,7 @@ impl Vector for Neon {
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { vmull_p64(a, b) }
 
-        fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-            build_tables::<Self>(columns, matrix_count, matrices)
-        }
-        fn transform_bytes(self, matrix: &NibbleTables) -> Self {
-            let low = vqtbl1q_u8(cast(matrix[0]), vandq_u8(self.0, vdupq_n_u8(0x0f)));
-            Self(low).xor(Self(vqtbl1q_u8(cast(matrix[1]), vshrq_n_u8::<4>(self.0))))
-        }
+        fn look_up_bytes(self, indices: Self) -> Self { Self(vqtbl1q_u8(self.0, indices.0)) }
     }
 
     #[inline(always)]

@@ -4,8 +4,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::nibble_tables::{NibbleTables, build_tables};
 use super::{define_backend, intrinsic_methods, sse};
+use crate::kernels::fetch::NibbleTables;
 use crate::kernels::vector::{MAX_WIDTH, Vector};
 use crate::prg::Block;
 
@@ -13,7 +13,7 @@ define_backend!(Avx2(__m256i, ymm_reg), is_x86_feature_detected, ["avx2", "vaes"
 
 impl Vector for Avx2 {
     type Mask = Self;
-    type BitMatrix = NibbleTables;
+    type Matrices = NibbleTables;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { Self(_mm256_broadcastsi128_si256(cast(block))) }
@@ -62,15 +62,7 @@ impl Vector for Avx2 {
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { sse::multiply_carryless(a, b) }
 
-        fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-            build_tables::<Self>(columns, matrix_count, matrices)
-        }
-        fn transform_bytes(self, matrix: &NibbleTables) -> Self {
-            let nibble = Self::splat_lane(0x0f0f_0f0f);
-            let low = _mm256_shuffle_epi8(Self::splat(matrix[0]).0, self.and(nibble).0);
-            let high = _mm256_shuffle_epi8(Self::splat(matrix[1]).0, self.shift_right(4).and(nibble).0);
-            Self(low).xor(Self(high))
-        }
+        fn look_up_bytes(self, indices: Self) -> Self { Self(_mm256_shuffle_epi8(self.0, indices.0)) }
 
         fn splat_half(half: u64) -> Self { Self(_mm256_set1_epi64x(half as i64)) }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {

@@ -1,5 +1,7 @@
 //! Four blocks in a 512-bit register, with mask registers and GFNI.
 
+mod gfni;
+
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
@@ -14,25 +16,10 @@ define_backend!(
     ["avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "vaes", "pclmulqdq", "vpclmulqdq", "gfni", "bmi2"]
 );
 
-/// For each byte position of 8 blocks, the indices of its bytes. They run from the last block to the first, because
-/// GFNI numbers the rows of a matrix from its top byte.
-const BYTE_TRANSPOSITION: [[u8; 8]; 16] = {
-    let mut indices = [[0; 8]; 16];
-    let mut index = 0;
-    while index < 128 {
-        indices[index % 16][7 - index / 16] = index as u8;
-        index += 1;
-    }
-    indices
-};
-/// The bytes `1 << j` in ascending order. Applying a matrix to them transposes it.
-const UNIT_VECTORS: u64 = 0x8040_2010_0804_0201;
-
 impl Vector for Avx512 {
     const LOOKUP_BITS: usize = 4;
-    const PACKED_VECTORS: usize = 2;
     type Mask = __mmask16;
-    type BitMatrix = i64;
+    type Matrices = gfni::Gfni;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { Self(_mm512_broadcast_i32x4(cast(block))) }
@@ -91,46 +78,7 @@ impl Vector for Avx512 {
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { sse::multiply_carryless(a, b) }
 
-        fn slice_vectors(vectors: [Self; 8]) -> [Self; 8] {
-            let [a, b, c, d, e, f, g, h] = vectors;
-            let words = interleave_bytes(interleave_bytes(interleave_bytes([h, g, f, e, d, c, b, a])));
-            transpose_bits(words, UNIT_VECTORS.swap_bytes())
-        }
-        fn restore_vectors(slices: [Self; 8]) -> [Self; 8] {
-            // Seven interleavings are the identity.
-            let mut vectors = transpose_bits(slices, UNIT_VECTORS);
-            for _ in 0..4 {
-                vectors = interleave_bytes(vectors);
-            }
-            vectors
-        }
-        fn slice_blocks(blocks: [Block; 8]) -> [Self; 8] {
-            let Self(low) = Self::gather::<1>([&blocks, &blocks[1..], &blocks[2..], &blocks[3..]]);
-            let Self(high) = Self::gather::<1>([&blocks[4..], &blocks[5..], &blocks[6..], &blocks[7..]]);
-            let mut words = [Self(low); 8];
-            for index in 0..Self::PACKED_VECTORS {
-                let Self(indices) = Self::load(&BYTE_TRANSPOSITION[8 * index..]);
-                words[index] = Self(_mm512_permutex2var_epi8(low, indices, high));
-            }
-            transpose_bits(words, UNIT_VECTORS.swap_bytes())
-        }
-        fn restore_blocks(slices: [Self; 8]) -> [Block; 8] {
-            let [low, high, ..] = transpose_bits(slices, UNIT_VECTORS);
-            let (words, mut blocks): ([[u8; 8]; 16], _) = (cast([low, high]), [[0; 16]; 8]);
-            for (position, word) in words.iter().enumerate() {
-                for (block, &byte) in blocks.iter_mut().zip(word) {
-                    block[position] = byte;
-                }
-            }
-            cast::<[[u8; 16]; 8], _>(blocks)
-        }
-        fn build_matrices(columns: [Block; 8], _: usize, matrices: &mut [[i64; 8]; 2]) {
-            let [low, high, ..] = Self::slice_blocks(columns);
-            *matrices = cast([low, high]);
-        }
-        fn transform_bytes(self, matrix: &i64) -> Self {
-            Self(_mm512_gf2p8affine_epi64_epi8::<0>(self.0, _mm512_set1_epi64(*matrix)))
-        }
+        fn look_up_bytes(self, indices: Self) -> Self { Self(_mm512_shuffle_epi8(self.0, indices.0)) }
 
         fn splat_half(half: u64) -> Self { Self(_mm512_set1_epi64(half as i64)) }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
@@ -160,25 +108,6 @@ impl Vector for Avx512 {
         }
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
-    }
-}
-
-intrinsic_methods! {
-    fn interleave_bytes(vectors: [Avx512; 8]) -> [Avx512; 8] {
-        let mut output = vectors;
-        for index in 0..4 {
-            output[2 * index] = Avx512(_mm512_unpacklo_epi8(vectors[index].0, vectors[index + 4].0));
-            output[2 * index + 1] = Avx512(_mm512_unpackhi_epi8(vectors[index].0, vectors[index + 4].0));
-        }
-        output
-    }
-    // Bit `i` of byte `j` of each 64-bit word becomes the bit of its byte `7 - i` that byte `j` of `selectors` has set.
-    fn transpose_bits(vectors: [Avx512; 8], selectors: u64) -> [Avx512; 8] {
-        let mut output = vectors;
-        for Avx512(words) in &mut output {
-            *words = _mm512_gf2p8affine_epi64_epi8::<0>(_mm512_set1_epi64(selectors as i64), *words);
-        }
-        output
     }
 }
 

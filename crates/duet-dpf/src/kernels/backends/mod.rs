@@ -6,7 +6,6 @@ mod arm;
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
-mod nibble_tables;
 mod portable;
 #[cfg(target_arch = "x86_64")]
 mod sse;

@@ -2,9 +2,9 @@
 
 use bytemuck::{Pod, Zeroable, cast};
 
-use super::nibble_tables::{NibbleTables, build_tables};
 use crate::field;
 use crate::kernels::Kernel;
+use crate::kernels::fetch::NibbleTables;
 use crate::kernels::vector::{MAX_WIDTH, Vector};
 use crate::prg::{Block, substitute_and_shift};
 
@@ -28,7 +28,7 @@ impl Portable {
 
 impl Vector for Portable {
     type Mask = Self;
-    type BitMatrix = NibbleTables;
+    type Matrices = NibbleTables;
 
     fn splat(block: Block) -> Self {
         cast(block)
@@ -124,13 +124,9 @@ impl Vector for Portable {
         field::multiply_carryless(a, b)
     }
 
-    fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-        build_tables::<Self>(columns, matrix_count, matrices);
-    }
-
-    fn transform_bytes(self, matrix: &NibbleTables) -> Self {
-        let [low, high] = matrix.map(Block::to_le_bytes);
-        cast(cast::<_, [u8; 16]>(self).map(|byte| low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)]))
+    fn look_up_bytes(self, indices: Self) -> Self {
+        let table: [u8; 16] = cast(self);
+        cast(cast::<_, [u8; 16]>(indices).map(|index| table.get(usize::from(index)).copied().unwrap_or(0)))
     }
 
     fn splat_half(half: u64) -> Self {

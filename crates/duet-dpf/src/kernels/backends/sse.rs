@@ -4,8 +4,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::nibble_tables::{NibbleTables, build_tables};
 use super::{define_backend, intrinsic_methods};
+use crate::kernels::fetch::NibbleTables;
 use crate::kernels::vector::{MAX_WIDTH, Vector};
 use crate::prg::Block;
 
@@ -13,7 +13,7 @@ define_backend!(Sse(__m128i, xmm_reg), is_x86_feature_detected, ["sse4.1", "aes"
 
 impl Vector for Sse {
     type Mask = Self;
-    type BitMatrix = NibbleTables;
+    type Matrices = NibbleTables;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { cast(block) }
@@ -51,15 +51,7 @@ impl Vector for Sse {
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { multiply_carryless(a, b) }
 
-        fn build_matrices(columns: [Block; 8], matrix_count: usize, matrices: &mut [[NibbleTables; 8]; 2]) {
-            build_tables::<Self>(columns, matrix_count, matrices)
-        }
-        fn transform_bytes(self, matrix: &NibbleTables) -> Self {
-            let nibble = Self::splat_lane(0x0f0f_0f0f);
-            let low = _mm_shuffle_epi8(cast(matrix[0]), self.and(nibble).0);
-            let high = _mm_shuffle_epi8(cast(matrix[1]), self.shift_right(4).and(nibble).0);
-            Self(low).xor(Self(high))
-        }
+        fn look_up_bytes(self, indices: Self) -> Self { Self(_mm_shuffle_epi8(self.0, indices.0)) }
 
         fn splat_half(half: u64) -> Self { Self(_mm_set1_epi64x(half as i64)) }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {

@@ -1,105 +1,135 @@
-//! The selection bits of a batch of fetch keys, by key or by row.
+//! The selection bits of a batch of fetch keys, first by key and then by record.
 
 use std::ops::Range;
 
-use super::order::PAIR_COUNT;
-use crate::blocks::BLOCKS_PER_LINE;
-use crate::fetch::{BITS_PER_ROW, ROWS_PER_LEAF};
-use crate::huge_pages::MappedBlocks;
+use super::plan::PADDING_OFFSET;
+use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE};
+use crate::fetch::SELECTION_BLOCKS;
+use crate::field::reduce;
 use crate::kernels::tree::{MAX_GROUP_NODES, TreeExpander, expand_nodes};
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::Block;
-use crate::slots::Candidates;
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS};
+use crate::slots::{Candidates, TABLE_COUNT};
 use crate::{FETCH_BATCH_SIZE, FetchKey};
 
-// One 64-bit word holds a selection bit of every key in a batch, and a row's bits are whole pairs.
-const _: () = assert!(FETCH_BATCH_SIZE == u64::BITS as usize && BITS_PER_ROW == 2 * PAIR_COUNT);
+// One 64-bit word holds a selection bit of every key in a batch, and one 32-bit word the bits of a leaf's quads.
+const _: () = assert!(FETCH_BATCH_SIZE == 64 && ROWS_PER_LEAF / QUAD_ROWS * TABLE_COUNT == 32);
 
-/// The selection bits of one chunk: 64 arrays of `stride` blocks.
-///
-/// Before the transposition, array `k` holds the selection blocks of key `k`. After it, array `a` holds
-/// bits `2 * a` and `2 * a + 1` of those blocks for every key, so that a row and a pair of tables take one cache miss.
+const SECTION_LEAVES: usize = SECTION_ROWS / ROWS_PER_LEAF;
+const RECORDS_PER_BLOCK: usize = Block::BITS as usize / TABLE_COUNT;
+const RECORDS_PER_WORD: usize = RECORDS_PER_BLOCK / 2;
+const CHUNK_BLOCKS: usize = CHUNK_RECORDS / RECORDS_PER_BLOCK;
+/// A key's blocks for the chunks of rows and the chunk of quads. One more cache line spreads the keys over the sets.
+const KEY_BLOCKS: usize = (QUAD_ROWS + 1) * CHUNK_BLOCKS + BLOCKS_PER_LINE;
+/// The words of one array of [`KeyBits`]. They end with a cache line of zeros, for the padding.
+const ARRAY_WORDS: usize = CHUNK_RECORDS / RECORDS_PER_WORD + 8;
+/// Exceeds the index that [`get_word_index`] returns for any offset, so that lookups need no bounds check.
+const TABLE_WORDS: usize = RECORDS_PER_WORD * ARRAY_WORDS + (u16::MAX as usize + 1) / RECORDS_PER_WORD;
+const _: () = assert!(get_word_index(PADDING_OFFSET) == CHUNK_RECORDS / RECORDS_PER_WORD);
+
+/// Each key's selection bits for one section.
 #[derive(Default)]
 pub(super) struct Selections {
     expander: TreeExpander,
-    blocks: MappedBlocks,
-    stride: usize,
+    /// One key's [`SELECTION_BLOCKS`] for each leaf.
+    expansions: AlignedBlocks,
+    blocks: AlignedBlocks,
 }
 
+/// For each table and each record of one chunk, a word with the selection bit of every key.
+///
+/// Array `16 * table + offset % 16` holds the word of record `offset` at index `offset / 16`, which is where a
+/// transposition of 64 by 64 bits leaves it. The bits of absent keys are arbitrary.
+#[derive(Default)]
+pub(super) struct KeyBits(AlignedBlocks);
+
 impl Selections {
-    /// Computes the bits of `rows`, which start at a multiple of [`ROWS_PER_LEAF`].
+    /// Computes the bits of the `leaves` of a section, and adds their terms to each key's tag.
     #[inline(always)]
-    pub(super) fn expand<V: Vector>(&mut self, candidates: &[Candidates], keys: &[FetchKey], rows: Range<usize>) {
-        let leaf_range = rows.start / ROWS_PER_LEAF..rows.end.div_ceil(ROWS_PER_LEAF);
-        // An odd number of cache lines spreads the arrays over the cache sets.
-        self.stride = leaf_range.len().next_multiple_of(MAX_GROUP_NODES) + 4;
-        let arrays = self.blocks.reserve(FETCH_BATCH_SIZE * self.stride).chunks_exact_mut(self.stride);
-        for (FetchKey { tree, selection_words }, array) in keys.iter().zip(arrays) {
-            let leaves =
-                self.expander.expand_range::<V>(candidates, tree.into(), tree.levels.len(), leaf_range.clone());
-            expand_nodes::<V, 1, [Block]>(leaves, &tree.leaf_keys, selection_words, array);
+    pub(super) fn expand<V: Vector>(
+        &mut self,
+        candidates: &[Candidates],
+        keys: &[FetchKey],
+        leaves: Range<usize>,
+        root_halves: &[[u64; SECTION_LEAVES]; 2],
+        tags: &mut [u64],
+    ) {
+        let expansions = self.expansions.reserve(SELECTION_BLOCKS * SECTION_LEAVES + MAX_GROUP_NODES);
+        let key_blocks = self.blocks.reserve(FETCH_BATCH_SIZE * KEY_BLOCKS).chunks_exact_mut(KEY_BLOCKS);
+        for ((FetchKey { tree, selection_words }, blocks), tag) in keys.iter().zip(key_blocks).zip(tags) {
+            let nodes = self.expander.expand_range::<V>(candidates, tree.into(), tree.levels.len(), leaves.clone());
+            *tag ^= compute_tag::<V>(nodes.states, root_halves, leaves.len());
+            expand_nodes::<V, SELECTION_BLOCKS, [Block]>(nodes, &tree.leaf_keys, selection_words, expansions);
+            let (row_bits, quad_bits) = blocks.split_at_mut(SECTION_LEAVES);
+            let destinations = row_bits.iter_mut().zip(bytemuck::cast_slice_mut::<_, u32>(quad_bits));
+            for ((row_bits, quad_bits), [rows, quads]) in destinations.zip(&expansions.as_chunks().0[..leaves.len()]) {
+                (*row_bits, *quad_bits) = (*rows, *quads as u32);
+            }
         }
     }
+}
 
-    /// Before the transposition, returns the bits of key `key`, as [`BITS_PER_ROW`] consecutive bits for each row.
-    #[inline(always)]
-    pub(super) fn get_row_bits(&self, key: usize) -> &[u32] {
-        bytemuck::cast_slice(&self.blocks[key * self.stride..][..self.stride])
+/// Returns the sum of the inner products of `leaf_count` states with their roots. Further roots are zero.
+#[inline(always)]
+fn compute_tag<V: Vector>(states: &[Block], [low, high]: &[[u64; SECTION_LEAVES]; 2], leaf_count: usize) -> u64 {
+    let mut sum = V::zeroed();
+    for leaf in (0..leaf_count).step_by(V::WIDTH) {
+        let states = V::load(&states[leaf..]);
+        let [low_product, _] = states.multiply_halves(V::load_elements(&low[leaf..]));
+        let [_, high_product] = states.multiply_halves(V::load_elements(&high[leaf..]));
+        sum = sum.xor(low_product).xor(high_product);
     }
+    reduce(sum.to_blocks().iter().fold(0, |sum, product| sum ^ product))
+}
 
+impl KeyBits {
+    /// Transposes the bits of the first `record_count` records of a chunk of `selections`. The quads are the last chunk.
     #[inline(always)]
-    pub(super) fn transpose<V: Vector>(&mut self, key_count: usize) {
-        let (stride, blocks) = (self.stride, &mut *self.blocks);
+    pub(super) fn transpose<V: Vector>(
+        &mut self,
+        selections: &Selections,
+        chunk_index: usize,
+        key_count: usize,
+        record_count: usize,
+    ) {
+        let words: &mut [u64] = bytemuck::cast_slice_mut(self.0.reserve(TABLE_COUNT * TABLE_WORDS / 2));
+        let blocks = &selections.blocks[chunk_index * CHUNK_BLOCKS..];
         let mut octets = [[V::zeroed(); 8]; 8];
-        for offset in (0..stride).step_by(V::WIDTH) {
+        for block in (0..record_count.div_ceil(RECORDS_PER_BLOCK)).step_by(V::WIDTH) {
             for octet in 0..key_count.div_ceil(8) {
                 let mut vectors = [V::zeroed(); 8];
-                for index in 0..8 {
-                    let blocks = &blocks[(8 * octet + index) * stride + offset..];
+                for key in 0..8 {
+                    let blocks = &blocks[(8 * octet + key) * KEY_BLOCKS + block..];
                     // The processor's own prefetcher does not follow this many streams.
                     V::prefetch(blocks.as_ptr().wrapping_add(2 * BLOCKS_PER_LINE));
-                    vectors[index] = V::load(blocks);
+                    vectors[key] = V::load(blocks);
                 }
                 octets[octet] = V::transpose_fields(vectors, 1);
             }
-            // Now byte `j` of `octets[octet][bit]` has bit `8 * j + bit` of the selection blocks of 8 keys.
-            for bit in [0, 2, 4, 6] {
-                let mut halves = [[V::zeroed(); 8]; 2];
-                unroll!(half in [0, 1] {
-                    for index in 0..8 {
-                        halves[half][index] = octets[4 * half + index % 4][bit + index / 4];
-                    }
-                    halves[half] = V::transpose_fields(halves[half], 8);
-                });
-                for byte in 0..8 {
-                    let words = halves[0][byte].interleave_lanes(halves[1][byte]);
-                    for word in 0..2 {
-                        let array = (64 * word + 8 * byte + bit) / 2;
-                        words[word].store(&mut blocks[array * stride + offset..]);
-                    }
+            // Now byte `j` of each word of `octets[octet][bit]` has bit `8 * j + bit` of that word for 8 keys.
+            for bit in 0..8 {
+                let mut vectors = [V::zeroed(); 8];
+                for octet in 0..8 {
+                    vectors[octet] = octets[octet][bit];
                 }
+                let vectors = V::transpose_fields(vectors, 8);
+                let words = &mut words[bit % TABLE_COUNT * TABLE_WORDS + bit / TABLE_COUNT * ARRAY_WORDS + 2 * block..];
+                unroll!(byte in [0, 1, 2, 3, 4, 5, 6, 7] {
+                    vectors[byte].store(&mut words[byte * 8 / TABLE_COUNT * ARRAY_WORDS..]);
+                });
             }
         }
     }
 
-    /// Returns the result of the transposition for the tables of pair `pair`.
+    /// Returns the words of `table`, which [`get_word_index`] indexes.
     #[inline(always)]
-    pub(super) fn get_pair_bits(&self, pair: usize) -> PairBits<'_> {
-        PairBits { blocks: &self.blocks[pair * self.stride..], row_stride: PAIR_COUNT * self.stride }
+    pub(super) fn get_table(&self, table: usize) -> &[u64; TABLE_WORDS] {
+        &bytemuck::cast_slice(&self.0).as_chunks().0[table]
     }
 }
 
-/// Every key's selection bits for one pair of tables.
-#[derive(Clone, Copy)]
-pub(super) struct PairBits<'a> {
-    blocks: &'a [Block],
-    row_stride: usize,
-}
-
-impl<'a> PairBits<'a> {
-    /// Returns one 64-bit half for each table, with a bit for each key. The bits of absent keys are arbitrary.
-    #[inline(always)]
-    pub(super) fn get_key_bits(self, row: usize) -> &'a Block {
-        &self.blocks[row % ROWS_PER_LEAF * self.row_stride + row / ROWS_PER_LEAF]
-    }
+#[inline(always)]
+pub(super) const fn get_word_index(offset: u16) -> usize {
+    offset as usize % RECORDS_PER_WORD * ARRAY_WORDS + offset as usize / RECORDS_PER_WORD
 }

@@ -1,196 +1,147 @@
-//! The answers of a batch while they are summed, transposed so that a byte holds one bit of each of 8 keys.
+//! The answers of a batch while they are summed, bit-sliced so that a byte holds one bit of each of 8 keys.
 
-use super::RowBytes;
-use crate::ROW_BYTES;
-use crate::blocks::CACHE_LINE_BYTES;
+use bytemuck::Zeroable;
+
+use super::matrices::{BitMatrices, Column, Matrices};
+use super::plan::ChunkOrder;
+use super::selections::{KeyBits, get_word_index};
+use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::vector::{Vector, unroll};
-use crate::prg::{BLOCK_BYTES, Block};
-use crate::slots::SLOT_COUNT;
+use crate::prg::BLOCK_BYTES;
+use crate::serving::CHUNK_RECORDS;
+use crate::slots::{SLOT_COUNT, TABLE_SIZE};
 
-/// Rows in one bit matrix.
-pub(super) const GROUP_ROWS: usize = 8;
-/// A row is whole vectors up to this offset, and then one block, its tail.
-const TAIL_OFFSET: usize = ROW_BYTES - BLOCK_BYTES;
-const _: () = assert!(TAIL_OFFSET.is_multiple_of(CACHE_LINE_BYTES));
+/// Terms that are sliced before they are added. Their slices take 12 KiB, and stay in the L1 cache.
+const PART_TERMS: usize = 16;
+/// The size of a sliced column, of a term's records or of an octet's sums.
+const SLICED_BYTES: usize = 8 * size_of::<Column>();
+/// Vectors of one octet that are held in registers while the terms pass by.
+const TILE_VECTORS: usize = 4;
 
-/// Rows that share their slots in two tables, with one matrix for each table and octet of keys.
-#[derive(Clone, Copy)]
-pub(super) struct Group<'a, V: Vector> {
-    pub(super) rows: [&'a RowBytes; GROUP_ROWS],
-    pub(super) matrices: [[V::BitMatrix; 8]; 2],
-}
-
-/// For each slot, each column and each octet of keys, the transposed vectors. The last column is the tail.
-pub(super) struct Sums<'a, V> {
+/// For each slot and each octet of keys, the sliced columns of a record.
+pub(super) struct Sums<'a, V, const COLUMNS: usize> {
     vectors: &'a mut [V],
-    key_count: usize,
+    octet_count: usize,
+    /// For each term of a part, its sliced columns.
+    slices: AlignedBlocks,
+    matrices: [Matrices; PART_TERMS],
 }
 
-impl<'a, V: Vector> Sums<'a, V> {
-    const TAIL_COLUMN: usize = TAIL_OFFSET / size_of::<V>();
-    /// Vectors for one slot and one octet.
-    const OCTET_VECTORS: usize = 8 * Self::TAIL_COLUMN + V::PACKED_VECTORS;
+impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
+    const COLUMN_VECTORS: usize = SLICED_BYTES / size_of::<V>();
+    const RECORD_VECTORS: usize = COLUMNS * Self::COLUMN_VECTORS;
+    const TERM_RECORDS: usize = V::Matrices::TERM_RECORDS;
 
-    /// `storage` is all zero.
     #[inline(always)]
     pub(super) fn new(storage: &'a mut MappedBlocks, key_count: usize) -> Self {
-        let blocks = storage.reserve(SLOT_COUNT * key_count.div_ceil(8) * Self::OCTET_VECTORS * V::WIDTH);
-        Self { vectors: bytemuck::cast_slice_mut(blocks), key_count }
+        let (octet_count, record_blocks) = (key_count.div_ceil(8), COLUMNS * SLICED_BYTES / BLOCK_BYTES);
+        let blocks = storage.reserve(SLOT_COUNT * octet_count * record_blocks);
+        blocks.fill(0);
+        let slices = AlignedBlocks::new_zeroed(PART_TERMS * record_blocks);
+        Self { vectors: bytemuck::cast_slice_mut(blocks), octet_count, slices, matrices: Zeroable::zeroed() }
     }
 
+    /// Adds each of `records` to its slot in each table, for the keys that select it there.
     #[inline(always)]
-    pub(super) fn count_octets(&self) -> usize {
-        self.key_count.div_ceil(8)
-    }
-
-    /// Prefetches part `part` of `part_count` equal parts of the sums of `slot`.
-    #[inline(always)]
-    pub(super) fn prefetch_slot_part(&self, slot: usize, part: usize, part_count: usize) {
-        let slot_bytes = self.count_octets() * Self::OCTET_VECTORS * size_of::<V>();
-        let line_count = slot_bytes.div_ceil(part_count * CACHE_LINE_BYTES);
-        for line in part * line_count..(part + 1) * line_count {
-            V::prefetch(self.vectors.as_ptr().wrapping_byte_add(slot * slot_bytes + line * CACHE_LINE_BYTES));
-        }
-    }
-
-    /// Adds `groups` to both `slots` for the keys that select their rows, and prefetches `later_rows`.
-    #[inline(always)]
-    pub(super) fn add_groups(&mut self, slots: [usize; 2], groups: &[Group<V>], later_rows: &[&RowBytes]) {
-        let mut later_rows = later_rows.iter();
-        // The sums of one column stay in the L1 cache while the groups pass by.
-        for column in 0..Self::TAIL_COLUMN {
-            self.add_column::<false>(slots, column, groups, &mut later_rows);
-        }
-        self.add_column::<true>(slots, Self::TAIL_COLUMN, groups, &mut later_rows);
-    }
-
-    #[inline(always)]
-    fn add_column<const IS_TAIL: bool>(
+    pub(super) fn add_chunk(
         &mut self,
-        slots: [usize; 2],
-        column: usize,
-        mut groups: &[Group<V>],
-        later_rows: &mut std::slice::Iter<&RowBytes>,
+        records: &[[Column; COLUMNS]; CHUNK_RECORDS],
+        order: &ChunkOrder,
+        key_bits: &KeyBits,
     ) {
-        // Three groups fill the registers of the widest back end, and one alone is bound by its stores.
-        loop {
-            groups = match groups.len() {
-                0 => return,
-                1 => self.add_step::<IS_TAIL, 1>(slots, column, groups, later_rows),
-                2 | 4 => self.add_step::<IS_TAIL, 2>(slots, column, groups, later_rows),
-                _ => self.add_step::<IS_TAIL, 3>(slots, column, groups, later_rows),
-            };
+        for (slot, (start, record_count)) in order.list_slots().enumerate() {
+            let offsets = &order.offsets[start..][..record_count.next_multiple_of(Self::TERM_RECORDS)];
+            let key_bits = key_bits.get_table(slot / TABLE_SIZE);
+            for offsets in offsets.chunks(PART_TERMS * Self::TERM_RECORDS) {
+                let mut words = [0; PART_TERMS * 8];
+                for (word, &offset) in words.iter_mut().zip(offsets) {
+                    *word = key_bits[get_word_index(offset)];
+                }
+                self.slice_records(records, offsets);
+                let term_count = offsets.len() / Self::TERM_RECORDS;
+                for (matrices, words) in
+                    self.matrices[..term_count].iter_mut().zip(words.chunks_exact(Self::TERM_RECORDS))
+                {
+                    V::Matrices::build_matrices(words, self.octet_count, matrices);
+                }
+                for octet in (0..self.octet_count - 1).step_by(2) {
+                    self.add_terms::<2>(slot, octet, term_count);
+                }
+                if self.octet_count % 2 == 1 {
+                    self.add_terms::<1>(slot, self.octet_count - 1, term_count);
+                }
+            }
         }
     }
 
-    /// Adds one column of the first `COUNT` of `groups`, and returns the other groups.
     #[inline(always)]
-    fn add_step<'g, 'r, const IS_TAIL: bool, const COUNT: usize>(
-        &mut self,
-        slots: [usize; 2],
-        column: usize,
-        groups: &'g [Group<'r, V>],
-        later_rows: &mut std::slice::Iter<&RowBytes>,
-    ) -> &'g [Group<'r, V>] {
-        let (groups, other_groups) = groups.split_at(COUNT);
-        let mut bytes = [[V::zeroed(); 8]; COUNT];
-        unroll!(group in [0, 1, 2] {
-            if group < COUNT {
-                bytes[group] = load_column::<V, IS_TAIL>(&groups[group].rows, column);
+    fn slice_records(&mut self, records: &[[Column; COLUMNS]; CHUNK_RECORDS], offsets: &[u16]) {
+        let terms = bytemuck::cast_slice_mut::<_, V>(&mut self.slices).chunks_exact_mut(Self::RECORD_VECTORS);
+        for (slices, offsets) in terms.zip(offsets.chunks_exact(Self::TERM_RECORDS)) {
+            let mut term = [&records[0]; 8];
+            for index in 0..Self::TERM_RECORDS {
+                term[index] = &records[usize::from(offsets[index]) % CHUNK_RECORDS];
             }
-        });
-        // The sums have pushed the rows out to the L2 cache since their first prefetch.
-        if !IS_TAIL && (column * size_of::<V>()).is_multiple_of(CACHE_LINE_BYTES) {
-            let offset = (column * size_of::<V>() + 2 * CACHE_LINE_BYTES).min(ROW_BYTES) - 1;
-            for group in groups {
-                for row in group.rows {
-                    V::prefetch(row.as_ptr().wrapping_add(offset));
-                }
-            }
-        }
-        let vector_count = if IS_TAIL { V::PACKED_VECTORS } else { 8 };
-        for table in 0..2 {
-            // Spread out, because a burst of prefetches stalls until earlier ones have completed.
-            for _ in 0..(COUNT * GROUP_ROWS).div_ceil(2 * Self::TAIL_COLUMN) {
-                if !IS_TAIL && let Some(row) = later_rows.next() {
-                    V::prefetch_row(row.as_ptr());
-                }
-            }
-            let octets = self.get_column(slots[table], column, vector_count).chunks_exact_mut(vector_count);
-            for (octet, sums) in (0..8).zip(octets) {
-                let mut matrices = [groups[0].matrices[table][octet]; COUNT];
-                for group in 1..COUNT {
-                    matrices[group] = groups[group].matrices[table][octet];
-                }
-                unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] {
-                    if index < vector_count {
-                        let mut sum = sums[index];
-                        for group in 0..COUNT {
-                            sum = sum.xor(bytes[group][index].transform_bytes(&matrices[group]));
-                        }
-                        sums[index] = sum;
+            unroll!(column in [0, 1, 2] {
+                if column < COLUMNS {
+                    let mut columns = [&term[0][column]; 8];
+                    for index in 0..Self::TERM_RECORDS {
+                        columns[index] = &term[index][column];
                     }
-                });
-            }
+                    V::Matrices::slice_column(columns, &mut slices[column * Self::COLUMN_VECTORS..]);
+                }
+            });
         }
-        other_groups
     }
 
-    /// Transposes the sums back, and clears them.
+    /// Adds the first `term_count` terms to the sums of `OCTETS` octets from `first_octet`.
     #[inline(always)]
-    pub(super) fn drain_answers(mut self) -> Vec<Vec<u8>> {
-        let mut answers: Vec<_> = (0..self.key_count).map(|_| Vec::with_capacity(SLOT_COUNT * ROW_BYTES)).collect();
-        let mut rows = [[0; ROW_BYTES]; 8];
-        for slot in 0..SLOT_COUNT {
-            for (octet, answers) in answers.chunks_mut(8).enumerate() {
-                for column in 0..Self::TAIL_COLUMN {
-                    let vectors = V::restore_vectors(self.take_vectors(slot, column, octet, 8));
-                    for (row, vector) in rows.iter_mut().zip(vectors) {
-                        vector.store(&mut row[column * size_of::<V>()..]);
+    fn add_terms<const OCTETS: usize>(&mut self, slot: usize, first_octet: usize, term_count: usize) {
+        let sums = &mut self.vectors[(slot * self.octet_count + first_octet) * Self::RECORD_VECTORS..]
+            [..OCTETS * Self::RECORD_VECTORS];
+        let slices = &bytemuck::cast_slice::<_, V>(&self.slices)[..PART_TERMS * Self::RECORD_VECTORS];
+        // The minima tell the compiler that every index below is in bounds.
+        let (first_octet, term_count) = (first_octet.min(8 - OCTETS), term_count.min(PART_TERMS));
+        for tile in 0..Self::RECORD_VECTORS / TILE_VECTORS {
+            let mut tiles = [[V::zeroed(); TILE_VECTORS]; OCTETS];
+            for octet in 0..OCTETS {
+                tiles[octet]
+                    .copy_from_slice(&sums[octet * Self::RECORD_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]);
+            }
+            for (matrices, slices) in self.matrices[..term_count].iter().zip(slices.chunks_exact(Self::RECORD_VECTORS))
+            {
+                let slices = &slices[tile * TILE_VECTORS..][..TILE_VECTORS];
+                for octet in 0..OCTETS {
+                    let matrix = V::Matrices::load_matrix(matrices, first_octet + octet);
+                    for index in 0..TILE_VECTORS {
+                        tiles[octet][index] = tiles[octet][index].xor(V::Matrices::apply_matrix(matrix, slices[index]));
                     }
                 }
-                let tails = V::restore_blocks(self.take_vectors(slot, Self::TAIL_COLUMN, octet, V::PACKED_VECTORS));
-                for ((answer, row), tail) in answers.iter_mut().zip(&mut rows).zip(tails) {
-                    row[TAIL_OFFSET..].copy_from_slice(&tail.to_le_bytes());
-                    answer.extend_from_slice(row);
+            }
+            for octet in 0..OCTETS {
+                sums[octet * Self::RECORD_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]
+                    .copy_from_slice(&tiles[octet]);
+            }
+        }
+    }
+
+    /// Appends the slots of each key to its answer.
+    #[inline(always)]
+    pub(super) fn append_to(&self, answers: &mut [Vec<u8>]) {
+        let mut records = [[[0; size_of::<Column>()]; COLUMNS]; 8];
+        for (octet, answers) in answers.chunks_mut(8).enumerate() {
+            for sums in self.vectors.chunks_exact(self.octet_count * Self::RECORD_VECTORS) {
+                for column in 0..COLUMNS {
+                    let sums = &sums[octet * Self::RECORD_VECTORS + column * Self::COLUMN_VECTORS..];
+                    for (record, restored) in records.iter_mut().zip(V::Matrices::restore_column(sums)) {
+                        record[column] = restored;
+                    }
+                }
+                for (answer, record) in answers.iter_mut().zip(&records) {
+                    answer.extend_from_slice(record.as_flattened());
                 }
             }
         }
-        answers
-    }
-
-    /// Returns and clears the `vector_count` vectors of one octet.
-    #[inline(always)]
-    fn take_vectors(&mut self, slot: usize, column: usize, octet: usize, vector_count: usize) -> [V; 8] {
-        let mut vectors = [V::zeroed(); 8];
-        let sums = &mut self.get_column(slot, column, vector_count)[octet * vector_count..][..vector_count];
-        vectors[..vector_count].swap_with_slice(sums);
-        vectors
-    }
-
-    /// Returns `vector_count` vectors for each octet.
-    #[inline(always)]
-    fn get_column(&mut self, slot: usize, column: usize, vector_count: usize) -> &mut [V] {
-        let octet_count = self.count_octets();
-        &mut self.vectors[(slot * Self::OCTET_VECTORS + 8 * column) * octet_count..][..vector_count * octet_count]
-    }
-}
-
-/// Returns the transposed column `column` of `rows`.
-#[inline(always)]
-fn load_column<V: Vector, const IS_TAIL: bool>(rows: &[&RowBytes; GROUP_ROWS], column: usize) -> [V; 8] {
-    if IS_TAIL {
-        let mut tails: [Block; GROUP_ROWS] = [0; GROUP_ROWS];
-        for index in 0..GROUP_ROWS {
-            tails[index] = bytemuck::pod_read_unaligned(&rows[index][TAIL_OFFSET..]);
-        }
-        V::slice_blocks(tails)
-    } else {
-        let mut vectors = [V::zeroed(); GROUP_ROWS];
-        for index in 0..GROUP_ROWS {
-            vectors[index] = V::load(&rows[index][column * size_of::<V>()..]);
-        }
-        V::slice_vectors(vectors)
     }
 }

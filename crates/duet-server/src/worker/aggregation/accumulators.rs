@@ -116,6 +116,7 @@ impl Accumulators {
     }
 
     /// See [`Throughput::get_fetch_pause`].
+    #[allow(dead_code)]
     pub(crate) fn get_fetch_pause(&self) -> Duration {
         self.throughput.lock().get_fetch_pause()
     }

@@ -59,12 +59,7 @@ impl Aggregator {
             self.check_peer_access()?;
         }
         let version = round.get_input_version();
-        let load_base = async {
-            match self.models.get_exact(version) {
-                Ok(model) => Ok(model.copy_rows(self.identity.deployment.get_parameters().get_shard_rows(index))),
-                Err(_) => self.storage.load_blob(BlobId::Shard { version, index, hash: base_hash }, &[]).await,
-            }
-        };
+        let load_base = self.storage.load_blob(BlobId::Shard { version, index, hash: base_hash }, &[]);
         let (base, own_total, peer_total) =
             tokio::try_join!(load_base, self.get_own_total(round, index), self.request_peer_total(round, index))?;
         let (leader_total, helper_total) = match self.identity.party {

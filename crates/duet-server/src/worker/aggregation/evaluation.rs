@@ -74,7 +74,7 @@ impl Aggregator {
     fn run_pass(&self, sum: &mut Sum, batches: Vec<LoadedBatch>) -> Result<()> {
         let table = match &mut sum.table {
             Some(table) => table,
-            None => sum.table.insert(self.models.take_table()?),
+            None => sum.table.insert(self.tables.take(self.evaluator.catalog().row_count() as usize)?),
         };
         batches.iter().for_each(|batch| sum.multiset_hash += batch.multiset_hash);
         let keys: Vec<UpdateKey> = batches.into_iter().flat_map(|batch| batch.keys).collect();

@@ -20,7 +20,6 @@ use self::reduce::Totals;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::Compute;
 use crate::worker::events::EventQueue;
-use crate::worker::fetch::model::Models;
 use crate::worker::keyring::Keyring;
 use crate::worker::network::Network;
 use crate::worker::storage::Storage;
@@ -41,7 +40,7 @@ pub(crate) struct Aggregator {
     metrics: Arc<WorkerMetrics>,
     network: Arc<Network>,
     storage: Arc<Storage>,
-    models: Arc<Models>,
+    tables: table::TablePool,
     pub(crate) accumulators: Arc<Accumulators>,
     totals: Totals,
     builds: Semaphore,
@@ -52,7 +51,6 @@ impl Aggregator {
         shared: &Shared,
         network: Arc<Network>,
         storage: Arc<Storage>,
-        models: Arc<Models>,
         accumulators: Arc<Accumulators>,
     ) -> Self {
         Self {
@@ -65,7 +63,7 @@ impl Aggregator {
             metrics: shared.metrics.clone(),
             network,
             storage,
-            models,
+            tables: Default::default(),
             accumulators,
             totals: Totals::default(),
             builds: Semaphore::new(MAX_BUILDS),

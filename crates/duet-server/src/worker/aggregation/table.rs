@@ -49,6 +49,7 @@ impl TablePool {
         Ok(Table { memory: Some(memory), size_bytes, pool: self.clone() })
     }
 
+    #[cfg(test)]
     pub(crate) fn has_spare(&self) -> bool {
         !self.0.lock().spare_memory.is_empty()
     }

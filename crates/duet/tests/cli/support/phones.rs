@@ -11,8 +11,10 @@ use duet_dpf::LANE_COUNT;
 
 use super::TEST_TIMEOUT;
 
-/// Every upload adds 1 to each lane of this row. Its last lane is 0 in version 0.
+/// Every upload adds 1 to each lane of this row.
 const COUNTER_ROW: u32 = 7;
+/// This lane is served exactly, and is 0 in version 0.
+const COUNTER_LANE: usize = 66;
 
 /// Creates phones for one deployment.
 pub struct Phones {
@@ -52,7 +54,7 @@ impl Phones {
     pub async fn count_updates(&self, min_version: Version) -> usize {
         let mut phone = self.open_phone(MemoryStorage::default());
         phone.raise_min_version(min_version).await.unwrap();
-        phone.fetch_rows(&[COUNTER_ROW]).await.unwrap().rows[0].unwrap()[LANE_COUNT - 1] as usize
+        phone.fetch_rows(&[COUNTER_ROW]).await.unwrap().rows[0].unwrap()[COUNTER_LANE] as usize
     }
 
     /// Opens the phone whose state is in `storage`, and gives it a token.

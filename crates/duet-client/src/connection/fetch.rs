@@ -1,0 +1,43 @@
+//! One attempt of a fetch.
+
+use duet_dpf::FetchDecoder;
+use duet_protocol::{FetchResponse, MaskSecret, Request, Version};
+
+use super::{Connection, Worker};
+use crate::{Error, Row};
+
+/// A fetch request, with the secrets that open its response.
+pub struct SealedFetch {
+    /// What is sent.
+    pub request: Request,
+    /// Removes the helper's mask.
+    pub mask_secret: MaskSecret,
+    /// Verifies the answer and extracts the rows.
+    pub decoder: FetchDecoder,
+}
+
+/// The result of one fetch. It depends on the row indices, so it has no `Debug` output.
+#[derive(Clone)]
+pub struct FetchedRows {
+    /// The version that all rows come from.
+    pub version: Version,
+    /// The rows in the order requested. A row is `None` if it had no slot in the key, about once in 2^39 fetches.
+    ///
+    /// Lanes 0 to 63 are within 1% of the largest of them, lanes 64 to 66 are exact, and lane 67 is zero.
+    pub rows: Vec<Option<Row>>,
+}
+
+impl Connection {
+    /// Sends a fetch once, and returns its verified rows. After [`Error::InvalidResponse`], `fetch` must not be reused.
+    pub async fn send_fetch(&self, worker: &Worker, token: &str, fetch: &SealedFetch) -> Result<FetchedRows, Error> {
+        let SealedFetch { request, mask_secret, decoder } = fetch;
+        let verify = |body: &[u8]| {
+            let response: FetchResponse = duet_protocol::decode(body)?;
+            let rows = response.open(self.get_deployment(), mask_secret, decoder, request.get_header().version)?;
+            let version = response.version.record.version;
+            self.record_version(version);
+            Ok((FetchedRows { version, rows: rows.iter().map(|row| row.map(|row| row.decode())).collect() }, None))
+        };
+        self.make_attempt(worker, token, request, verify).await
+    }
+}

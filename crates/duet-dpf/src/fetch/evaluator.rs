@@ -1,0 +1,89 @@
+//! The operators' entry point to the fetch kernel.
+
+use std::fmt;
+use std::ops::Range;
+
+use crate::kernels::{AnswerFetches, FetchScratch, ScanPlan};
+use crate::pool::Pool;
+use crate::serving::SECTION_ROWS;
+use crate::{Backend, Catalog, Error, FETCH_BATCH_SIZE, FetchKey, ServingTable};
+
+/// A row range passed to a [`FetchEvaluator`] starts at a multiple of this, and ends at one or with the catalog.
+pub const FETCH_RANGE_ROWS: u32 = SECTION_ROWS as u32;
+
+/// Answers fetches for one catalog. Build it once and share it between threads.
+///
+/// It runs on the calling thread, and expects keys that were decoded for the same catalog. No branch and no memory
+/// address depends on a seed or a control bit.
+pub struct FetchEvaluator {
+    catalog: Catalog,
+    backend: Backend,
+    plan: ScanPlan,
+    scratch: Pool<FetchScratch>,
+}
+
+impl FetchEvaluator {
+    /// Precomputes the order in which rows are scanned, which takes 11 bytes a row.
+    ///
+    /// # Panics
+    /// If this processor does not support `backend`.
+    pub fn new(catalog: Catalog, backend: Backend) -> Self {
+        backend.assert_supported();
+        Self { plan: ScanPlan::new(&catalog), catalog, backend, scratch: Pool::default() }
+    }
+
+    /// Returns the catalog.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Returns this operator's answer to each key. Fastest with [`FETCH_BATCH_SIZE`] keys.
+    ///
+    /// The scan verifies the table's checksums, and fails with [`Error::DamagedTable`] if one does not match.
+    pub fn answer_fetches(&self, keys: &[FetchKey], table: &ServingTable) -> Result<Vec<Vec<u8>>, Error> {
+        self.answer_range(keys, table, 0..self.catalog.row_count())
+    }
+
+    /// Returns each key's partial answer over `rows`. The XOR of those over all rows is the operator's answer.
+    ///
+    /// # Panics
+    /// If `table` has another row count, or `rows` is not aligned to [`FETCH_RANGE_ROWS`].
+    pub fn answer_range(
+        &self,
+        keys: &[FetchKey],
+        table: &ServingTable,
+        rows: Range<u32>,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        let row_count = self.catalog.row_count();
+        assert_eq!(table.row_count(), row_count, "table has another row_count");
+        let is_boundary = |row: u32| row == row_count || row < row_count && row.is_multiple_of(FETCH_RANGE_ROWS);
+        assert!(
+            rows.start.is_multiple_of(FETCH_RANGE_ROWS) && is_boundary(rows.end),
+            "rows={rows:?} are not whole ranges of a catalog with row_count={row_count}"
+        );
+        self.scratch.lend_value(|scratch| {
+            let mut answers = Vec::with_capacity(keys.len());
+            for keys in keys.chunks(FETCH_BATCH_SIZE) {
+                let rows = rows.start as usize..rows.end as usize;
+                answers.extend(self.backend.run_kernel(AnswerFetches {
+                    plan: &self.plan,
+                    keys,
+                    table,
+                    rows,
+                    scratch,
+                })?);
+            }
+            Ok(answers)
+        })
+    }
+}
+
+impl fmt::Debug for FetchEvaluator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("FetchEvaluator")
+            .field("catalog", &self.catalog)
+            .field("backend", &self.backend)
+            .finish()
+    }
+}

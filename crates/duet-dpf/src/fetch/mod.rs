@@ -1,0 +1,127 @@
+//! Fetch keys: one leaf for 32 rows, expanded to XOR shares of one selection bit for each table and each row or quad.
+
+mod decoder;
+mod evaluator;
+mod packing;
+
+use std::fmt;
+
+use rand::{CryptoRng, RngExt};
+
+pub(crate) use self::decoder::Answer;
+pub use self::decoder::FetchDecoder;
+pub use self::evaluator::{FETCH_RANGE_ROWS, FetchEvaluator};
+pub(crate) use self::packing::count_packed_bytes;
+use self::packing::{pack_tree, unpack_tree};
+use crate::blocks::AlignedBlocks;
+use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context};
+use crate::serving::{QUAD_ROWS, ROWS_PER_LEAF};
+use crate::shares::{decode_header, decode_root, encode_header};
+use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
+use crate::tree::{Tree, TreePlan, assign_levels, check_rows, generate_tree};
+use crate::{Catalog, Error, KeyShares, Party};
+
+/// The first byte of the public share.
+const FORMAT_VERSION: u8 = 2;
+/// A leaf expands to a block with the bits of its rows, and a block that starts with those of its quads.
+pub(crate) const SELECTION_BLOCKS: usize = 2;
+/// The bytes of those blocks that are used.
+pub(crate) const SELECTION_BYTES: usize = (ROWS_PER_LEAF + ROWS_PER_LEAF / QUAD_ROWS) * TABLE_COUNT / 8;
+const _: () = assert!(ROWS_PER_LEAF * TABLE_COUNT / 8 == BLOCK_BYTES);
+
+/// Generates the key that fetches `rows`, which may repeat, and the decoder of its answer.
+pub fn generate_fetch(
+    catalog: &Catalog,
+    rows: &[u32],
+    rng: &mut impl CryptoRng,
+) -> Result<(KeyShares, FetchDecoder), Error> {
+    build_fetch(catalog, rows, rng)
+}
+
+/// Not generic, so that it is compiled once and with this crate's optimization level.
+fn build_fetch(catalog: &Catalog, rows: &[u32], rng: &mut dyn CryptoRng) -> Result<(KeyShares, FetchDecoder), Error> {
+    check_rows(catalog, rows)?;
+    let shape = catalog.fetch_shape();
+    let level_rows = (0..shape.level_count()).map(|level| ROWS_PER_LEAF * shape.count_leaves_per_node(level));
+    let node_rows: Vec<usize> = [1, QUAD_ROWS].into_iter().chain(level_rows).collect();
+    let hash_nodes = |_, nodes: &[u32]| catalog.slot_hash().hash_indices(nodes.iter().copied());
+    let mut levels = assign_levels(catalog.row_count(), &node_rows, rows, &hash_nodes, rng);
+    let (active_rows, quads) = (levels.remove(0), &levels.remove(0));
+    let plan = TreePlan { rows: active_rows, levels };
+    let (active_rows, leaves) = (&plan.rows, plan.levels.last().expect("a tree has a top level"));
+
+    let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
+    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.fetch_public_bytes());
+    let mut tree = Vec::with_capacity(shape.encoded_bytes());
+    let states = generate_tree(shape, &plan, &nonce, &roots, rng, &mut tree);
+    pack_tree(shape, &tree, &mut public_share);
+
+    let expansions = Cipher::derive(context::LEAF_KEY, &nonce).expand_states(states.as_flattened(), SELECTION_BLOCKS);
+    let mut words = [[0; SELECTION_BYTES]; SLOT_COUNT];
+    rng.fill_bytes(words.as_flattened_mut());
+    let selections = list_selections(active_rows, ROWS_PER_LEAF).zip(list_selections(quads, ROWS_PER_LEAF / QUAD_ROWS));
+    for ((leaf, (row_bits, quad_bits)), [leader_rows, leader_quads, helper_rows, helper_quads]) in
+        leaves.iter().zip(selections).zip(expansions.as_chunks().0)
+    {
+        let blocks = [leader_rows ^ helper_rows ^ row_bits, leader_quads ^ helper_quads ^ quad_bits];
+        words[leaf.slot()].copy_from_slice(&bytemuck::bytes_of(&blocks)[..SELECTION_BYTES]);
+    }
+    public_share.extend_from_slice(words.as_flattened());
+
+    let decoder = FetchDecoder::new(rows, active_rows, quads, leaves, &states);
+    let [leader_share, helper_share] = roots.map(Vec::from);
+    Ok((KeyShares { public_share, leader_share, helper_share }, decoder))
+}
+
+/// Returns the selection bits of each active leaf, for the sorted `placements` of its rows or of its quads.
+fn list_selections(placements: &[Placement], count_per_leaf: usize) -> impl Iterator<Item = Block> {
+    let get_bit =
+        move |placement: &Placement| 1 << (placement.index as usize % count_per_leaf * TABLE_COUNT + placement.table);
+    placements
+        .chunk_by(move |a, b| a.index as usize / count_per_leaf == b.index as usize / count_per_leaf)
+        .map(move |placements| placements.iter().map(get_bit).sum::<Block>())
+}
+
+/// XORs `term` into `sum`, which is how answers, partial answers and masks combine.
+pub fn add_answer(sum: &mut [u8], term: &[u8]) {
+    sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
+}
+
+/// One operator's decoded fetch key.
+pub struct FetchKey {
+    pub(crate) tree: Tree,
+    /// For each slot, the corrections of a leaf's [`SELECTION_BLOCKS`].
+    pub(crate) selection_words: AlignedBlocks,
+}
+
+impl FetchKey {
+    /// Decodes the shares that `party` received. Only their version and their sizes can be invalid.
+    pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
+        let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.fetch_public_bytes())?;
+        let (root, _) = decode_root(secret_share, catalog.fetch_secret_bytes())?;
+        let shape = catalog.fetch_shape();
+        let (packed_tree, word_bytes) = body.split_at(count_packed_bytes(shape));
+        let (tree, _) = Tree::decode(shape, party, nonce, root, &unpack_tree(shape, packed_tree))?;
+        let mut selection_words = AlignedBlocks::new_zeroed(SLOT_COUNT * SELECTION_BLOCKS);
+        for (word, bytes) in
+            selection_words.chunks_exact_mut(SELECTION_BLOCKS).zip(word_bytes.chunks_exact(SELECTION_BYTES))
+        {
+            bytemuck::cast_slice_mut(word)[..SELECTION_BYTES].copy_from_slice(bytes);
+        }
+        Ok(Self { tree, selection_words })
+    }
+
+    /// Returns the key's states and correction words. For fault injection.
+    pub fn get_word_bytes(&mut self) -> Vec<&mut [u8]> {
+        let Tree { top_states, levels, node_keys, leaf_keys } = &mut self.tree;
+        let level_words = levels.iter_mut().map(|words| &mut words.blocks[..]);
+        let other_words = [&mut top_states[..], node_keys, leaf_keys, &mut self.selection_words];
+        level_words.chain(other_words).map(bytemuck::cast_slice_mut).collect()
+    }
+}
+
+impl fmt::Debug for FetchKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("FetchKey").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,72 @@
+//! What a scan needs of the public slot hash, computed once.
+
+use crate::Catalog;
+use crate::kernels::MAX_GROUP_NODES;
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF};
+use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
+
+/// The records of a slot are padded to a multiple of this, which every back end's terms divide.
+const PADDED_RECORDS: usize = 8;
+/// The offset of a padding entry. Its selection bits are zero, and it reads the chunk's first record.
+pub(super) const PADDING_OFFSET: u16 = CHUNK_RECORDS as u16;
+
+pub(crate) struct ScanPlan {
+    /// The slots of each node index, and of enough further indices to complete a group of nodes.
+    pub(super) candidates: Vec<Candidates>,
+    pub(super) row_orders: Vec<ChunkOrder>,
+    pub(super) quad_orders: Vec<ChunkOrder>,
+}
+
+/// The records of a chunk, once for each table, sorted by slot.
+pub(super) struct ChunkOrder {
+    /// Offsets in the chunk, slot after slot.
+    pub(super) offsets: Vec<u16>,
+    /// The number of records of each slot, without its padding.
+    record_counts: [u16; SLOT_COUNT],
+}
+
+impl ScanPlan {
+    pub(crate) fn new(catalog: &Catalog) -> Self {
+        let hash_range = |start: usize, end: usize| catalog.slot_hash().hash_indices(start as u32..end as u32);
+        let sort_chunks = |record_count: usize| {
+            let sort_chunk = |start| ChunkOrder::new(&hash_range(start, record_count.min(start + CHUNK_RECORDS)));
+            (0..record_count).step_by(CHUNK_RECORDS).map(sort_chunk).collect()
+        };
+        let row_count = catalog.row_count() as usize;
+        Self {
+            candidates: hash_range(0, row_count.div_ceil(ROWS_PER_LEAF) + MAX_GROUP_NODES),
+            row_orders: sort_chunks(row_count),
+            quad_orders: sort_chunks(row_count.div_ceil(QUAD_ROWS)),
+        }
+    }
+}
+
+impl ChunkOrder {
+    /// Returns the start of each slot's entries in `offsets`, and its number of records.
+    #[inline(always)]
+    pub(super) fn list_slots(&self) -> impl Iterator<Item = (usize, usize)> {
+        let mut end = 0;
+        self.record_counts.iter().map(move |&record_count| {
+            let start = end;
+            end += usize::from(record_count).next_multiple_of(PADDED_RECORDS);
+            (start, record_count.into())
+        })
+    }
+
+    /// Sorts by counting.
+    fn new(candidates: &[Candidates]) -> Self {
+        let list_slots = |record: &Candidates| std::array::from_fn::<_, TABLE_COUNT, _>(|table| record.get_slot(table));
+        let mut order = Self { offsets: Vec::new(), record_counts: [0; SLOT_COUNT] };
+        candidates.iter().flat_map(list_slots).for_each(|slot| order.record_counts[slot] += 1);
+        let mut cursors: Vec<usize> = order.list_slots().map(|(start, _)| start).collect();
+        let entry_count = order.record_counts.iter().map(|&count| usize::from(count).next_multiple_of(PADDED_RECORDS));
+        order.offsets = vec![PADDING_OFFSET; entry_count.sum()];
+        for (offset, record) in (0..).zip(candidates) {
+            for slot in list_slots(record) {
+                order.offsets[cursors[slot]] = offset;
+                cursors[slot] += 1;
+            }
+        }
+        order
+    }
+}

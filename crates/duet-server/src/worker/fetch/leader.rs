@@ -1,0 +1,97 @@
+//! The leader's side of a fetch. It batches the requests, and pins one version for each batch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
+use duet_protocol::http::ErrorCode;
+use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, encode};
+use duet_transport::Side;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Fetcher;
+use crate::Failure;
+use crate::api::RelayFetches;
+use crate::worker::batching::{Job, respond_to_failures};
+
+/// One batch is scanned while others wait for the helper.
+const BATCH_SLOTS: usize = 3;
+/// A scan reads the whole table, at about 20 ns a row however few keys it serves. Waiting this long for each row and
+/// thread keeps that fixed cost under 2% of the worker's cores.
+const LINGER_PER_ROW: Duration = Duration::from_nanos(1000);
+/// Leaves more than half of a second for both operators' scans.
+const MAX_LINGER: Duration = Duration::from_millis(400);
+
+impl Fetcher {
+    /// Returns the encoded response to `request`.
+    pub(crate) async fn handle_fetch(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+        // Under overload, sessions are refused at their start, before any work is spent on them.
+        if let Some(refusal) = self.view.find_refusal().await.filter(|refusal| refusal.code == ErrorCode::Overloaded) {
+            return Err(refusal);
+        }
+        self.network.check_peer_links()?;
+        self.tables.wait_for_version(request.get_header().version).await?;
+        self.queue.process_request(request, token).await
+    }
+
+    pub(crate) async fn run_fetches(self: Arc<Self>) -> Result<()> {
+        let mut batches = self.batches.lock().await;
+        let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
+        let rows_per_thread = self.evaluator.catalog().row_count() / self.compute.thread_count as u32;
+        let linger = (LINGER_PER_ROW * rows_per_thread).min(MAX_LINGER);
+        loop {
+            let (jobs, slot) = batches.gather_batch(FETCH_BATCH_SIZE, || linger, &slots).await?;
+            tokio::spawn(self.clone().process_fetches(jobs, slot));
+        }
+    }
+
+    async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, _slot: OwnedSemaphorePermit) {
+        let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
+        let opened = self.keyring.open_requests(requests, Self::open_fetch).await;
+        let (jobs, opened) = respond_to_failures(jobs, opened);
+        if jobs.is_empty() {
+            return;
+        }
+        let keys = Arc::new(opened.into_iter().map(|(key, _)| key).collect());
+        let mut result = self.answer_with_helper(&jobs, &keys, false).await;
+        if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::UnknownVersion) {
+            // The helper has moved on to a newer version.
+            result = self.answer_with_helper(&jobs, &keys, true).await;
+        }
+        match result {
+            Ok(responses) => jobs.into_iter().zip(responses).for_each(|(job, response)| job.respond(response)),
+            Err(failure) => jobs.into_iter().for_each(|job| job.respond(Err(failure.clone()))),
+        }
+    }
+
+    async fn answer_with_helper(
+        self: &Arc<Self>,
+        jobs: &[Job],
+        keys: &Arc<Vec<FetchKey>>,
+        needs_latest: bool,
+    ) -> Result<Vec<Result<Vec<u8>, Failure>>, Failure> {
+        let status = self.view.get_status()?;
+        let mut min_version = jobs.iter().map(|job| job.request.get_header().version).max().unwrap_or_default();
+        if needs_latest && let Some(latest) = self.tables.get_announced_version() {
+            min_version = min_version.max(latest.record.version);
+        }
+        self.tables.wait_for_version(min_version).await?;
+        let table =
+            self.tables.choose_table(min_version.max(status.serving_version.unwrap_or_default()), min_version)?;
+        let version = table.locations.version.clone();
+        let request = RelayFetches {
+            version: version.record.version,
+            fetches: jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.clone())).collect(),
+        };
+        let helpers = self.network.list_neighbors(Side::Peer, |_| true);
+        let ((_, helper_answers), answers) = tokio::try_join!(
+            self.network.call_hedged(Side::Peer, &helpers, request),
+            self.scan_table(table, keys.clone())
+        )?;
+        let combine = |(answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {
+            Ok(encode(&FetchResponse::new((*version).clone(), answer, &helper_answer?)))
+        };
+        Ok(answers.into_iter().zip(helper_answers).map(combine).collect())
+    }
+}

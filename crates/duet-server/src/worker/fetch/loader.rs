@@ -1,0 +1,178 @@
+//! Loads each published version, and passes its shards on.
+//!
+//! Workers form groups of about the square root of their number. One member of each group reads a given serving shard
+//! from its holders and passes it to the others, so no worker serves or calls more than about two groups' worth of
+//! workers. A version without serving shards is derived from the exact shards, which each worker reads from their holders.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use duet_control::{ModelLocations, WorkerId};
+use duet_dpf::ServingTable;
+use duet_ledger::BlobId;
+use duet_protocol::{Payload, Version};
+use duet_transport::{Router, Side};
+use futures::{StreamExt, stream};
+use tokio::sync::{RwLock, Semaphore, watch};
+use tokio::time::{Instant, sleep};
+
+use super::ServingTables;
+use super::table::Table;
+use crate::api::ReadServingShard;
+use crate::monitor::WorkerMetrics;
+use crate::worker::compute::Compute;
+use crate::worker::events::EventQueue;
+use crate::worker::network::Network;
+use crate::worker::storage::{Storage, check_hash};
+use crate::worker::view::{View, wait_for_value};
+use crate::worker::{Identity, Shared, route};
+
+/// The number of shards in transit to one worker.
+const LOAD_CONCURRENCY: usize = 12;
+/// Up to this many workers form no groups, and each reads every shard from its holders.
+const MAX_UNGROUPED_WORKERS: usize = 12;
+/// After this long a shard is read from its holders instead of from the group.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Fills the [`ServingTables`], and keeps them intact.
+pub(crate) struct TableLoader {
+    pub(super) identity: Arc<Identity>,
+    pub(super) compute: Arc<Compute>,
+    pub(super) events: Arc<EventQueue>,
+    pub(super) metrics: Arc<WorkerMetrics>,
+    pub(super) tables: Arc<ServingTables>,
+    view: Arc<View>,
+    network: Arc<Network>,
+    storage: Arc<Storage>,
+    /// The table that is being loaded, or was loaded last.
+    loading: watch::Sender<Option<Arc<Table>>>,
+}
+
+/// The memory of a table, which successive versions reuse, because faulting in new pages takes up to 4 s for each GiB
+/// in a virtual machine.
+struct Buffer {
+    memory: Arc<RwLock<ServingTable>>,
+    /// Has one permit, which the table in `memory` holds.
+    lease: Arc<Semaphore>,
+}
+
+impl TableLoader {
+    pub(crate) fn new(
+        shared: &Shared,
+        network: Arc<Network>,
+        storage: Arc<Storage>,
+        tables: Arc<ServingTables>,
+    ) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
+            events: shared.events.clone(),
+            metrics: shared.metrics.clone(),
+            tables,
+            view: shared.view.clone(),
+            network,
+            storage,
+            loading: watch::Sender::default(),
+        }
+    }
+
+    pub(crate) fn create_router(self: &Arc<Self>) -> Router {
+        route(self, Self::handle_read_serving_shard)
+    }
+
+    /// Loads the newest published version into the buffer that the newest loaded one does not use.
+    pub(crate) async fn run_loader(self: Arc<Self>) -> Result<()> {
+        let (mut next_buffer, mut newest_buffer) = (self.allocate_buffer()?, self.allocate_buffer()?);
+        loop {
+            let locations = self.wait_for_announcement(self.tables.get_loaded_version()).await;
+            self.loading.send_replace(None);
+            self.tables.release_old_tables();
+            let lease = next_buffer.lease.clone().acquire_owned().await?;
+            let parameters = self.identity.deployment.get_parameters();
+            let table = Arc::new(Table::new(parameters, locations, next_buffer.memory.clone(), lease));
+            self.loading.send_replace(Some(table.clone()));
+            let (version, start_time) = (table.get_version(), Instant::now());
+            tokio::select! {
+                () = self.load_table(&table) => {
+                    tracing::info!(%version, elapsed_ms = start_time.elapsed().as_millis() as u64, "loaded a version");
+                    self.tables.add_table(table.clone());
+                    self.events.flush();
+                    std::mem::swap(&mut next_buffer, &mut newest_buffer);
+                }
+                // Two publications later the shards may have been deleted.
+                _ = self.wait_for_announcement(Some(Version(version.0 + 1))) => {}
+            }
+        }
+    }
+
+    fn allocate_buffer(&self) -> Result<Buffer> {
+        let catalog = self.identity.deployment.get_catalog();
+        let memory = ServingTable::allocate(catalog)
+            .with_context(|| format!("cannot allocate a serving table of {} rows", catalog.row_count()))?;
+        Ok(Buffer { memory: Arc::new(RwLock::new(memory)), lease: Arc::new(Semaphore::new(1)) })
+    }
+
+    /// Returns the latest published version once it is newer than `known_version`.
+    async fn wait_for_announcement(&self, known_version: Option<Version>) -> Arc<ModelLocations> {
+        let is_newer = |locations: &Arc<ModelLocations>| Some(locations.version.record.version) > known_version;
+        wait_for_value(&self.tables.announced, |locations| locations.clone().filter(is_newer)).await
+    }
+
+    async fn handle_read_serving_shard(self: Arc<Self>, request: ReadServingShard) -> Result<Payload> {
+        let ReadServingShard { version, shard_index } = request;
+        let select = |table: &Option<Arc<Table>>| table.clone().filter(|table| table.get_version() >= version);
+        let table = wait_for_value(&self.loading, select).await;
+        ensure!(table.get_version() == version, "this worker has moved on from version {version}");
+        self.load_shard(&table, shard_index, None).await?;
+        Ok(table.read_shard(table.get_shard(shard_index)?).await)
+    }
+
+    async fn load_table(&self, table: &Arc<Table>) {
+        let relays = self.list_group_members();
+        let load_with_retry = async |index: u32| {
+            let mut relay =
+                relays.get(index as usize % relays.len().max(1)).copied().filter(|relay| *relay != self.identity.id);
+            while let Err(error) = self.load_shard(table, index, relay).await {
+                tracing::warn!(index, error = format!("{error:#}"), "cannot load a shard");
+                if relay.take().is_none() {
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        };
+        // Each worker starts at another shard, so that they do not all call the same relay at once.
+        let shard_count = table.shards.len() as u32;
+        let first_index = (self.identity.id.0 % u64::from(shard_count)) as u32;
+        let loads: Vec<_> = (first_index..shard_count).chain(0..first_index).map(load_with_retry).collect();
+        stream::iter(loads).buffer_unordered(LOAD_CONCURRENCY).count().await;
+    }
+
+    /// Returns the active members of this worker's group.
+    fn list_group_members(&self) -> Vec<WorkerId> {
+        let members = &self.view.get_directory(Side::Own).members;
+        if members.len() <= MAX_UNGROUPED_WORKERS {
+            return Vec::new();
+        }
+        let mut groups = members.chunks((members.len() - 1).isqrt() + 1);
+        let group = groups.find(|group| group.iter().any(|member| member.id == self.identity.id)).unwrap_or_default();
+        group.iter().filter(|member| member.weight > 0).map(|member| member.id).collect()
+    }
+
+    async fn load_shard(&self, table: &Arc<Table>, index: u32, relay: Option<WorkerId>) -> Result<()> {
+        let load = async || table.write_shard(&self.compute, index, self.read_source(table, index, relay).await?).await;
+        table.get_shard(index)?.annotations.get_or_try_init(load).await.map(drop)
+    }
+
+    /// Returns the verified source of a shard, from this worker's disk, from `relay` or else from its holders.
+    pub(super) async fn read_source(&self, table: &Table, index: u32, relay: Option<WorkerId>) -> Result<Payload> {
+        let id = table.get_shard(index)?.source;
+        match relay.filter(|_| matches!(id, BlobId::ServingShard { .. }) && !self.storage.store.contains(&id)) {
+            Some(relay) => {
+                let request = ReadServingShard { version: table.get_version(), shard_index: index };
+                check_hash(id, self.network.call_worker(Side::Own, relay, request, RELAY_TIMEOUT).await?)
+            }
+            None => self.storage.load_blob(id, &table.locations.holders[index as usize]).await,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! One version in a worker's memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use duet_control::ModelLocations;
+use duet_dpf::{ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable};
+use duet_ledger::BlobId;
+use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, RwLock};
+
+use crate::worker::compute::{Compute, Priority};
+
+/// The serving table of one version, complete or not.
+pub(super) struct Table {
+    pub(super) locations: Arc<ModelLocations>,
+    /// Locked for writing only while a shard is stored.
+    pub(super) memory: Arc<RwLock<ServingTable>>,
+    pub(super) shards: Vec<Shard>,
+    record_hash: Digest,
+    /// Keeps another version from reusing `memory`.
+    _lease: OwnedSemaphorePermit,
+}
+
+pub(super) struct Shard {
+    /// The serving shard or, if the version has none, the exact shard from which it is derived.
+    pub(super) source: BlobId,
+    rows: Range<u32>,
+    /// The hash of the serving rows that were stored last.
+    hash: Mutex<Digest>,
+    /// Set once the shard is in memory.
+    pub(super) annotations: OnceCell<Vec<[u8; 3]>>,
+}
+
+impl Table {
+    /// Returns a table without shards, in `memory`.
+    pub(super) fn new(
+        parameters: &Parameters,
+        locations: Arc<ModelLocations>,
+        memory: Arc<RwLock<ServingTable>>,
+        lease: OwnedSemaphorePermit,
+    ) -> Self {
+        let (record, manifest) = (&locations.version.record, &locations.manifest);
+        let sources: Vec<BlobId> = if manifest.serving_shards.is_empty() {
+            BlobId::list_shards(record.version, &manifest.shards).collect()
+        } else {
+            BlobId::list_serving_shards(record.version, &manifest.serving_shards).collect()
+        };
+        let create_shard = |(index, source)| Shard {
+            source,
+            rows: parameters.get_shard_rows(index),
+            hash: Mutex::default(),
+            annotations: OnceCell::new(),
+        };
+        let shards = (0..).zip(sources).map(create_shard).collect();
+        Self { record_hash: record.compute_hash(), locations, memory, shards, _lease: lease }
+    }
+
+    pub(super) fn get_version(&self) -> Version {
+        self.locations.version.record.version
+    }
+
+    pub(super) fn get_shard(&self, index: u32) -> Result<&Shard> {
+        self.shards.get(index as usize).with_context(|| format!("there is no shard {index}"))
+    }
+
+    /// Stores and hashes the rows of a shard, given the verified `bytes` of its source. Returns their annotations.
+    pub(super) async fn write_shard(
+        self: &Arc<Self>,
+        compute: &Compute,
+        index: u32,
+        bytes: Payload,
+    ) -> Result<Vec<[u8; 3]>> {
+        let mut memory = self.memory.clone().write_owned().await;
+        let write = move |table: &Self| {
+            let shard = table.get_shard(index)?;
+            let (serving_bytes, hash) = shard.convert_source(bytes)?;
+            let rows: &[ServingRow] = bytemuck::cast_slice(&serving_bytes);
+            memory.write_rows(&table.record_hash.0, shard.rows.start, rows);
+            *shard.hash.lock() = hash;
+            Ok(rows.iter().map(ServingRow::get_annotations).collect())
+        };
+        compute.run_with(self, Priority::Check, write).await
+    }
+
+    /// Returns the serving rows of a loaded shard as they are in memory. Their recipient verifies their hash.
+    pub(super) async fn read_shard(&self, shard: &Shard) -> Payload {
+        encode_rows(self.memory.read().await.read_rows(shard.rows.clone())).into()
+    }
+
+    /// Returns whether a loaded shard still has the rows that were loaded, and the right hashes.
+    pub(super) async fn verify_shard(self: &Arc<Self>, compute: &Compute, index: u32) -> bool {
+        let memory = self.memory.clone().read_owned().await;
+        let verify = move |table: &Self| {
+            let Shard { rows, hash, .. } = &table.shards[index as usize];
+            hash_bytes(&encode_rows(memory.read_rows(rows.clone()))) == *hash.lock()
+                && memory.verify_hashes(&table.record_hash.0, rows.clone())
+        };
+        compute.run_with(self, Priority::Check, verify).await
+    }
+}
+
+impl Shard {
+    /// Returns the serving rows that follow from the `bytes` of the source, and their hash.
+    fn convert_source(&self, bytes: Payload) -> Result<(Payload, Digest)> {
+        let is_exact = matches!(self.source, BlobId::Shard { .. });
+        let expected_bytes = self.rows.len() * if is_exact { ROW_BYTES } else { SERVING_ROW_BYTES };
+        ensure!(
+            bytes.len() == expected_bytes,
+            "{:?} has {} bytes, expected {expected_bytes}",
+            self.source,
+            bytes.len()
+        );
+        if !is_exact {
+            return Ok((bytes, self.source.get_hash()));
+        }
+        // No manifest has the hash of derived rows. The second derivation supplies one, so an error in either is found.
+        let derive_row = |row| ServingRow::new(&bytemuck::pod_read_unaligned(row), [0; 3]);
+        let derive_rows = || encode_rows(std::hint::black_box(&bytes).chunks_exact(ROW_BYTES).map(derive_row));
+        Ok((derive_rows().into(), hash_bytes(&derive_rows())))
+    }
+}
+
+fn encode_rows(rows: impl Iterator<Item = ServingRow>) -> Vec<u8> {
+    rows.map(bytemuck::cast::<_, [u8; SERVING_ROW_BYTES]>).collect::<Vec<_>>().into_flattened()
+}

@@ -1,0 +1,123 @@
+//! Which versions are published, and which of them this worker has in memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_control::ModelLocations;
+use duet_protocol::http::ErrorCode;
+use duet_protocol::{SignedVersion, Version};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use super::table::Table;
+use crate::Failure;
+use crate::worker::view::wait_for_value;
+
+/// A fetch waits this long for a version that is still being loaded.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The serving tables of this worker, which the [`TableLoader`](super::TableLoader) fills.
+#[derive(Default)]
+pub(crate) struct ServingTables {
+    /// The latest published version.
+    pub(super) announced: watch::Sender<Option<Arc<ModelLocations>>>,
+    /// The complete tables, oldest first.
+    pub(super) loaded: watch::Sender<Vec<Arc<Table>>>,
+    pub(super) repair_signal: Notify,
+    newest: watch::Sender<Option<Arc<LoadedVersion>>>,
+}
+
+/// What other components need of a completely loaded table. Holding it does not keep the table in memory.
+pub(crate) struct LoadedVersion {
+    version: Version,
+    annotations: Vec<[u8; 3]>,
+}
+
+impl LoadedVersion {
+    pub(crate) fn get_version(&self) -> Version {
+        self.version
+    }
+
+    /// Returns the annotations of each row, in order.
+    #[allow(dead_code)]
+    pub(crate) fn list_annotations(&self) -> Vec<[u8; 3]> {
+        self.annotations.clone()
+    }
+}
+
+impl ServingTables {
+    /// Records a published version, unless a later one is known.
+    pub(crate) fn announce_version(&self, locations: Arc<ModelLocations>) {
+        self.announced.send_if_modified(|announced| {
+            let get_version = |locations: &Arc<ModelLocations>| locations.version.record.version;
+            let is_newer = announced.as_ref().map(get_version) < Some(get_version(&locations));
+            if is_newer {
+                *announced = Some(locations);
+            }
+            is_newer
+        });
+    }
+
+    pub(crate) fn get_announced_version(&self) -> Option<SignedVersion> {
+        self.announced.borrow().as_ref().map(|locations| (*locations.version).clone())
+    }
+
+    pub(crate) fn get_loaded_version(&self) -> Option<Version> {
+        self.newest.borrow().as_ref().map(|newest| newest.get_version())
+    }
+
+    /// Returns a channel with the newest completely loaded version.
+    #[allow(dead_code)]
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<LoadedVersion>>> {
+        self.newest.subscribe()
+    }
+
+    /// Waits a little until `min_version` or a later one is loaded.
+    pub(super) async fn wait_for_version(&self, min_version: Version) -> Result<(), Failure> {
+        let is_loaded = |tables: &Vec<Arc<Table>>| (tables.last()?.get_version() >= min_version).then_some(());
+        timeout(VERSION_TIMEOUT, wait_for_value(&self.loaded, is_loaded))
+            .await
+            .map_err(|_| create_version_failure(min_version))
+    }
+
+    /// Returns the oldest version from `preferred` on or, failing that, the newest from `min_version` on.
+    pub(super) fn choose_table(&self, preferred: Version, min_version: Version) -> Result<Arc<Table>, Failure> {
+        let tables = self.loaded.borrow();
+        let table = tables.iter().find(|table| table.get_version() >= preferred).or(tables.last());
+        table
+            .filter(|table| table.get_version() >= min_version)
+            .cloned()
+            .ok_or_else(|| create_version_failure(min_version))
+    }
+
+    pub(super) fn get_table(&self, version: Version) -> Result<Arc<Table>, Failure> {
+        let table = self.loaded.borrow().iter().find(|table| table.get_version() == version).cloned();
+        table.ok_or_else(|| create_version_failure(version))
+    }
+
+    /// Starts to answer from `table`, which is complete and newer than the others.
+    pub(super) fn add_table(&self, table: Arc<Table>) {
+        let shards = table.shards.iter().filter_map(|shard| shard.annotations.get());
+        let annotations = shards.map(Vec::as_slice).collect::<Vec<_>>().concat();
+        let newest = LoadedVersion { version: table.get_version(), annotations };
+        self.loaded.send_modify(|loaded| loaded.push(table));
+        self.newest.send_replace(Some(Arc::new(newest)));
+    }
+
+    /// Drops all tables but the newest.
+    pub(super) fn release_old_tables(&self) {
+        self.loaded.send_modify(|loaded| drop(loaded.drain(..loaded.len().saturating_sub(1))));
+    }
+
+    /// Has the tables verified and repaired at once, because a scan has found one damaged.
+    pub(super) fn request_repair(&self) {
+        self.repair_signal.notify_one();
+    }
+}
+
+fn create_version_failure(version: Version) -> Failure {
+    Failure::new(
+        ErrorCode::UnknownVersion,
+        format!("version {version} is not published, or a worker does not have it in memory"),
+    )
+}
