@@ -18,6 +18,6 @@ pub use config::{
 };
 pub use difference::find_difference;
 pub use operator::{DEFAULT_CREDENTIAL_DAYS, Operator};
-pub use party::{PARTIES, get_party_name};
+pub use party::{PARTIES, PartyName, get_party_name};
 pub use policy::PolicySettings;
 pub use token_issuer::TokenIssuer;

@@ -14,9 +14,12 @@ pub fn get_party_name(party: Party) -> &'static str {
     }
 }
 
+/// Serializes a [`Party`] as its name, for `#[serde(with = "PartyName")]`.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Party", rename_all = "lowercase")]
-pub(crate) enum PartyName {
+pub enum PartyName {
+    /// `leader`
     Leader,
+    /// `helper`
     Helper,
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use duet_config::{PARTIES, get_party_name};
+use duet_config::{PARTIES, PartyName, get_party_name};
 use duet_protocol::Party;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ const FIRST_SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const MAX_ALLOCATION_ATTEMPTS: usize = 100;
 
 /// The kind of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NodeRole {
     /// Runs `duet worker`.
     Worker,
@@ -50,9 +50,10 @@ impl fmt::Display for NodeRole {
 }
 
 /// Names a node, as in `leader.worker.1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeId {
     /// The node's operator.
+    #[serde(with = "PartyName")]
     pub party: Party,
     /// The node's kind.
     pub role: NodeRole,

@@ -31,6 +31,7 @@ pub use check::Violation;
 pub use distributed::{LoadOptions, check_records, run_load};
 pub use ledger_bench::{CoordinatorSample, LedgerBenchmark, LedgerSample, run_ledger_benchmark};
 pub use load::{LoadTarget, OneSidedSender, Shard};
+pub use network::run_proxy;
 pub use operators::Operators;
 pub use report::{Percentiles, Report, RoundReport, ServerUsage, SteadyState};
 pub use scenario::Scenario;

@@ -1,6 +1,7 @@
 //! Collects the history of a run, and tells the other tasks how far the run has come.
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
@@ -32,6 +33,8 @@ pub(crate) struct Recorder {
     pub published_version: watch::Sender<Version>,
     /// While this is set, the load adds a round whenever it is about to end.
     pub is_series_running: AtomicBool,
+    /// Describes the first limit of the system that kept a phone from connecting.
+    pub exhausted_limit: OnceLock<String>,
 }
 
 impl Recorder {
@@ -48,6 +51,7 @@ impl Recorder {
             open_round: watch::Sender::default(),
             published_version: watch::Sender::default(),
             is_series_running: AtomicBool::new(false),
+            exhausted_limit: OnceLock::new(),
         }
     }
 

@@ -33,8 +33,10 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// The files of a simulation.
 #[derive(Clone, Debug)]
 pub struct SimulationOptions {
-    /// The `duet` executable.
+    /// The `duet` executable of this build, which runs the proxies.
     pub program: PathBuf,
+    /// The executable that runs the nodes.
+    pub node_program: PathBuf,
     /// Receives `report.json`, the record, and the nodes' logs if the run fails.
     pub output_directory: PathBuf,
     /// The cluster gets a new directory in this one, which is kept. The default is a temporary directory.
@@ -72,7 +74,7 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
 fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, directory: &Path) -> LocalOptions {
     let parameters =
         Parameters { seed: scenario.seed, ..Parameters::new(scenario.catalog_rows, 1, scenario.phones_per_round) };
-    let defaults = LocalOptions::new(&options.program, directory, parameters);
+    let defaults = LocalOptions::new(&options.node_program, directory, parameters);
     LocalOptions {
         round_deadline: ROUND_DEADLINE,
         retained_models: RETAINED_VERSION_COUNT,
@@ -93,14 +95,17 @@ async fn run_cluster(
     directory: &Path,
 ) -> Result<Report> {
     let round_trip = Duration::from_secs_f64(scenario.cluster.operator_round_trip_ms / 1e3);
-    let (network, _proxies) = Network::start(cluster.list_nodes(), round_trip)?;
+    let network = Network::start(&options.program, cluster.list_nodes(), round_trip)?;
     let disks = Disks::attach(scenario, cluster, directory)?;
     cluster.start_all()?;
-    cluster.wait_until_ready().await?;
-    disks.ensure_interposed()?;
-    let controller = Arc::new(NodeController::new(cluster.clone(), network, disks, options.program.clone()));
+    let controller = Arc::new(NodeController::new(cluster.clone(), network, disks, options.node_program.clone()));
+    let run = async {
+        cluster.wait_until_ready().await?;
+        controller.ensure_interposed()?;
+        run_scenario(scenario, options, cluster, controller.clone(), directory).await
+    };
     let report = tokio::select! {
-        report = run_scenario(scenario, options, cluster, controller.clone(), directory) => report?,
+        report = run => report?,
         error = supervise_nodes(&controller) => return Err(error),
     };
     cluster.check_nodes()?;
@@ -187,7 +192,8 @@ async fn watch_progress(scenario: &Scenario, recorder: &Recorder) -> Error {
         if (acked_count, version) != progress {
             (progress, progressed_at) = ((acked_count, version), Instant::now());
         } else if progressed_at.elapsed() >= limit {
-            return anyhow!("no ack and no publication for {limit:?}, at {}", describe());
+            let cause = recorder.exhausted_limit.get().map(|limit| format!("; {limit}")).unwrap_or_default();
+            return anyhow!("no ack and no publication for {limit:?}, at {}{cause}", describe());
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::scenario::{Action, Fault};
 /// All methods block.
 pub(crate) struct NodeController {
     cluster: Arc<LocalCluster>,
-    network: Arc<Network>,
+    network: Network,
     disks: Disks,
     /// The `duet` executable.
     program: PathBuf,
@@ -30,17 +30,23 @@ pub(crate) struct NodeController {
 type ActionsInForce = HashMap<NodeId, Vec<Action>>;
 
 impl NodeController {
-    pub fn new(cluster: Arc<LocalCluster>, network: Arc<Network>, disks: Disks, program: PathBuf) -> Self {
+    pub fn new(cluster: Arc<LocalCluster>, network: Network, disks: Disks, program: PathBuf) -> Self {
         Self { cluster, network, disks, program, actions: Mutex::default() }
     }
 
     /// Fails if a node has ended by itself, or the simulator cannot serve a node. A node that stopped because its disk
     /// failed is started again once the disk works, as a service manager would.
     pub fn restart_nodes(&self) -> Result<()> {
+        self.network.check_proxies()?;
         self.disks.check_errors()?;
         let actions = &mut *self.actions.lock();
         let exits = self.cluster.find_exited_nodes()?;
         exits.into_iter().try_for_each(|(node, _)| self.update_node(node, actions.entry(node).or_default()))
+    }
+
+    /// Fails unless every node that a disk fault may hit runs on its simulated disk.
+    pub fn ensure_interposed(&self) -> Result<()> {
+        self.disks.ensure_interposed()
     }
 
     /// Saves the disk of `node` below `snapshot_directory`, as a crash at this moment would leave it.
@@ -55,8 +61,7 @@ impl NodeController {
     /// Returns when `fault` is fully in force on `nodes`.
     pub fn start_fault(&self, fault: &Fault, nodes: &FaultNodes, snapshot_directory: Option<&Path>) -> Result<()> {
         if fault.action == Action::Partition {
-            self.network.add_partition(nodes.to_partition(fault.direction));
-            return Ok(());
+            return self.network.add_partition(nodes.to_partition(fault.direction));
         }
         let actions = &mut *self.actions.lock();
         if !fault.action.is_killing() {
@@ -72,8 +77,7 @@ impl NodeController {
     /// Restarts, resumes, repairs or reconnects `nodes`.
     pub fn end_fault(&self, fault: &Fault, nodes: &FaultNodes) -> Result<()> {
         if fault.action == Action::Partition {
-            self.network.remove_partition(&nodes.to_partition(fault.direction));
-            return Ok(());
+            return self.network.remove_partition(&nodes.to_partition(fault.direction));
         }
         self.remove_action(&mut self.actions.lock(), &nodes.targets, fault.action)
     }

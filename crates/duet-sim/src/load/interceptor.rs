@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::plan::SessionPlan;
 use crate::history::{Attempt, AttemptResult, Traffic, UploadKind};
+use crate::network::describe_exhausted_limit;
 use crate::recorder::Recorder;
 
 /// A throttled body is sent in chunks that each take this long.
@@ -82,6 +83,12 @@ impl Interceptor for SessionInterceptor {
     }
 
     fn observe_attempt(&self, attempt: &duet_client::Attempt<'_>) {
+        if let Some(duet_client::Error::Unreachable { cause, .. }) = attempt.error
+            && let Some(limit) = describe_exhausted_limit(cause)
+            && self.recorder.exhausted_limit.set(format!("a phone could not connect, because {limit}")).is_ok()
+        {
+            eprintln!("warning: phones must wait to connect, because {limit}; lower arrival.concurrency");
+        }
         let mut state = self.state.lock();
         if attempt.result.is_ok() {
             state.traffic.sent_bytes += attempt.sent_bytes;

@@ -88,7 +88,7 @@ pub enum Action {
 }
 
 /// The traffic that a partition blocks, as seen from its nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
     /// All traffic.

@@ -20,6 +20,7 @@ mod remove;
 mod rotate;
 mod seal;
 mod simulate;
+mod simulate_proxy;
 mod status;
 mod token;
 mod train;
@@ -38,6 +39,7 @@ pub enum Command {
     Bench(bench::Arguments),
     BenchLedger(bench_ledger::Arguments),
     Simulate(simulate::Arguments),
+    SimulateProxy(simulate_proxy::Arguments),
     Load(load::Arguments),
     Check(check::Arguments),
 
@@ -73,6 +75,7 @@ impl Command {
             Self::Bench(arguments) => bench::run(arguments),
             Self::BenchLedger(arguments) => bench_ledger::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
+            Self::SimulateProxy(arguments) => simulate_proxy::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),
 

@@ -33,8 +33,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let scenario = Scenario::load(&arguments.scenario)?;
+    let program = std::env::current_exe()?;
     let options = SimulationOptions {
-        program: arguments.node_program.map_or_else(std::env::current_exe, Ok)?,
+        node_program: arguments.node_program.unwrap_or_else(|| program.clone()),
+        program,
         output_directory: arguments.output_dir,
         data_directory: arguments.data_dir,
         is_recorded: arguments.record,

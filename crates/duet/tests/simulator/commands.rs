@@ -82,3 +82,14 @@ fn the_ledger_benchmark_publishes_rounds_that_split_its_batches() {
     assert_eq!((get_number("uploads_per_second") * get_number("seconds")).round(), 300.0);
     assert!(describe_output(&run("--workers=1")).contains("worker_count=1 must be at least 2"));
 }
+
+#[test]
+fn a_proxy_that_exhausts_its_file_descriptors_is_named_as_the_cause() {
+    let directory = TempDir::new().unwrap();
+    let scenario = write_scenario(directory.path(), "[cluster]\noperator_round_trip_ms = 1");
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", r#"ulimit -n 100 && exec "$0" simulate "$1" --output-dir "$2""#, PROGRAM]);
+    let output = command.arg(scenario).arg(directory.path()).output().unwrap();
+    let text = describe_output(&output);
+    assert!(!output.status.success() && text.contains("a proxy") && text.contains("limit of 100 file"), "{text}");
+}
