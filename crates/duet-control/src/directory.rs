@@ -4,16 +4,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::hash_bytes;
 use serde::Serialize;
 
+use crate::Fault;
+
 /// A short name for a worker: the hash of its address. A worker's disk holds only self-verifying blobs, so nothing
 /// depends on which process or disk is behind the address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct WorkerId(pub u64);
 
 /// What a worker advertises.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct WorkerInfo {
     /// The `host:port` at which other nodes reach it.
     pub address: String,
+    /// Its `IP:port`, if `address` holds a name. Others use it while their resolvers return an outdated answer.
+    pub socket_address: Option<String>,
     /// The base URL at which phones reach it.
     pub url: String,
     /// Its failure domain, or an empty string.
@@ -32,6 +36,26 @@ impl WorkerInfo {
     }
 }
 
+/// Whether a worker gets work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(tag = "state", content = "reason", rename_all = "snake_case")]
+pub enum WorkerState {
+    /// It does.
+    #[default]
+    Active,
+    /// An administrator is taking it out of service. It still answers every call.
+    Draining,
+    /// It is out of service until it recovers from this fault, and is called only for blobs that no other worker has.
+    Cordoned(Fault),
+}
+
+impl WorkerState {
+    /// Returns the reason of a cordon.
+    pub fn get_fault(self) -> Option<Fault> {
+        if let Self::Cordoned(fault) = self { Some(fault) } else { None }
+    }
+}
+
 /// One live worker.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
@@ -39,8 +63,10 @@ pub struct Member {
     pub id: WorkerId,
     /// The worker's addresses.
     pub info: WorkerInfo,
-    /// The worker's relative speed, or 0 while it is drained or on standby.
+    /// The worker's relative speed.
     pub weight: u32,
+    /// Whether it gets work.
+    pub state: WorkerState,
     /// Whether its disk has room for more uploads.
     pub has_space: bool,
 }
@@ -48,6 +74,11 @@ pub struct Member {
 impl Member {
     /// The weight of a worker of median speed. Other weights are between a quarter of it and twice it.
     pub const MEDIAN_WEIGHT: u32 = 8;
+
+    /// Returns whether the worker takes new work.
+    pub fn is_active(&self) -> bool {
+        self.state == WorkerState::Active
+    }
 }
 
 /// The live workers of one operator, ordered by ID.
@@ -76,12 +107,12 @@ impl WorkerDirectory {
 
     /// Returns whether the member `id` has been told to take no new work.
     pub fn is_inactive(&self, id: WorkerId) -> bool {
-        self.get_member(id).is_some_and(|member| member.weight == 0)
+        self.get_member(id).is_some_and(|member| !member.is_active())
     }
 
     /// Returns the members that take new work.
     pub fn list_active(&self) -> Vec<&Member> {
-        self.members.iter().filter(|member| member.weight > 0).collect()
+        self.members.iter().filter(|member| member.is_active()).collect()
     }
 
     /// Returns the member that sums and builds the shard `shard_index` after `attempt` failures. Any member can, but
@@ -90,7 +121,7 @@ impl WorkerDirectory {
         let select_index = |count| (shard_index as usize + attempt as usize).checked_rem(count);
         // An inactive member's shards move, and the others keep their owners.
         let member = &self.members[select_index(self.members.len())?];
-        if member.weight > 0 {
+        if member.is_active() {
             return Some(member);
         }
         let active = self.list_active();

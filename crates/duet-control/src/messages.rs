@@ -12,7 +12,7 @@ use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
 
-use crate::{WorkerDirectory, WorkerId, WorkerInfo};
+use crate::{Fault, WorkerDirectory, WorkerId, WorkerInfo};
 
 /// A worker's whole state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,10 @@ pub struct Registration {
     pub session: Session,
     /// The worker's addresses.
     pub info: WorkerInfo,
+    /// Distinguishes the worker's process from others with the same address.
+    pub incarnation: u64,
+    /// Why an earlier primary has cordoned the worker, if it has.
+    pub cordon: Option<Fault>,
     /// The worker's current load.
     pub load: WorkerLoad,
     /// Everything on the worker's disk.
@@ -65,6 +69,12 @@ pub struct WorkerLoad {
     pub uploads_per_second: u32,
     /// The newest version in memory.
     pub loaded_version: Option<Version>,
+    /// The duration of the last disk operation, or the age of the oldest one in progress if that is longer.
+    pub disk_time_ms: u32,
+    /// The time for which the process was ready to run and did not, during its last 16 sleeps of 20 ms.
+    pub stall_ms: u32,
+    /// The connections that the worker has opened to other nodes.
+    pub connection_count: u32,
 }
 
 /// A change in a worker's state.
@@ -80,9 +90,10 @@ pub enum Event {
     EvaluationFailed(Round, u32),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
-    /// The worker has long been unable to connect to this worker of its operator, and has no proxy. If it names
-    /// itself, it has been unable to connect to any of its neighbors in the other operator.
-    Unreachable(WorkerId),
+    /// The worker has observed a fault in this worker of its operator, which may be itself.
+    Fault(WorkerId, Fault),
+    /// The worker is cordoned, and has accepted a connection from another and written and synced a file.
+    ProbePassed,
 }
 
 /// An instruction to a worker.
@@ -102,6 +113,8 @@ pub enum WorkerCommand {
     Evaluate(Assignment),
     /// Produces a blob.
     Run(Task),
+    /// Drops all accumulators and tasks, because the worker is no longer active and they have gone to others.
+    DiscardWork,
     /// Deletes a blob that will never be needed.
     Delete(BlobId),
     /// States what the round's accumulator must hold. If it does not, no total could ever match the list, so the worker

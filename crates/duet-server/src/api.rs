@@ -4,12 +4,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::{
-    Admission, Event, Progress, Registration, Session, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo,
-    WorkerLoad, WorkerStatus,
+    AddressInUse, Admission, Event, Progress, Registration, Session, WorkerCommand, WorkerDirectory, WorkerId,
+    WorkerInfo, WorkerLoad, WorkerStatus,
 };
 use duet_ledger::{
     Attestation, BlobId, Change, Checkpoint, CosignReply, Manifest, MultisetHash, Proposal, Receipt, RetainedModel,
@@ -24,9 +23,6 @@ use serde::Serialize;
 
 use crate::Failure;
 pub use crate::gateway::{Call, Replies, Reply};
-
-/// How long a [`PollCommands`] call is held.
-pub(crate) const POLL_DURATION: Duration = Duration::from_secs(5);
 
 const WORKER: (Side, Role) = (Side::Own, Role::Worker);
 const COORDINATOR: (Side, Role) = (Side::Own, Role::Coordinator);
@@ -74,7 +70,8 @@ define_methods! {
     Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
 
     /// Starts a worker's session. It is bulk because a worker can store hundreds of thousands of lists.
-    Primary Register { registration: Registration } -> (Admission, WorkerSecrets), callers: [WORKER], bulk: true;
+    Primary Register { registration: Registration } -> Result<(Admission, WorkerSecrets), AddressInUse>,
+        callers: [WORKER], bulk: true;
     /// Sends a worker's events, and shows that it is alive.
     Primary Report { session: Session, load: WorkerLoad, events: Vec<Event> } -> (), callers: [WORKER];
     /// Returns a worker's next commands as soon as some are due, or none after a few seconds.
@@ -120,10 +117,14 @@ define_methods! {
 
     /// Passes a call to the primary in this worker's next batch.
     Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
-    /// Shows that this worker is alive.
-    Worker Ping {} -> (), callers: [WORKER];
-    /// Returns whether `target` answers this worker. It is bulk so that it uses the connection that a proxy needs.
-    Worker CheckLink { target: WorkerId } -> bool, callers: [WORKER], bulk: true;
+    /// Shows which process answers at an address.
+    Worker Ping {} -> Pong, callers: [WORKER, COORDINATOR, PEER_WORKER];
+    /// Like [`Ping`], on the connection that blobs and sums use.
+    Worker BulkPing {} -> Pong, callers: [WORKER, PEER_WORKER], bulk: true;
+    /// Sends an encoded request to a worker of this operator or the other, for a caller whose own link to it is broken.
+    /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
+    Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
+        -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
     /// Helper: checks and durably stores a segment. `tokens` and `openings` have one element for each upload.
     Worker RelaySegment { segment: Payload, tokens: Vec<String>, openings: Vec<CheckOpening> }
         -> Result<RelayReply, Failure>, callers: [PEER_WORKER], bulk: true;
@@ -143,6 +144,15 @@ define_methods! {
     Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
     /// Looks for an upload in the list of a published round.
     Worker SearchList { round: Round, list_hash: Digest, upload_id: UploadId } -> Option<InclusionProof>, callers: [WORKER];
+}
+
+/// The answer to a [`Ping`].
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Pong {
+    /// The worker that answered.
+    pub worker: WorkerId,
+    /// See [`Registration::incarnation`].
+    pub incarnation: u64,
 }
 
 /// One operator's masked inputs to the multiplication of the sparsity check.

@@ -1,9 +1,10 @@
 //! A node's metrics and readiness. No label or value depends on the contents of a key.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use duet_control::WorkerStatus;
 use duet_protocol::http::ErrorCode;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -62,6 +63,9 @@ pub(crate) struct CoordinatorMetrics {
     pub(crate) open_round: Gauge,
     pub(crate) open_round_uploads: Gauge,
     pub(crate) live_workers: Gauge,
+    worker_faults: Family<Labels<3>, Gauge>,
+    /// The labels that `worker_faults` has.
+    fault_labels: Mutex<Vec<Labels<3>>>,
     pub(crate) backlog_uploads: Gauge,
     pub(crate) underreplicated_blobs: Gauge,
     pub(crate) is_peer_reachable: Gauge,
@@ -78,6 +82,12 @@ impl CoordinatorMetrics {
             open_round: monitor.register_gauge("open_round", "The round that takes uploads"),
             open_round_uploads: monitor.register_gauge("open_round_uploads", "The uploads in the open round"),
             live_workers: monitor.register_gauge("live_workers", "The workers that are registered with the primary"),
+            worker_faults: monitor.register_metric(
+                "worker_fault",
+                "1 for each worker that is cordoned, or would be if the operator could spare it",
+                Family::default(),
+            ),
+            fault_labels: Mutex::default(),
             backlog_uploads: monitor.register_gauge("backlog_uploads", "The acked uploads that are not yet evaluated"),
             underreplicated_blobs: monitor
                 .register_gauge("underreplicated_blobs", "The required blobs that lack copies"),
@@ -86,6 +96,28 @@ impl CoordinatorMetrics {
             is_paused: monitor.register_gauge("is_paused", "1 while this operator pauses the rounds"),
             is_peer_reachable: monitor
                 .register_gauge("is_peer_reachable", "1 while the other operator's primary answers"),
+        }
+    }
+
+    /// Replaces the series of `duet_worker_fault`.
+    pub(crate) fn set_faults(&self, workers: &[WorkerStatus]) {
+        let get_labels = |worker: &WorkerStatus| {
+            let cordon = worker.state.get_fault();
+            let reason = serde_json::json!(cordon.or(worker.deferred_fault)?).as_str()?.to_owned();
+            Some([
+                ("worker", worker.info.address.clone()),
+                ("reason", reason),
+                ("cordoned", cordon.is_some().to_string()),
+            ])
+        };
+        let current: Vec<_> = workers.iter().filter_map(get_labels).collect();
+        for labels in &current {
+            self.worker_faults.get_or_create(labels).set(1);
+        }
+        for labels in std::mem::replace(&mut *self.fault_labels.lock(), current.clone()) {
+            if !current.contains(&labels) {
+                self.worker_faults.remove(&labels);
+            }
         }
     }
 }
@@ -104,6 +136,10 @@ pub(crate) struct WorkerMetrics {
     pub(crate) has_space: Gauge,
     pub(crate) corrupt_blobs: Counter,
     pub(crate) damaged_serving_shards: Counter,
+    pub(crate) disk_time_seconds: Gauge<f64, AtomicU64>,
+    pub(crate) stall_seconds: Gauge<f64, AtomicU64>,
+    pub(crate) outbound_connections: Gauge,
+    pub(crate) faulty_links: Gauge,
 }
 
 impl WorkerMetrics {
@@ -144,6 +180,19 @@ impl WorkerMetrics {
                 "The shards of serving tables that were found damaged in memory",
                 Counter::default(),
             ),
+            disk_time_seconds: monitor.register_metric(
+                "disk_time_seconds",
+                "The duration of the last write, or of an operation in progress",
+                Gauge::default(),
+            ),
+            stall_seconds: monitor.register_metric(
+                "stall_seconds",
+                "How late the last 16 sleeps of 20 ms ended, in total",
+                Gauge::default(),
+            ),
+            outbound_connections: monitor
+                .register_gauge("outbound_connections", "The connections that this worker has opened to other nodes"),
+            faulty_links: monitor.register_gauge("faulty_links", "The workers that this one cannot call directly"),
             corrupt_blobs: monitor.register_metric(
                 "corrupt_blobs",
                 "The stored blobs that failed verification",

@@ -8,14 +8,16 @@ use std::{
     time::Duration,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use http::{Extensions, HeaderMap, Uri, uri::PathAndQuery};
 use hyper::body::Incoming;
 use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Status, body::Body, client::Grpc, metadata::MetadataMap};
 
 use crate::{
-    Method, Side, Tls,
-    codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED},
+    Method, Role, Side, Tls,
+    codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED, Encoded},
     dialer::{Dialer, Resolver, create_system_resolver},
     method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
     pool::{Connection, Destination, Pool},
@@ -69,16 +71,48 @@ impl Client {
         request: M,
         timeout: Duration,
     ) -> Result<M::Response, RpcError> {
+        let destination = Destination { side, role: M::SERVER, address: address.to_owned(), is_bulk: M::IS_BULK };
+        self.send(destination, M::NAME, request, timeout).await
+    }
+
+    /// Like [`Self::call`], for a proxy, which passes on a request to a worker and its response without decoding them.
+    pub async fn call_encoded(
+        &self,
+        side: Side,
+        address: &str,
+        method_name: &str,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, RpcError> {
+        let destination = Destination { side, role: Role::Worker, address: address.to_owned(), is_bulk: true };
+        self.send(destination, method_name, Encoded(request), timeout).await.map(|Encoded(response)| response)
+    }
+
+    /// Returns the number of connections that this client keeps open.
+    pub fn count_connections(&self) -> usize {
+        self.pool.count_connections()
+    }
+
+    async fn send<
+        Request: BorshSerialize + Send + Sync + 'static,
+        Response: BorshDeserialize + Send + Sync + 'static,
+    >(
+        &self,
+        destination: Destination,
+        method_name: &str,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, RpcError> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
-        let describe = |cause: &str| format!("{} to {address}: {cause}", M::NAME);
+        let (address, limit_bytes) = (destination.address.clone(), get_size_limit_bytes(destination.is_bulk));
+        let describe = |cause: &str| format!("{method_name} to {address}: {cause}");
         let not_sent = |cause: String| RpcError::NotSent(describe(&cause));
 
-        let path = check_request(&request).map_err(|error| not_sent(error.to_string()))?;
-        let destination = Destination { side, role: M::SERVER, address: address.to_owned(), is_bulk: M::IS_BULK };
+        let path = check_request(method_name, &request, limit_bytes).map_err(|error| not_sent(error.to_string()))?;
         let connection = self.pool.get_connection(destination, deadline).await.map_err(not_sent)?;
 
         let mut grpc = Grpc::with_origin(Channel(connection), Uri::from_static("https://duet.internal"))
-            .max_decoding_message_size(get_size_limit_bytes::<M>());
+            .max_decoding_message_size(limit_bytes);
         let mut headers = HeaderMap::new();
         self.pool.tls.get_affiliation().write_headers(&mut headers);
         headers.insert(DESTINATION_HEADER, address.parse().map_err(|_| not_sent("invalid address".to_owned()))?);
@@ -100,10 +134,10 @@ impl Client {
 const MAX_TIMEOUT: Duration = Duration::from_hours(365 * 24);
 
 /// Checks the size of `request` and returns its path.
-fn check_request<M: Method>(request: &M) -> anyhow::Result<PathAndQuery> {
-    let (size_bytes, limit_bytes) = (borsh::object_length(request)?, get_size_limit_bytes::<M>());
+fn check_request(method_name: &str, request: &impl BorshSerialize, limit_bytes: usize) -> anyhow::Result<PathAndQuery> {
+    let size_bytes = borsh::object_length(request)?;
     anyhow::ensure!(size_bytes <= limit_bytes, "the request has {size_bytes} bytes, the limit is {limit_bytes}");
-    Ok(format!("{PATH_PREFIX}{}", M::NAME).try_into()?)
+    Ok(format!("{PATH_PREFIX}{method_name}").try_into()?)
 }
 
 /// Adapts a connection to tonic, and reports whether a failed request had left the process.

@@ -1,9 +1,9 @@
 //! The borsh codec for tonic, and the status codes that tell a caller whether its handler ran.
 
-use std::marker::PhantomData;
+use std::{io, marker::PhantomData};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use tonic::{
     Code, Status,
     codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
@@ -16,6 +16,23 @@ pub(crate) const CODE_HANDLER_FAILED: Code = Code::Aborted;
 
 /// Buffers start small, because each is resized once to the exact size of its message.
 const INITIAL_BUFFER_BYTES: usize = 256;
+
+/// A whole message of any type, as it is on the wire.
+pub(crate) struct Encoded(pub(crate) Bytes);
+
+impl BorshSerialize for Encoded {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for Encoded {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        Ok(Self(bytes.into()))
+    }
+}
 
 /// Encodes `Sent` and decodes `Received`.
 pub(crate) struct BorshCodec<Sent, Received> {

@@ -39,6 +39,6 @@ pub trait Method: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
     type Response: BorshSerialize + BorshDeserialize + Send + Sync + 'static;
 }
 
-pub(crate) const fn get_size_limit_bytes<M: Method>() -> usize {
-    if M::IS_BULK { MAX_BULK_MESSAGE_BYTES } else { MAX_CONTROL_MESSAGE_BYTES }
+pub(crate) const fn get_size_limit_bytes(is_bulk: bool) -> usize {
+    if is_bulk { MAX_BULK_MESSAGE_BYTES } else { MAX_CONTROL_MESSAGE_BYTES }
 }

@@ -38,6 +38,9 @@ const CONTROL_PING_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
 /// An unused connection closes after one to two times this. It exceeds the interval between rounds.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+/// Beyond this many destinations the least recently used connection closes, after its last call in progress. A round
+/// among 1,000 workers needs about 100, and reads of single blobs would otherwise add one for every worker.
+const MAX_CONNECTIONS: usize = 256;
 
 pub(crate) type Connection = http2::SendRequest<tonic::body::Body>;
 
@@ -76,6 +79,10 @@ impl Pool {
         Self { tls, dialer, slots: Mutex::default() }
     }
 
+    pub(crate) fn count_connections(&self) -> usize {
+        self.slots.lock().values().filter_map(Slot::get_open_connection).count()
+    }
+
     /// Returns the open connection to `destination`, or waits for a new one.
     pub(crate) async fn get_connection(
         self: &Arc<Self>,
@@ -87,6 +94,10 @@ impl Pool {
             let mut results = {
                 let now = Instant::now();
                 let mut slots = self.slots.lock();
+                if slots.len() >= MAX_CONNECTIONS && !slots.contains_key(&destination) {
+                    let oldest = slots.iter().min_by_key(|(_, slot)| slot.used_at).map(|(oldest, _)| oldest.clone());
+                    slots.remove(&oldest.expect("the pool is full"));
+                }
                 let slot = slots.entry(destination.clone()).or_insert_with(|| {
                     tokio::spawn(remove_when_idle(Arc::downgrade(self), destination.clone()));
                     Slot {

@@ -56,7 +56,7 @@ impl Router {
         let handler = Arc::new(handler);
         let handler: Arc<Handler> = Arc::new(move |request| {
             let service = UnaryHandler(handler.clone());
-            let limit_bytes = Some(get_size_limit_bytes::<M>());
+            let limit_bytes = Some(get_size_limit_bytes(M::IS_BULK));
             Box::pin(async move {
                 let codec = BorshCodec::<M::Response, M>::new(CODE_NOT_HANDLED);
                 Grpc::new(codec).apply_max_message_size_config(limit_bytes, limit_bytes).unary(service, request).await

@@ -7,9 +7,9 @@ mod archive;
 mod broadcast;
 mod build;
 mod evaluation;
-mod isolation;
 mod membership;
 mod progress;
+mod states;
 mod storage;
 
 use std::collections::BTreeSet;
@@ -20,20 +20,16 @@ use build::{Build, find_stored_manifest};
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Round, SealingKeys, Version};
 use evaluation::Evaluation;
-use isolation::Isolation;
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
+pub use states::Notice;
 use storage::Storage;
 
 use crate::{
-    Admission, Event, ReducePlan, Registration, RoundStatus, Session, WorkerCommand, WorkerDirectory, WorkerId,
-    WorkerInfo, WorkerLoad,
+    Admission, Event, FailureDetector, ReducePlan, Registration, RoundStatus, Session, TIMING, WorkerCommand,
+    WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
 };
 
-/// A new primary gives workers this long to register before it treats their accumulators and copies as lost.
-const REGISTRATION_PERIOD: Duration = Duration::from_millis(1500);
-/// The time that a worker whose connection has closed has to register again.
-const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time between two scans of all blobs.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 /// The batch intervals between two scans while no repair is under way. A scan at full scale visits 40,000 segments.
@@ -59,6 +55,11 @@ pub struct Conditions {
 #[error("the worker's session is not registered with this primary")]
 pub struct UnknownSession;
 
+/// Another process has a session with the same address.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[error("another running worker has the address {0}; each worker needs its own --address")]
+pub struct AddressInUse(pub String);
+
 /// The state of one primary's term. It starts empty and learns everything from the chain and the workers.
 pub struct Scheduler {
     policy: Policy,
@@ -66,7 +67,9 @@ pub struct Scheduler {
     /// When a worker last registered that was not known.
     join_time: Duration,
     membership: Membership,
-    isolation: Isolation,
+    health: FailureDetector,
+    /// The result of the next step: each notice with its worker's address.
+    notices: Vec<(String, Notice)>,
     storage: Storage,
     evaluation: Evaluation,
     build: Build,
@@ -88,7 +91,8 @@ impl Scheduler {
             start_time: now,
             join_time: now,
             membership: Membership::default(),
-            isolation: Isolation::default(),
+            health: FailureDetector::default(),
+            notices: Vec::new(),
             storage: Storage::default(),
             evaluation: Evaluation::default(),
             build: Build::default(),
@@ -101,28 +105,41 @@ impl Scheduler {
         }
     }
 
-    /// Returns whether the worker `id` must not register, because other workers could not reach it and there are enough
-    /// of them.
-    pub fn is_excluded(&self, now: Duration, id: WorkerId) -> bool {
-        self.isolation.is_excluded(now, id) && self.count_workers() >= self.policy.copy_count.max(2)
-    }
-
-    /// Starts a session, which replaces the worker's earlier one.
-    pub fn handle_registration(&mut self, now: Duration, chain: &Chain, registration: Registration) -> Admission {
-        let Registration { session: Session { worker: id, nonce }, info, load, blobs, accumulators } = registration;
+    /// Starts a session, which replaces the worker's earlier one. Another process takes over an address only once its
+    /// holder has disconnected, timed out or been cordoned.
+    pub fn handle_registration(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        registration: Registration,
+    ) -> Result<Admission, AddressInUse> {
+        let id = registration.session.worker;
+        if self.membership.workers.get(&id).is_some_and(|holder| {
+            holder.incarnation != registration.incarnation
+                && holder.disconnect_time.is_none()
+                && self.health.get_fault(id).is_none()
+        }) {
+            return Err(AddressInUse(registration.info.address));
+        }
         self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
-        let mut worker = Worker::new(now, nonce, info, load, self.broadcasts.clone());
-        if let Some(earlier) = self.membership.workers.get(&id) {
-            (worker.is_draining, worker.peer_failure_time) = (earlier.is_draining, earlier.peer_failure_time);
-        }
-        if self.remove_worker(now, id).is_none() {
+        let mut worker = Worker::new(now, &registration, self.broadcasts.clone());
+        if let Some(earlier) = self.remove_worker(now, id) {
+            (worker.is_draining, worker.state) = (earlier.is_draining, earlier.state);
+            worker.deferred_fault = earlier.deferred_fault;
+        } else {
             self.join_time = now;
+            if let Some(fault) = registration.cordon {
+                self.health.start_cordon(now, id, fault);
+            }
+            worker.state = self.health.get_fault(id).map_or(WorkerState::Active, WorkerState::Cordoned);
         }
+        let is_active = worker.state == WorkerState::Active;
         self.membership.workers.insert(id, worker);
-        blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
-        let discarded =
-            accumulators.iter().filter(|report| !self.evaluation.adopt_accumulator(id, report, &mut self.membership));
-        Admission { discarded_rounds: discarded.map(|report| report.round).collect() }
+        self.health.record_load(now, id, &registration.load);
+        registration.blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
+        let discarded = (registration.accumulators.iter())
+            .filter(|report| !(is_active && self.evaluation.adopt_accumulator(id, report, &mut self.membership)));
+        Ok(Admission { discarded_rounds: discarded.map(|report| report.round).collect() })
     }
 
     /// Records a worker's report, which also shows that it is alive.
@@ -136,6 +153,7 @@ impl Scheduler {
         let worker = self.membership.get_session_mut(session).ok_or(UnknownSession)?;
         (worker.load, worker.report_time, worker.disconnect_time) = (load, now, None);
         let id = session.worker;
+        self.health.record_load(now, id, &load);
         for event in events {
             match event {
                 Event::Stored(blob) => self.storage.add_copy(blob, id),
@@ -147,16 +165,12 @@ impl Scheduler {
                     self.evaluation.handle_failure(now, id, round, index, &mut self.membership);
                 }
                 Event::TaskEnded(task) => {
-                    _ = self.membership.workers.entry(id).and_modify(|worker| _ = worker.tasks.remove(&task))
-                }
-                Event::Unreachable(target) if target == id => {
-                    _ = self.membership.workers.entry(id).and_modify(|worker| worker.peer_failure_time = Some(now))
-                }
-                Event::Unreachable(target) => {
-                    if self.membership.workers.contains_key(&target) && self.isolation.handle_report(now, id, target) {
-                        self.remove_worker(now, target);
+                    if let Some(worker) = self.membership.workers.get_mut(&id) {
+                        worker.tasks.remove(&task);
                     }
                 }
+                Event::Fault(target, fault) => self.record_fault(now, id, target, fault),
+                Event::ProbePassed => self.health.record_probe(now, id),
             }
         }
         Ok(())
@@ -170,22 +184,15 @@ impl Scheduler {
         }
     }
 
-    /// Makes the decisions that are due, and returns the workers that timed out.
-    pub fn step(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) -> Vec<WorkerInfo> {
+    /// Makes the decisions that are due, and returns what has happened to workers, each with its address.
+    pub fn step(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) -> Vec<(String, Notice)> {
         self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
-        let timed_out = self.remove_silent_workers(now);
-        for worker in self.membership.workers.values_mut() {
-            let is_draining = conditions.draining_addresses.contains(&worker.info.address);
-            if std::mem::replace(&mut worker.is_draining, is_draining) != is_draining {
-                self.last_scan = None;
-            }
-        }
+        self.remove_silent_workers(now);
+        self.mark_draining_workers(conditions);
         let is_registration_complete = chain.get_latest_version().is_none()
-            || now >= self.start_time + REGISTRATION_PERIOD + 4 * self.get_batch_interval();
-        if is_registration_complete
-            && let Some(directory) = self.membership.refresh_directory(now, self.policy.copy_count)
-        {
-            self.broadcast_command(WorkerCommand::SetDirectory(directory));
+            || now >= self.start_time + TIMING.registration_period + 4 * self.get_batch_interval();
+        if is_registration_complete && self.membership.is_refresh_due(now) {
+            self.update_states(now);
         }
         if is_registration_complete {
             self.storage.detect_total_loss(now, chain);
@@ -199,7 +206,7 @@ impl Scheduler {
                 self.build.start_tasks(now, chain, &self.storage, &mut self.membership);
             }
         }
-        timed_out
+        std::mem::take(&mut self.notices)
     }
 
     /// Returns the workers for which [`Scheduler::poll_commands`] has something.
@@ -272,25 +279,6 @@ impl Scheduler {
     /// Returns the number of registered workers.
     pub fn count_workers(&self) -> usize {
         self.membership.workers.len()
-    }
-
-    fn remove_silent_workers(&mut self, now: Duration) -> Vec<WorkerInfo> {
-        // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
-        let slack = 4 * self.get_batch_interval();
-        let is_silent = |worker: &Worker| {
-            now >= worker.report_time + self.policy.worker_timeout.max(3 * slack)
-                || worker.disconnect_time.is_some_and(|time| now >= time + RECONNECT_TIMEOUT + slack)
-        };
-        let silent: Vec<WorkerId> =
-            self.membership.workers.iter().filter(|(_, worker)| is_silent(worker)).map(|(id, _)| *id).collect();
-        silent.into_iter().filter_map(|id| self.remove_worker(now, id)).collect()
-    }
-
-    fn remove_worker(&mut self, now: Duration, id: WorkerId) -> Option<WorkerInfo> {
-        let worker = self.membership.workers.remove(&id)?;
-        self.evaluation.remove_worker(now, id, &mut self.membership);
-        self.storage.remove_worker(id);
-        Some(worker.info)
     }
 
     fn scan_blobs(&mut self, now: Duration, chain: &Chain) {

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Scheduler;
 use super::membership::Worker;
-use crate::{WorkerId, WorkerInfo, WorkerLoad};
+use crate::{Fault, WorkerId, WorkerInfo, WorkerLoad, WorkerState};
 
 /// One worker, as an administrator sees it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
@@ -14,6 +14,11 @@ pub struct WorkerStatus {
     /// The worker's addresses.
     #[serde(flatten)]
     pub info: WorkerInfo,
+    /// Whether it gets work.
+    #[serde(flatten)]
+    pub state: WorkerState,
+    /// The fault for which it would be cordoned if its operator could publish without it.
+    pub deferred_fault: Option<Fault>,
     /// The worker's last report.
     #[serde(flatten)]
     pub load: WorkerLoad,
@@ -21,6 +26,8 @@ pub struct WorkerStatus {
     pub queued_upload_count: u32,
     /// Whether it is being drained.
     pub is_draining: bool,
+    /// While it is being drained: its blobs that still lack copies on other workers.
+    pub remaining_blob_count: u32,
     /// Whether it is being drained and can now be stopped at no cost.
     pub is_drained: bool,
 }
@@ -39,12 +46,22 @@ pub struct Progress {
 impl Scheduler {
     /// Returns the registered workers.
     pub fn list_workers(&self) -> Vec<WorkerStatus> {
-        let get_status = |(&id, worker): (&WorkerId, &Worker)| WorkerStatus {
-            info: worker.info.clone(),
-            load: worker.load,
-            queued_upload_count: worker.queued_upload_count,
-            is_draining: worker.is_draining,
-            is_drained: worker.is_draining && worker.tasks.is_empty() && self.is_drained(id),
+        let get_status = |(&id, worker): (&WorkerId, &Worker)| {
+            let remaining_blob_count = if worker.is_draining { self.storage.count_needed_blobs(id) as u32 } else { 0 };
+            let is_idle = self.membership.directory.is_inactive(id) && !self.evaluation.is_needed(id);
+            WorkerStatus {
+                info: worker.info.clone(),
+                state: worker.state,
+                deferred_fault: worker.deferred_fault,
+                load: worker.load,
+                queued_upload_count: worker.queued_upload_count,
+                is_draining: worker.is_draining,
+                remaining_blob_count,
+                is_drained: worker.is_draining
+                    && is_idle
+                    && remaining_blob_count == 0
+                    && self.storage.is_archive_verified(),
+            }
         };
         self.membership.workers.iter().map(get_status).collect()
     }
@@ -56,9 +73,5 @@ impl Scheduler {
             underreplicated_blob_count: self.storage.count_underreplicated() as u64,
             built_shard_count: self.storage.list_shards(chain.get_next_version()).count() as u32,
         }
-    }
-
-    fn is_drained(&self, id: WorkerId) -> bool {
-        self.membership.directory.is_inactive(id) && !self.storage.is_needed(id) && !self.evaluation.is_needed(id)
     }
 }

@@ -70,7 +70,7 @@ impl Storage {
         self.holders.get(blob).map_or(&[], Vec::as_slice)
     }
 
-    /// Returns the number of copies on workers that are not being drained.
+    /// Returns the number of copies on active workers.
     pub(super) fn count_copies(&self, blob: &BlobId, membership: &Membership) -> usize {
         self.get_holders(blob).iter().filter(|holder| membership.is_active(**holder)).count()
     }
@@ -84,10 +84,14 @@ impl Storage {
         self.is_repair_expected || self.sweep.count_unverified_windows() > 0
     }
 
-    /// Returns whether `worker` may hold a blob that lacks copies.
-    pub(super) fn is_needed(&self, worker: WorkerId) -> bool {
-        self.sweep.count_unverified_windows() > 0
-            || self.repair_times.keys().any(|blob| self.get_holders(blob).contains(&worker))
+    /// Returns the number of blobs on `worker` that lacked copies at the last scan.
+    pub(super) fn count_needed_blobs(&self, worker: WorkerId) -> usize {
+        self.repair_times.keys().filter(|blob| self.get_holders(blob).contains(&worker)).count()
+    }
+
+    /// Returns whether the copies of every old version have been counted since they last changed.
+    pub(super) fn is_archive_verified(&self) -> bool {
+        self.sweep.count_unverified_windows() == 0
     }
 
     /// Starts a catch-up if no shard of the latest version is stored, as after a wipe or a restore of every disk.
@@ -194,14 +198,14 @@ impl Storage {
         let workers = &membership.workers;
         let (copies, candidates): (Vec<_>, Vec<_>) = workers
             .iter()
-            .filter(|(_, worker)| !worker.is_draining)
+            .filter(|(_, worker)| worker.is_active())
             .partition(|(id, worker)| holders.contains(id) || worker.tasks.contains(&task));
         let (head, tail) = candidates.split_at(self.repair_count.checked_rem(candidates.len()).unwrap_or(0));
         let target =
             tail.iter().chain(head).filter(|(_, worker)| worker.tasks.len() < MAX_TASKS_PER_WORKER).min_by_key(
-                |(id, worker)| {
+                |(_, worker)| {
                     let shares_zone = copies.iter().any(|(_, holder)| holder.info.shares_zone(&worker.info));
-                    (!worker.load.has_space, shares_zone, membership.directory.is_inactive(**id), worker.tasks.len())
+                    (!worker.load.has_space, shares_zone, worker.tasks.len())
                 },
             );
         let Some(target) = target.map(|(id, _)| **id) else { return false };

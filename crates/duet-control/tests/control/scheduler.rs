@@ -21,10 +21,12 @@ const SETTLING_MS: u64 = 3000;
 type Commands = Vec<(u64, WorkerCommand)>;
 
 pub fn create_registration(number: u64) -> Registration {
-    let info = WorkerInfo { address: format!("worker-{number}"), url: String::new(), zone: String::new() };
+    let info = WorkerInfo { address: format!("worker-{number}"), ..WorkerInfo::default() };
     Registration {
         session: Session { worker: info.get_id(), nonce: 0 },
         info,
+        incarnation: 0,
+        cordon: None,
         load: WorkerLoad { has_space: true, ..WorkerLoad::default() },
         blobs: Vec::new(),
         accumulators: Vec::new(),
@@ -60,7 +62,7 @@ impl Harness {
 
     fn add_worker(&mut self, number: u64, registration: Registration) -> Vec<Round> {
         self.workers.insert(number, registration.clone());
-        self.scheduler.handle_registration(self.now, self.pair.get_chain(), registration).discarded_rounds
+        self.scheduler.handle_registration(self.now, self.pair.get_chain(), registration).unwrap().discarded_rounds
     }
 
     fn report_events(&mut self, number: u64, events: Vec<Event>) {
@@ -331,7 +333,7 @@ fn uploads_are_refused_until_an_operator_that_lost_every_disk_has_caught_up() {
 }
 
 #[test]
-fn a_worker_is_drained_once_its_copies_and_its_accumulators_are_unneeded() {
+fn a_worker_is_drained_once_its_copies_are_elsewhere_without_waiting_for_a_publication() {
     let mut harness = Harness::new(1);
     harness.add_holder(0, &[0]);
     harness.add_holder(1, &[]);
@@ -339,21 +341,14 @@ fn a_worker_is_drained_once_its_copies_and_its_accumulators_are_unneeded() {
     harness.conditions.draining_addresses.insert("worker-0".into());
     let is_drained = |harness: &Harness| harness.scheduler.list_workers().iter().any(|worker| worker.is_drained);
     let commands = harness.run_for(2 * SETTLING_MS);
-    assert!(list_builds(&commands).iter().all(|(number, _)| *number != 0));
+    assert!(commands.iter().any(|command| matches!(command, (0, WorkerCommand::DiscardWork))));
+    assert_eq!(list_assignments(&commands), [(1, 0)]);
+    assert!(!is_drained(&harness), "the copies are needed");
     let restores = list_restores(&commands);
     assert_eq!(restores, Vec::from_iter(harness.workers[&0].blobs.iter().map(|blob| (2, *blob))));
     harness.report_events(2, restores.iter().map(|(_, blob)| Event::Stored(*blob)).collect());
     harness.run_for(SETTLING_MS);
-    assert!(!is_drained(&harness), "the accumulator is needed");
-
-    harness.pair.publish_version();
-    let shards =
-        Vec::from_iter(BlobId::list_shards(Version(1), &create_manifest(Version(1)).shards).map(Event::Stored));
-    for number in 0..3 {
-        harness.report_events(number, shards.clone());
-        harness.run_for(SETTLING_MS);
-        assert_eq!(is_drained(&harness), number == 2, "the new shards have {number} copies on active workers");
-    }
+    assert!(is_drained(&harness));
 }
 
 #[test]
@@ -402,64 +397,6 @@ fn weights_follow_the_evaluation_rate_within_bounds() {
     let directory = harness.scheduler.get_directory();
     let weights = harness.workers.values().map(|worker| directory.get_member(worker.session.worker).unwrap().weight);
     assert_eq!(weights.collect::<Vec<_>>(), [2, 4, 8, 8, 12, 16, 8]);
-}
-
-#[test]
-fn the_slowest_workers_are_on_standby_until_they_forget_their_rates() {
-    let mut harness = Harness::new(2);
-    for number in 0..16 {
-        let uploads_per_second = [10, 20].get(number as usize).copied().unwrap_or(100);
-        let load = WorkerLoad { uploads_per_second, ..WorkerLoad::default() };
-        let blobs = harness.pair.get_chain().list_required_blobs().filter(|_| number < 2).collect();
-        harness.add_worker(number, Registration { load, blobs, ..create_registration(number) });
-    }
-    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(1, 0), (1, 1)]);
-    assert_eq!(harness.scheduler.get_directory().list_active().len(), 15);
-    for number in [0, 1] {
-        harness.workers.get_mut(&number).unwrap().load.uploads_per_second = 0;
-    }
-    harness.report_events(1, vec![Event::EvaluationFailed(Round(0), 0)]);
-    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0)]);
-    assert_eq!(harness.scheduler.get_directory().list_active().len(), 16);
-}
-
-#[test]
-fn workers_that_cannot_reach_the_other_operator_are_on_standby_while_the_others_suffice() {
-    // Each case is the number of workers, the number that report, and the expected number of active workers.
-    for (worker_count, reporter_count, expected) in [(6, 4, 2), (6, 5, 6), (12, 9, 3), (12, 10, 12), (2, 1, 2)] {
-        let mut harness = Harness::new(2);
-        (0..worker_count).for_each(|number| _ = harness.add_holder(number, &[]));
-        for number in 0..reporter_count {
-            harness.report_events(number, vec![Event::Unreachable(create_registration(number).session.worker)]);
-        }
-        harness.run_for(SETTLING_MS);
-        assert_eq!(
-            harness.scheduler.get_directory().list_active().len(),
-            expected,
-            "{reporter_count} of {worker_count}"
-        );
-        harness.run_for(20_000);
-        assert_eq!(harness.scheduler.get_directory().list_active().len(), worker_count as usize);
-    }
-}
-
-#[test]
-fn a_worker_that_two_others_cannot_reach_is_excluded_while_they_suffice() {
-    let mut harness = Harness::new(1);
-    harness.add_holder(0, &[0]);
-    (1..3).for_each(|number| _ = harness.add_holder(number, &[]));
-    assert_eq!(find_plan_members(&harness.run_for(SETTLING_MS)), get_ids(&[0]));
-    let ids = [0, 1, 2].map(|number| create_registration(number).session.worker);
-    harness.report_events(0, vec![Event::Unreachable(ids[1]), Event::Unreachable(ids[2])]);
-    harness.report_events(1, vec![Event::Unreachable(ids[0]), Event::Unreachable(ids[0])]);
-    assert_eq!(harness.scheduler.count_workers(), 3);
-    harness.report_events(2, vec![Event::Unreachable(ids[0])]);
-    harness.workers.remove(&0);
-    assert_eq!(ids.map(|id| harness.scheduler.is_excluded(harness.now, id)), [true, false, false]);
-    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)).len(), 1);
-    harness.workers.remove(&1);
-    harness.run_for(2 * SETTLING_MS);
-    assert!(!harness.scheduler.is_excluded(harness.now, ids[0]));
 }
 
 #[test]

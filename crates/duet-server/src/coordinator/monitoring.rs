@@ -30,6 +30,7 @@ impl Coordinator {
             let status = status.as_ref();
             metrics.is_primary.set(status.is_some().into());
             metrics.live_workers.set(status.map_or(0, |status| status.workers.len() as i64));
+            metrics.set_faults(status.map_or(&[], |status| &status.workers));
             metrics.backlog_uploads.set(status.map_or(0, |status| status.progress.backlog_upload_count as i64));
             metrics
                 .underreplicated_blobs

@@ -29,7 +29,7 @@ pub(super) fn find_refusal<'a>(
 }
 
 pub(super) fn find_worker_shortage(workers: &[WorkerStatus], copy_count: usize) -> Option<WorkerShortage> {
-    let in_service = || workers.iter().filter(|worker| !worker.is_draining);
+    let in_service = || workers.iter().filter(|worker| !worker.is_draining && worker.state.get_fault().is_none());
     if in_service().count() < copy_count {
         return Some(WorkerShortage::TooFew);
     }

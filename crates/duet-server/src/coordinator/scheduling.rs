@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use duet_control::{Admission, WorkerCommand, WorkerId, WorkerInfo};
+use anyhow::Result;
+use duet_control::{AddressInUse, Admission, Notice, TIMING, WorkerCommand, WorkerId, WorkerInfo, WorkerState};
 use duet_ledger::{Attestation, Manifest, Publication};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Signed, WorkerSecrets};
@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::term::{PrimaryState, wait_for_signal};
-use crate::api::{LocateBlob, POLL_DURATION, PollCommands, Register, Report};
+use crate::api::{LocateBlob, PollCommands, Register, Report};
 
 /// The longest time between two steps of the scheduler.
 const IDLE_INTERVAL: Duration = Duration::from_millis(40);
@@ -31,8 +31,8 @@ impl PrimaryState {
                 let mut scheduler = self.scheduler.lock();
                 let now = self.get_time();
                 let stored = self.coordinator.read_chain(|chain| {
-                    for worker in scheduler.step(now, chain, &conditions) {
-                        tracing::warn!(address = worker.address, "a worker timed out");
+                    for (address, notice) in scheduler.step(now, chain, &conditions) {
+                        log_notice(&address, notice);
                     }
                     let position = (chain.get_open_round().0, chain.get_next_version().0.checked_sub(1));
                     if logged_position.replace(position) != Some(position) {
@@ -55,20 +55,21 @@ impl PrimaryState {
         }
     }
 
-    pub(super) async fn handle_register(self: Arc<Self>, request: Register) -> Result<(Admission, WorkerSecrets)> {
+    pub(super) async fn handle_register(
+        self: Arc<Self>,
+        request: Register,
+    ) -> Result<Result<(Admission, WorkerSecrets), AddressInUse>> {
         let coordinator = &self.coordinator;
         let secrets = coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party);
         let mut scheduler = self.scheduler.lock();
-        let address = &request.registration.info.address;
-        ensure!(
-            !scheduler.is_excluded(self.get_time(), request.registration.session.worker),
-            "this worker is excluded for up to 2 minutes, because other workers could not connect to {address}"
-        );
-        tracing::info!(address, "a worker registered");
+        let address = request.registration.info.address.clone();
         let admission =
             coordinator.read_chain(|chain| scheduler.handle_registration(self.get_time(), chain, request.registration));
         self.scheduler_signal.notify_one();
-        Ok((admission, secrets))
+        if admission.is_ok() {
+            tracing::info!(address, "a worker registered");
+        }
+        Ok(admission.map(|admission| (admission, secrets)))
     }
 
     pub(super) async fn handle_report(self: Arc<Self>, Report { session, load, events }: Report) -> Result<()> {
@@ -81,7 +82,7 @@ impl PrimaryState {
         self: Arc<Self>,
         PollCommands { session }: PollCommands,
     ) -> Result<Vec<WorkerCommand>> {
-        let deadline = Instant::now() + POLL_DURATION;
+        let deadline = Instant::now() + TIMING.poll_duration;
         let signal = self.get_command_signal(session.worker);
         // This future is dropped when the worker's connection closes, as it does when its process dies.
         let on_disconnect =
@@ -124,5 +125,20 @@ impl PrimaryState {
             });
             self.exchange_signal.notify_one();
         }
+    }
+}
+
+fn log_notice(address: &str, notice: Notice) {
+    match notice {
+        Notice::TimedOut => tracing::warn!(address, "a worker timed out"),
+        Notice::StateChanged(WorkerState::Active) => tracing::info!(address, "a worker is active again"),
+        Notice::StateChanged(WorkerState::Draining) => tracing::info!(address, "a worker is draining"),
+        Notice::StateChanged(WorkerState::Cordoned(fault)) => {
+            tracing::warn!(address, reason = %fault, "a worker is cordoned");
+        }
+        Notice::CordonDeferred(fault) => {
+            tracing::error!(address, reason = %fault, "a faulty worker stays active, because copy_count needs it");
+        }
+        Notice::WrongResult => tracing::error!(address, "a worker computed a wrong result"),
     }
 }

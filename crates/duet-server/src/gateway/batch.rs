@@ -95,6 +95,7 @@ fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discrimin
         WorkerCommand::LoadModel(model) => Arc::as_ptr(model).addr(),
         WorkerCommand::Evaluate(_)
         | WorkerCommand::Run(_)
+        | WorkerCommand::DiscardWork
         | WorkerCommand::Delete(_)
         | WorkerCommand::VerifyAccumulator(..) => return None,
     };

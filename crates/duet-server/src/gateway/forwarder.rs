@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_control::TIMING;
 use duet_transport::RpcError;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Call, Reply};
 use crate::PrimaryClient;
-use crate::api::{ExecuteCalls, POLL_DURATION};
+use crate::api::ExecuteCalls;
 
 /// Outlasts most elections. A gateway that has found no primary by then sends its callers elsewhere.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,7 +75,7 @@ impl Forwarder {
             Ok(replies) => {
                 for (pending, result) in batch.into_iter().zip(replies.unpack().unwrap_or_default()) {
                     let has_no_commands = matches!(&result, Ok(Reply::PollCommands(commands)) if commands.is_empty());
-                    if has_no_commands && pending.arrival_time.elapsed() < POLL_DURATION {
+                    if has_no_commands && pending.arrival_time.elapsed() < TIMING.poll_duration {
                         self.enqueue_call(pending);
                     } else {
                         let _ = pending.response.send(result.map_err(RpcError::Failed));

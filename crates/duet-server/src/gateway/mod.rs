@@ -24,7 +24,7 @@ const INTERVAL_PER_GATEWAY: Duration = Duration::from_millis(8);
 fn list_gateways(directory: &WorkerDirectory) -> Vec<&Member> {
     let worker_count = directory.members.len();
     let gateway_count = if worker_count < MIN_WORKER_COUNT { 0 } else { (worker_count / 2).isqrt() };
-    let is_fast = |member: &&Member| member.weight > Member::MEDIAN_WEIGHT / 2;
+    let is_fast = |member: &&Member| member.is_active() && member.weight > Member::MEDIAN_WEIGHT / 2;
     directory.members.iter().filter(is_fast).take(gateway_count).collect()
 }
 
@@ -47,7 +47,8 @@ mod tests {
     #[test]
     fn a_slow_or_inactive_worker_is_not_a_gateway() {
         let mut directory = create_directory(32);
-        (directory.members[0].weight, directory.members[2].weight) = (0, Member::MEDIAN_WEIGHT / 2);
+        directory.members[0].state = duet_control::WorkerState::Draining;
+        directory.members[2].weight = Member::MEDIAN_WEIGHT / 2;
         assert_eq!(list_gateways(&directory), [1, 3, 4, 5].map(|index| &directory.members[index]));
     }
 }

@@ -1,61 +1,48 @@
 //! The calling side: chooses a worker's route to its primary.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{WorkerDirectory, WorkerId};
+use duet_control::{TIMING, WorkerDirectory, WorkerId};
 use duet_protocol::{encode, hash_bytes};
-use duet_transport::{Client, RpcError, Side};
+use duet_transport::RpcError;
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::Instant;
 
 use super::batch::ForwardedMethod;
 use super::list_gateways;
 use crate::PrimaryClient;
-use crate::api::{Forward, Ping};
+use crate::api::Forward;
 use crate::primary::retry_call;
+use crate::worker::Network;
 
 /// The most gateways that a worker tries before it calls the primary itself.
 const MAX_CANDIDATE_COUNT: usize = 3;
 /// A primary can serve this many workers directly, and that route is the surest when bulk transfers congest the
 /// gateways. Each multiple of it adds one candidate.
 const DIRECT_WORKER_COUNT: usize = 128;
-/// A gateway that has answered nothing for this long is pinged, which tells its failure from a slow primary. Reports are
-/// normally answered more often.
-const PING_DELAY: Duration = Duration::from_millis(800);
-/// Leaves the worker time to register through another gateway before the primary times it out.
-const PING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A gateway that failed is pinged this often, and avoided until it answers.
-const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
+/// A larger call, which is the registration of a worker with thousands of blobs, goes to the primary directly. So a
+/// batch of 100 calls stays within the size limit of a message.
+const MAX_FORWARDED_BYTES: usize = duet_transport::MAX_CONTROL_MESSAGE_BYTES / 100;
 
 /// Calls the primary through a gateway if the operator has a working one, and otherwise directly.
 pub(crate) struct Uplink {
     pub(crate) direct: Arc<PrimaryClient>,
-    client: Client,
+    network: Arc<Network>,
     id: WorkerId,
-    routes: watch::Sender<Routes>,
-    answer_time: Mutex<Instant>,
-}
-
-#[derive(Default)]
-struct Routes {
-    /// The addresses of this worker's gateways, best first.
-    candidates: Vec<String>,
-    suspects: HashSet<String>,
+    /// This worker's gateways, best first, each with the time at which it last failed to pass a call on.
+    candidates: Mutex<Vec<(WorkerId, Option<Instant>)>>,
 }
 
 impl Uplink {
-    pub(crate) fn new(direct: Arc<PrimaryClient>, client: Client, id: WorkerId) -> Self {
-        Self { direct, client, id, routes: watch::Sender::default(), answer_time: Mutex::new(Instant::now()) }
+    pub(crate) fn new(direct: Arc<PrimaryClient>, network: Arc<Network>, id: WorkerId) -> Self {
+        Self { direct, network, id, candidates: Mutex::default() }
     }
 
     pub(crate) fn set_directory(&self, directory: &WorkerDirectory) {
-        self.routes.send_modify(|routes| {
-            routes.candidates = rank_gateways(directory, self.id);
-            routes.suspects.retain(|address| routes.candidates.contains(address));
-        });
+        let mut candidates = self.candidates.lock();
+        let find_earlier = |id| candidates.iter().copied().find(|(other, _)| *other == id).unwrap_or((id, None));
+        *candidates = rank_gateways(directory, self.id).into_iter().map(find_earlier).collect();
     }
 
     /// See [`PrimaryClient::call`].
@@ -103,64 +90,23 @@ impl Uplink {
         }
     }
 
-    /// Tracks which gateways are alive, until the future is dropped.
-    pub(crate) async fn run_pings(&self) {
-        tokio::join!(self.detect_failures(), self.detect_recoveries());
-    }
-
-    async fn detect_recoveries(&self) {
-        loop {
-            sleep(RECOVERY_INTERVAL).await;
-            let suspects = self.routes.borrow().suspects.clone();
-            for address in suspects {
-                if self.client.call(Side::Own, &address, Ping {}, PING_TIMEOUT).await.is_ok() {
-                    self.routes.send_modify(|routes| _ = routes.suspects.remove(&address));
-                }
-            }
-        }
-    }
-
-    async fn detect_failures(&self) {
-        loop {
-            let answer_time = *self.answer_time.lock();
-            sleep_until(answer_time + PING_DELAY).await;
-            if *self.answer_time.lock() != answer_time {
-                continue;
-            }
-            if let Some(address) = self.find_gateway()
-                && let Err(error) = self.client.call(Side::Own, &address, Ping {}, PING_TIMEOUT).await
-                && *self.answer_time.lock() == answer_time
-            {
-                self.record_failure(address, &error);
-            }
-            *self.answer_time.lock() = Instant::now();
-        }
-    }
-
     /// Returns `None` if no gateway has passed `request` on.
     async fn call_gateway<M: ForwardedMethod>(
         &self,
         request: &M,
         deadline: Instant,
     ) -> Option<Result<M::Output, RpcError>> {
-        while let Some(address) = self.find_gateway() {
+        while let Some(gateway) = self.find_gateway() {
+            borsh::object_length(request).ok().filter(|size_bytes| *size_bytes <= MAX_FORWARDED_BYTES)?;
             let forward = Forward { call: request.clone().into_call() };
-            let mut routes = self.routes.subscribe();
-            let result = tokio::select! {
-                result = self.client.call(Side::Own, &address, forward, deadline - Instant::now()) => {
-                    if let Err(error @ RpcError::NoAnswer(_)) = &result {
-                        self.record_failure(address.clone(), error);
-                    }
-                    result
-                }
-                () = async { _ = routes.wait_for(|routes| routes.suspects.contains(&address)).await } => {
-                    Err(RpcError::NoAnswer(format!("the gateway {address} has failed")))
-                }
-            };
-            match result.inspect(|_| *self.answer_time.lock() = Instant::now()).flatten() {
-                Err(error @ RpcError::NotSent(_)) if Instant::now() < deadline => self.record_failure(address, &error),
+            let result = self.network.call_once(gateway, forward, deadline - Instant::now()).await;
+            if let Err(error) | Ok(Err(error @ RpcError::NotSent(_))) = &result {
+                self.record_failure(gateway, error);
+            }
+            match result.flatten() {
+                Err(RpcError::NotSent(_)) if Instant::now() < deadline => {}
                 result => {
-                    let create_error = || RpcError::NoAnswer(format!("{address} returned another method's reply"));
+                    let create_error = || RpcError::NoAnswer("a gateway returned another method's reply".into());
                     return Some(result.and_then(|reply| M::extract_output(reply).ok_or_else(create_error)));
                 }
             }
@@ -168,25 +114,30 @@ impl Uplink {
         None
     }
 
-    fn find_gateway(&self) -> Option<String> {
-        let routes = self.routes.borrow();
-        routes.candidates.iter().find(|address| !routes.suspects.contains(*address)).cloned()
+    fn find_gateway(&self) -> Option<WorkerId> {
+        let is_usable = |(id, failure_time): &(WorkerId, Option<Instant>)| {
+            self.network.is_link_working(*id)
+                && failure_time.is_none_or(|time| time.elapsed() >= TIMING.suspicion_duration)
+        };
+        self.candidates.lock().iter().copied().find(is_usable).map(|(id, _)| id)
     }
 
-    fn record_failure(&self, address: String, error: &RpcError) {
-        tracing::warn!(address, %error, "avoiding a gateway");
-        self.routes.send_modify(|routes| _ = routes.suspects.insert(address));
+    fn record_failure(&self, gateway: WorkerId, error: &RpcError) {
+        tracing::warn!(%error, "avoiding a gateway");
+        if let Some((_, failure_time)) = self.candidates.lock().iter_mut().find(|(id, _)| *id == gateway) {
+            *failure_time = Some(Instant::now());
+        }
     }
 }
 
 /// Returns the gateways of the worker `id`, best first. With rendezvous hashing, the loss of one gateway moves only its
 /// own workers, and spreads them over the others. A gateway uses itself, so it leaves the directory if it cannot reach
 /// the primary.
-fn rank_gateways(directory: &WorkerDirectory, id: WorkerId) -> Vec<String> {
+fn rank_gateways(directory: &WorkerDirectory, id: WorkerId) -> Vec<WorkerId> {
     let mut gateways = list_gateways(directory);
     gateways.sort_by_cached_key(|gateway| (gateway.id != id, hash_bytes(&encode(&(id, gateway.id)))));
     let candidate_count = directory.members.len().div_ceil(DIRECT_WORKER_COUNT).min(MAX_CANDIDATE_COUNT);
-    gateways.iter().take(candidate_count).map(|gateway| gateway.info.address.clone()).collect()
+    gateways.iter().take(candidate_count).map(|gateway| gateway.id).collect()
 }
 
 #[cfg(test)]
@@ -201,8 +152,8 @@ mod tests {
         let directory = create_directory(400);
         let routes: Vec<_> = directory.members.iter().map(|member| rank_gateways(&directory, member.id)).collect();
         for gateway in list_gateways(&directory) {
-            let served: Vec<_> = routes.iter().filter(|route| route[0] == gateway.info.address).collect();
-            assert_eq!(rank_gateways(&directory, gateway.id)[0], gateway.info.address);
+            let served: Vec<_> = routes.iter().filter(|route| route[0] == gateway.id).collect();
+            assert_eq!(rank_gateways(&directory, gateway.id)[0], gateway.id);
             let successors: BTreeSet<_> = served.iter().map(|route| &route[1]).collect();
             assert!((10..=50).contains(&served.len()), "a gateway serves {} of 400 workers", served.len());
             assert!(successors.len() >= 7, "the workers move to {} gateways", successors.len());

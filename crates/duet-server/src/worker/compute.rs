@@ -36,8 +36,11 @@ pub(crate) struct Compute {
 }
 
 impl Compute {
+    /// With `thread_count` 0, each job runs on its caller's thread.
     pub(crate) fn new(thread_count: usize) -> Result<Self> {
-        let thread_count = thread_count.max(1);
+        if thread_count == 0 {
+            return Ok(Self { pools: Vec::new(), thread_count: 1 });
+        }
         let create_pool = |(name, niceness): (&'static str, i32)| {
             ThreadPoolBuilder::new()
                 .num_threads(thread_count)

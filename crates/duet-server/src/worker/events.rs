@@ -2,14 +2,10 @@
 
 use std::time::Duration;
 
-use duet_control::Event;
+use duet_control::{Event, Fault, TIMING, WorkerId};
 use duet_protocol::Round;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-
-/// The longest time between two reports, unless the batch interval is longer. Both must be well below the policy's
-/// `worker_timeout`.
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Gathers a worker's events, and decides when its next report is due.
 #[derive(Default)]
@@ -24,6 +20,11 @@ impl EventQueue {
     pub fn push(&self, event: Event, is_urgent: bool) {
         self.events.lock().push(event);
         if is_urgent { &self.urgent_signal } else { &self.routine_signal }.notify_one();
+    }
+
+    /// Tells the primary's failure detector of `fault` in the worker `id` of this operator, which may be this one.
+    pub(crate) fn report_fault(&self, id: WorkerId, fault: Fault) {
+        self.push(Event::Fault(id, fault), false);
     }
 
     /// Makes the next report due now.
@@ -51,7 +52,7 @@ impl EventQueue {
         };
         tokio::select! {
             () = self.urgent_signal.notified() => {}
-            _ = tokio::time::timeout(REPORT_INTERVAL.max(batch_interval), wait_for_routine) => {}
+            _ = tokio::time::timeout(TIMING.report_interval.max(batch_interval), wait_for_routine) => {}
         }
     }
 }

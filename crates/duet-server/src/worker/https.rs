@@ -1,7 +1,6 @@
 //! The routes that phones and auditors call.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -10,12 +9,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
+use duet_control::WorkerState;
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{Party, Request, RequestKind, Round, SignedVersion, Version};
 use duet_transport::Side;
+use futures::FutureExt;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
@@ -84,6 +85,23 @@ impl PhoneApi {
         let not_found = async || Failure::new(ErrorCode::NotFound, "this worker has no such path and method");
         router.fallback(not_found).method_not_allowed_fallback(not_found).with_state(self.clone())
     }
+
+    /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
+    async fn handle_request(&self, kind: RequestKind, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+        let create_failure = |code| Failure::new(code, "this worker is out of service");
+        match (self.view.get_state(), kind) {
+            (WorkerState::Active, _) | (WorkerState::Draining, RequestKind::Fetch) => {}
+            _ => return Err(create_failure(ErrorCode::Unavailable)),
+        }
+        let (response, code) = match kind {
+            RequestKind::Fetch => (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable),
+            RequestKind::Upload => (self.ingest.handle_upload(request, token).right_future(), ErrorCode::NoVerdict),
+        };
+        tokio::select! {
+            response = response => response,
+            () = self.view.wait_for_cordon() => Err(create_failure(code)),
+        }
+    }
 }
 
 async fn post_request(
@@ -98,10 +116,7 @@ async fn post_request(
         let start_time = Instant::now();
         let token = get_bearer_token(&headers)?;
         let request = Request::decode(&api.identity.deployment, kind, bytes)?;
-        let response = match kind {
-            RequestKind::Fetch => api.fetcher.handle_fetch(request, token).await?,
-            RequestKind::Upload => api.ingest.handle_upload(request, token).await?,
-        };
+        let response = api.handle_request(kind, request, token).await?;
         Ok::<_, Failure>((response, start_time.elapsed()))
     }
     .await;
@@ -112,12 +127,6 @@ async fn post_request(
 }
 
 async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure> {
-    if api.view.is_excluded.load(Ordering::Relaxed) {
-        return Err(Failure::new(
-            ErrorCode::Unavailable,
-            "this worker is excluded, and has no current list of workers",
-        ));
-    }
     let sealing_keys = api.view.get_status()?.sealing_keys.clone();
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;

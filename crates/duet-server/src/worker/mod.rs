@@ -9,6 +9,7 @@
 //! | `aggregation` | Turns the stored uploads of a round into the next version |
 //! | `storage` | Writes and reads blobs, here and on other workers |
 //! | `network` | Calls other workers |
+//! | `health` | Tests this worker's disk, process and reachability |
 //!
 //! Phones' requests arrive in `https`, and the primary's commands in `session`.
 
@@ -18,6 +19,7 @@ mod batching;
 mod compute;
 mod events;
 mod fetch;
+mod health;
 mod https;
 mod ingest;
 mod keyring;
@@ -26,6 +28,7 @@ mod session;
 mod storage;
 mod view;
 
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -41,15 +44,17 @@ use self::aggregation::accumulators::Accumulators;
 use self::compute::Compute;
 pub use self::events::EventQueue;
 use self::fetch::{Fetcher, ServingTables, TableLoader};
+use self::health::{SelfTest, StallMonitor};
 use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
-use self::network::Network;
+pub(crate) use self::network::Network;
 use self::session::PrimarySession;
 use self::storage::Storage;
+use self::storage::disk::FileSystemDisk;
 use self::storage::store::{BlobStore, DiskLimits};
 use self::view::View;
-use crate::api::{Forward, Ping};
+use crate::api::Forward;
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
 use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
@@ -62,26 +67,45 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
     crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
-    let info = WorkerInfo { address, url: options.url, zone: options.zone };
+    let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
+    let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
     let limits = DiskLimits {
         max_bytes: options.max_disk_bytes,
         model_bytes: u64::from(deployment.get_parameters().catalog_rows) * ROW_BYTES as u64,
     };
-    let identity = Identity { party, id: info.get_id(), info, deployment };
+    let identity = Identity { party, id: info.get_id(), incarnation: rand::random(), info, deployment };
     let client = Client::new(tls.clone(), source_address);
-    let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, monitor);
-    let (deployment_id, corrupt_blobs) = (shared.identity.deployment.get_id(), shared.metrics.corrupt_blobs.clone());
-    let store = BlobStore::open(&data_directory, deployment_id, limits, shared.events.clone(), corrupt_blobs)?;
+    let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, StallMonitor::start()?, monitor);
+    let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
+    let corrupt_blobs = shared.metrics.corrupt_blobs.clone();
+    let store = BlobStore::open(shared.identity.id, disk, limits, shared.events.clone(), corrupt_blobs)?;
     let Worker { rpc_router, https_router, mut loops } = Worker::start(&shared, store);
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
     loops.spawn(serve_https(https_listener, tls, https_router, MAX_PHONE_CONNECTIONS));
     loops.join_next().await.expect("the set has tasks")?
 }
 
+/// Returns the `IP:port` behind `address`, unless it already is one. If `listen` names no IP address, it is that of the
+/// interface that leads to the coordinators. Connecting a UDP socket sends nothing.
+fn find_socket_address(address: &str, listen: SocketAddr, coordinators: &[String]) -> Option<String> {
+    if address.parse::<SocketAddr>().is_ok() {
+        return None;
+    }
+    let find_interface = |coordinator: &String| -> std::io::Result<IpAddr> {
+        let socket = UdpSocket::bind((listen.ip(), 0))?;
+        socket.connect(coordinator)?;
+        Ok(socket.local_addr()?.ip().to_canonical())
+    };
+    let ip = coordinators.iter().find_map(|coordinator| find_interface(coordinator).ok())?;
+    Some(SocketAddr::new(ip, listen.port()).to_string())
+}
+
 /// What does not change while a worker runs.
 pub(crate) struct Identity {
     party: Party,
     id: WorkerId,
+    /// Distinguishes this process from any other with the same address.
+    incarnation: u64,
     info: WorkerInfo,
     deployment: Deployment,
 }
@@ -96,7 +120,8 @@ pub(crate) struct Shared {
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
     uplink: Arc<Uplink>,
-    client: Client,
+    network: Arc<Network>,
+    stall_monitor: StallMonitor,
     metrics: Arc<WorkerMetrics>,
     monitor: Monitor,
 }
@@ -109,23 +134,33 @@ struct Worker {
 }
 
 impl Shared {
-    fn new(identity: Identity, client: Client, compute: Compute, monitor: Monitor) -> Self {
+    fn new(
+        identity: Identity,
+        client: Client,
+        compute: Compute,
+        stall_monitor: StallMonitor,
+        monitor: Monitor,
+    ) -> Self {
         let (identity, compute, backend) = (Arc::new(identity), Arc::new(compute), Backend::detect());
         tracing::info!(party = ?identity.party, address = identity.info.address, %backend, "starting a worker");
         let coordinators = identity.deployment.get_profile(identity.party).coordinators.clone();
         let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));
-        let uplink = Arc::new(Uplink::new(primary, client.clone(), identity.id));
+        let (view, events) = (Arc::<View>::default(), Arc::<EventQueue>::default());
+        let metrics = Arc::new(WorkerMetrics::new(&monitor));
+        let network = Arc::new(Network::new(identity.clone(), view.clone(), events.clone(), metrics.clone(), client));
+        let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
         Self {
             evaluator: Arc::new(Evaluator::new(identity.deployment.get_catalog().clone(), backend)),
             keyring: Arc::new(Keyring::new(identity.clone(), compute.clone(), uplink.clone())),
-            view: Arc::default(),
-            events: Arc::default(),
+            view,
+            events,
             admission: Arc::default(),
-            metrics: Arc::new(WorkerMetrics::new(&monitor)),
+            metrics,
             identity,
             compute,
             uplink,
-            client,
+            network,
+            stall_monitor,
             monitor,
         }
     }
@@ -134,7 +169,7 @@ impl Shared {
 impl Worker {
     /// Constructs the components and starts their loops.
     fn start(shared: &Shared, store: BlobStore) -> Self {
-        let network = Arc::new(Network::new(shared));
+        let network = shared.network.clone();
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
         let accumulators = Arc::new(Accumulators::default());
         let tables = Arc::new(ServingTables::default());
@@ -147,7 +182,6 @@ impl Worker {
         let forwarder = Arc::new(Forwarder::new(shared.uplink.direct.clone()));
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
-                .route(|Ping {}| std::future::ready(Ok(())))
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(loader.create_router())
@@ -158,7 +192,8 @@ impl Worker {
 
         let mut loops = JoinSet::new();
         loops.spawn(Arc::new(session).run_sessions());
-        loops.spawn(run_gateway_loops(forwarder, shared.uplink.clone(), shared.view.clone()));
+        loops.spawn(run_gateway(forwarder, shared.view.clone()));
+        loops.spawn(SelfTest::new(shared, storage.store.clone()).run());
         loops.spawn(network.run_probes());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
@@ -170,9 +205,9 @@ impl Worker {
     }
 }
 
-/// Runs both sides of the gateway protocol. Any worker may be chosen as a gateway.
-async fn run_gateway_loops(forwarder: Arc<Forwarder>, uplink: Arc<Uplink>, view: Arc<View>) -> Result<()> {
-    tokio::join!(forwarder.run(|| get_batch_interval(&view.get_directory(Side::Own))), uplink.run_pings());
+/// Any worker may be chosen as a gateway.
+async fn run_gateway(forwarder: Arc<Forwarder>, view: Arc<View>) -> Result<()> {
+    forwarder.run(|| get_batch_interval(&view.get_directory(Side::Own))).await;
     Ok(())
 }
 

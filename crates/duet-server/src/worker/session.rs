@@ -2,18 +2,21 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use anyhow::Result;
-use duet_control::{Event, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerLoad};
+use anyhow::{Result, ensure};
+use duet_control::{
+    Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad,
+};
 use duet_protocol::Party;
-use duet_transport::{RpcError, Side};
+use duet_transport::Side;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::aggregation::Aggregator;
 use super::events::EventQueue;
 use super::fetch::ServingTables;
+use super::health::StallMonitor;
 use super::keyring::Keyring;
 use super::network::Network;
 use super::storage::Storage;
@@ -23,14 +26,6 @@ use crate::Monitor;
 use crate::api::{PollCommands, Register, Report};
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
-
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Longer than the primary holds the call.
-const POLL_TIMEOUT: Duration = Duration::from_secs(10);
-const REGISTER_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Uploads are refused after this long without an answered report. It outlasts most elections.
-const OUTAGE_DELAY: Duration = Duration::from_millis(3500);
 
 /// Reports the components' state, and passes each command to its component.
 pub(crate) struct PrimarySession {
@@ -45,6 +40,8 @@ pub(crate) struct PrimarySession {
     tables: Arc<ServingTables>,
     aggregator: Arc<Aggregator>,
     monitor: Monitor,
+    stall_monitor: StallMonitor,
+    tasks: Mutex<JoinSet<()>>,
 }
 
 impl PrimarySession {
@@ -67,6 +64,8 @@ impl PrimarySession {
             tables,
             aggregator,
             monitor: shared.monitor.clone(),
+            stall_monitor: shared.stall_monitor.clone(),
+            tasks: Mutex::default(),
         }
     }
 
@@ -77,7 +76,10 @@ impl PrimarySession {
         loop {
             let session = Session { worker: self.identity.id, nonce: rand::random() };
             let refuse_after_delay = async {
-                tokio::time::sleep_until(contact_time + OUTAGE_DELAY + 4 * self.view.get_batch_interval()).await;
+                tokio::time::sleep_until(
+                    contact_time + TIMING.session_outage_delay + 4 * self.view.get_batch_interval(),
+                )
+                .await;
                 self.view.set_disconnected();
                 self.monitor.set_ready(false);
                 std::future::pending().await
@@ -104,29 +106,24 @@ impl PrimarySession {
             }
             self.uplink.handle_session_end();
             // Hundreds of workers lose their sessions at the same moment, so they spread their registrations.
-            sleep(RETRY_DELAY + self.view.get_batch_interval().mul_f64(rand::random())).await;
+            sleep(TIMING.retry_delay + self.view.get_batch_interval().mul_f64(rand::random())).await;
         }
     }
 
-    async fn register_session(&self, session: Session) -> Result<(), RpcError> {
+    async fn register_session(&self, session: Session) -> Result<()> {
+        self.network.check_own_address().await?;
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         let registration = Registration {
             session,
             info: self.identity.info.clone(),
+            incarnation: self.identity.incarnation,
+            cordon: self.view.get_state().get_fault(),
             load: self.measure_load(),
             blobs: self.storage.store.list_blobs(),
             accumulators: self.aggregator.accumulators.take_reports(&self.events),
         };
-        let result = self.uplink.call(Register { registration }, REGISTER_TIMEOUT).await;
-        // Exclusion is the only reason for which a primary refuses a registration.
-        if let Err(RpcError::Failed(_)) = result {
-            self.view.is_excluded.store(true, Ordering::Relaxed);
-            // This worker would otherwise return with reports of the healthy ones already due.
-            self.network.reachability.postpone_reports();
-        }
-        let (admission, secrets) = result?;
-        self.view.is_excluded.store(false, Ordering::Relaxed);
+        let (admission, secrets) = self.uplink.call(Register { registration }, TIMING.session_call_timeout).await??;
         self.keyring.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");
@@ -136,38 +133,36 @@ impl PrimarySession {
         Ok(())
     }
 
-    async fn send_reports(&self, session: Session, contact_time: &mut Instant) -> Result<Infallible, RpcError> {
+    async fn send_reports(&self, session: Session, contact_time: &mut Instant) -> Result<Infallible> {
         loop {
             self.events.wait_until_due(self.view.get_batch_interval()).await;
             let report = Report { session, load: self.measure_load(), events: self.events.take() };
-            self.uplink.call_as_heartbeat(report, REPORT_TIMEOUT + 4 * self.view.get_batch_interval()).await?;
+            self.uplink.call_as_heartbeat(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();
             self.update_readiness();
         }
     }
 
-    async fn receive_commands(self: &Arc<Self>, session: Session) -> Result<Infallible, RpcError> {
+    async fn receive_commands(self: &Arc<Self>, session: Session) -> Result<Infallible> {
         loop {
             let mut garbage = Vec::new();
-            for command in self.uplink.call(PollCommands { session }, POLL_TIMEOUT).await? {
+            for command in self.uplink.call(PollCommands { session }, TIMING.session_call_timeout).await? {
                 match command {
                     WorkerCommand::SetStatus(status) => self.set_status(status),
-                    WorkerCommand::SetDirectory(directory) => {
-                        self.uplink.set_directory(&directory);
-                        self.view.directory.send_replace(directory);
-                    }
+                    WorkerCommand::SetDirectory(directory) => self.set_directory(directory),
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     WorkerCommand::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
                     WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
                     WorkerCommand::Evaluate(assignment) => self.aggregator.start_evaluation(assignment),
                     WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
-                        if !self.aggregator.accumulators.verify_or_discard(round, multiset_hash) {
-                            return Err(RpcError::Failed(format!(
-                                "the accumulator of round {round} has another multiset hash"
-                            )));
-                        }
+                        let is_valid = self.aggregator.accumulators.verify_or_discard(round, multiset_hash);
+                        ensure!(is_valid, "the accumulator of round {round} has another multiset hash");
                     }
-                    WorkerCommand::Run(task) => _ = tokio::spawn(self.clone().run_task(task)),
+                    WorkerCommand::Run(task) => self.start_task(task),
+                    WorkerCommand::DiscardWork => {
+                        self.tasks.lock().abort_all();
+                        self.aggregator.discard_rounds(|_| true);
+                    }
                     WorkerCommand::Delete(blob) => garbage.push(blob),
                 }
             }
@@ -176,6 +171,12 @@ impl PrimarySession {
             }
             self.update_readiness();
         }
+    }
+
+    fn start_task(self: &Arc<Self>, task: Task) {
+        let mut tasks = self.tasks.lock();
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(self.clone().run_task(task));
     }
 
     async fn run_task(self: Arc<Self>, task: Task) {
@@ -187,6 +188,19 @@ impl PrimarySession {
             tracing::warn!(?task, error = format!("{error:#}"), "a task failed");
         }
         self.events.push(Event::TaskEnded(task), true);
+    }
+
+    fn set_directory(&self, directory: Arc<WorkerDirectory>) {
+        if let Some(state) = directory.get_member(self.identity.id).map(|member| member.state)
+            && self.view.state.send_replace(state) != state
+        {
+            match state.get_fault() {
+                Some(fault) => tracing::warn!(reason = %fault, "this worker is cordoned"),
+                None => tracing::info!(?state, "this worker's state changed"),
+            }
+        }
+        self.view.directory.send_replace(directory.clone());
+        self.uplink.set_directory(&directory);
     }
 
     fn set_status(&self, status: Arc<RoundStatus>) {
@@ -204,20 +218,29 @@ impl PrimarySession {
             has_space: self.storage.store.has_space(),
             uploads_per_second: self.aggregator.accumulators.get_rate(),
             loaded_version: self.tables.get_loaded_version(),
+            disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
+            stall_ms: self.stall_monitor.get_stall_ms(),
+            connection_count: self.network.count_connections() as u32,
         };
+        self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
+        self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);
+        self.metrics.outbound_connections.set(load.connection_count.into());
+        self.metrics.faulty_links.set(self.network.count_faulty_links() as i64);
         self.metrics.has_space.set(load.has_space.into());
         self.metrics.loaded_version.set(load.loaded_version.map_or(-1, |version| version.0 as i64));
         self.metrics.stored_bytes.set(self.storage.store.get_stored_bytes() as i64);
         load
     }
 
-    /// A worker stays ready while uploads are refused, because it can still answer fetches and say why.
+    /// A cordoned worker is not ready. Any other stays ready while uploads are refused, because it can still answer fetches and say why.
     fn update_readiness(&self) {
         let Ok(status) = self.view.get_status() else { return };
         let count_members = |side| self.view.get_directory(side).members.len();
         let has_peers = count_members(Side::Own) >= status.copy_count as usize
             && (self.identity.party == Party::Helper || count_members(Side::Peer) > 0);
-        if has_peers && status.sealing_keys.is_some() && self.tables.get_loaded_version().is_some() {
+        if self.view.get_state().get_fault().is_some() {
+            self.monitor.set_ready(false);
+        } else if has_peers && status.sealing_keys.is_some() && self.tables.get_loaded_version().is_some() {
             self.monitor.set_ready(true);
         }
     }

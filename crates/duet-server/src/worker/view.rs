@@ -1,10 +1,9 @@
 //! What the primary has last told this worker.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use duet_control::{ReducePlan, RoundStatus, WorkerDirectory};
+use duet_control::{ReducePlan, RoundStatus, WorkerDirectory, WorkerState};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
 use tokio::sync::watch;
@@ -20,13 +19,22 @@ pub(crate) struct View {
     pub(crate) directory: watch::Sender<Arc<WorkerDirectory>>,
     pub(crate) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
     pub(crate) plan: watch::Sender<Option<Arc<ReducePlan>>>,
-    /// Whether the primary refuses this worker a session. The other fields are then out of date.
-    pub(crate) is_excluded: AtomicBool,
+    /// This worker's state in the last directory that listed it.
+    pub(crate) state: watch::Sender<WorkerState>,
 }
 
 impl View {
     pub(crate) fn get_status(&self) -> Result<Arc<RoundStatus>, Failure> {
         self.status.borrow().clone().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the worker is starting"))
+    }
+
+    pub(crate) fn get_state(&self) -> WorkerState {
+        *self.state.borrow()
+    }
+
+    /// Resolves when this worker is cordoned.
+    pub(crate) async fn wait_for_cordon(&self) {
+        wait_for_value(&self.state, |state| state.get_fault()).await;
     }
 
     pub(crate) fn get_batch_interval(&self) -> Duration {

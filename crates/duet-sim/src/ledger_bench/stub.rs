@@ -56,8 +56,8 @@ impl StubWorker {
             let uploads_per_second = (f64::from(benchmark.evaluations_per_second) * speed_factor).ceil() as u32;
             Ok(Arc::new(Self {
                 primary: PrimaryClient::new(cluster.get_rpc_client(party, Role::Worker)?, Side::Own, addresses),
-                info: WorkerInfo { url: format!("https://{address}"), address, zone: String::new() },
-                load: Mutex::new(WorkerLoad { has_space: true, uploads_per_second, loaded_version: None }),
+                info: WorkerInfo { url: format!("https://{address}"), address, ..WorkerInfo::default() },
+                load: Mutex::new(WorkerLoad { has_space: true, uploads_per_second, ..WorkerLoad::default() }),
                 status: watch::Sender::new(None),
                 blobs: Mutex::default(),
                 events: EventQueue::default(),
@@ -100,8 +100,9 @@ impl StubWorker {
         self.assignments.lock().clear();
         self.events.take();
         let (info, load, blobs) = (self.info.clone(), *self.load.lock(), self.blobs.lock().iter().copied().collect());
-        let registration = Registration { session, info, load, blobs, accumulators: Vec::new() };
-        self.primary.call(Register { registration }, CALL_TIMEOUT).await?;
+        let registration =
+            Registration { session, info, incarnation: 0, cordon: None, load, blobs, accumulators: Vec::new() };
+        self.primary.call(Register { registration }, CALL_TIMEOUT).await??;
         tokio::select! {
             result = self.send_reports(session) => result,
             result = self.receive_commands(session, replica, audit) => result,
@@ -141,6 +142,7 @@ impl StubWorker {
                         self.run_task(task, replica, audit).await?;
                         self.events.push(Event::TaskEnded(task), true);
                     }
+                    WorkerCommand::DiscardWork => self.assignments.lock().clear(),
                     WorkerCommand::Delete(blob) => _ = self.blobs.lock().remove(&blob),
                     WorkerCommand::SetDirectory(_)
                     | WorkerCommand::SetPeerDirectory(_)

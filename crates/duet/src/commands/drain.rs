@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use duet_control::{WorkerState, WorkerStatus};
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
 
@@ -10,6 +11,9 @@ use crate::operator::ConfigArgument;
 use crate::runtime;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Progress is shown this often even if there is none.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Outlasts an election, after which every worker registers again.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -57,7 +61,8 @@ pub async fn cancel_drain(admin: &Admin, address: &str) -> Result<()> {
 async fn start_drain(admin: &Admin, address: &str, copy_count: usize) -> Result<()> {
     let workers = admin.get_ledger_status().await?.workers;
     ensure!(workers.iter().any(|worker| worker.info.address == address), "no worker has the address {address}");
-    let other_count = workers.iter().filter(|worker| !worker.is_draining && worker.info.address != address).count();
+    let is_active = |worker: &&WorkerStatus| !worker.is_draining && worker.state == WorkerState::Active;
+    let other_count = workers.iter().filter(is_active).filter(|worker| worker.info.address != address).count();
     ensure!(
         other_count >= copy_count,
         "the drain would leave {other_count} active workers, and copy_count={copy_count}; start another worker first"
@@ -67,10 +72,20 @@ async fn start_drain(admin: &Admin, address: &str, copy_count: usize) -> Result<
 
 async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
     let mut seen_at = Instant::now();
+    let mut shown: Option<(u32, Instant)> = None;
     loop {
-        match get_drain_state(admin, address).await {
-            Ok(true) => return Ok(()),
-            Ok(false) => seen_at = Instant::now(),
+        match find_draining_worker(admin, address).await {
+            Ok(worker) if worker.is_drained => return Ok(()),
+            Ok(WorkerStatus { remaining_blob_count: count, .. }) => {
+                seen_at = Instant::now();
+                let is_due = |(shown_count, time): (u32, Instant)| {
+                    time.elapsed() >= if shown_count == count { REMINDER_INTERVAL } else { PROGRESS_INTERVAL }
+                };
+                if count > 0 && shown.is_none_or(is_due) {
+                    eprintln!("Waiting for other workers to copy {count} files of {address}.");
+                    shown = Some((count, seen_at));
+                }
+            }
             Err(error) if seen_at.elapsed() >= ABSENCE_TIMEOUT => return Err(error),
             Err(_) => {}
         }
@@ -78,9 +93,8 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
     }
 }
 
-/// Returns whether the worker is drained, or an error if it is not being drained now.
-async fn get_drain_state(admin: &Admin, address: &str) -> Result<bool> {
+async fn find_draining_worker(admin: &Admin, address: &str) -> Result<WorkerStatus> {
     let workers = admin.get_ledger_status().await?.workers;
-    let worker = workers.iter().find(|worker| worker.info.address == address && worker.is_draining);
-    Ok(worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))?.is_drained)
+    let worker = workers.into_iter().find(|worker| worker.info.address == address && worker.is_draining);
+    worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))
 }

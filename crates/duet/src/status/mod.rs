@@ -4,7 +4,7 @@ mod page;
 mod text;
 
 use duet_config::get_party_name;
-use duet_control::WorkerStatus;
+use duet_control::{WorkerState, WorkerStatus};
 use duet_protocol::{Party, Version};
 use duet_server::api::{LedgerStatus, PeerSummary, WorkerShortage};
 use duet_server::{ClusterStatus, CoordinatorStatus};
@@ -37,7 +37,16 @@ impl Summary {
         };
         let workers = ledger.map(|ledger| Table {
             title: "Workers",
-            columns: &["Address", "Zone", "State", "Version", "Queued uploads", "Capacity (uploads/s)"],
+            columns: &[
+                "Address",
+                "Zone",
+                "State",
+                "Version",
+                "Queued uploads",
+                "Capacity (uploads/s)",
+                "Connections",
+                "Problem",
+            ],
             rows: list_workers(ledger),
         });
         Self {
@@ -119,6 +128,7 @@ fn describe_worker(worker: &WorkerStatus) -> Vec<String> {
     let state = match worker {
         WorkerStatus { is_drained: true, .. } => "drained",
         WorkerStatus { is_draining: true, .. } => "draining",
+        WorkerStatus { state: WorkerState::Cordoned(_), .. } => "cordoned",
         _ if !worker.load.has_space => "disk full",
         _ => "active",
     };
@@ -129,6 +139,12 @@ fn describe_worker(worker: &WorkerStatus) -> Vec<String> {
         describe_version(worker.load.loaded_version),
         worker.queued_upload_count.to_string(),
         worker.load.uploads_per_second.to_string(),
+        worker.load.connection_count.to_string(),
+        match (worker.state.get_fault(), worker.deferred_fault) {
+            (Some(fault), _) => fault.to_string(),
+            (None, Some(fault)) => format!("{fault}, but copy_count needs it; start another worker"),
+            (None, None) => String::new(),
+        },
     ]
 }
 

@@ -219,7 +219,7 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
     for role in [Role::Worker, Role::Coordinator, Role::Admin] {
         let client = leader.cluster.nodes.get_rpc_client(Party::Leader, role).unwrap();
         for address in &leader.helper_workers {
-            let member = WorkerInfo { address: address.clone(), url: String::new(), zone: String::new() }.get_id();
+            let member = WorkerInfo { address: address.clone(), ..WorkerInfo::default() }.get_id();
             let request = SumAccumulators { round: Round(0), shard_index: 0, members: vec![member] };
             assert_failure(client.call(Side::Peer, address, request, TIMEOUT).await, "permission denied");
         }

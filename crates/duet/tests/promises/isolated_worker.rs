@@ -3,7 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, ensure};
+use duet_control::{Fault, WorkerState};
 use duet_local::{Node, NodeRole};
+use duet_protocol::http::ServiceInfo;
 use duet_protocol::{Party, Round};
 use duet_transport::bind_listener;
 use tokio::io::copy_bidirectional;
@@ -17,7 +19,7 @@ use crate::support::{TestCluster, wait_until_ok};
 type BlockedLinks = Vec<(IpAddr, SocketAddr)>;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_isolated_worker_is_excluded_without_any_load() {
+async fn an_isolated_worker_is_cordoned_without_any_load_and_returns_after_the_repair() {
     let cluster = TestCluster::create(2, |options| (options.workers_per_operator, options.is_proxied) = (3, true));
     let nodes = cluster.nodes.list_nodes();
     let blocked_links = watch::Sender::new(BlockedLinks::new());
@@ -40,21 +42,36 @@ async fn an_isolated_worker_is_excluded_without_any_load() {
 
     let admin = cluster.nodes.get_admin(Party::Helper).unwrap();
     let isolated_address = isolated.rpc.advertised.to_string();
+    let isolated_url = format!("https://{}", isolated.https.unwrap().advertised);
     wait_until_ok(async || {
         let members = admin.get_status().await?.ledger.context("there is no primary")?.workers;
-        let addresses: Vec<_> = members.iter().map(|member| &member.info.address).collect();
-        ensure!(addresses.len() == 2 && !addresses.contains(&&isolated_address), "the members are {addresses:?}");
+        let inactive = members.iter().filter(|member| member.state != WorkerState::Active);
+        let inactive: Vec<_> = inactive.map(|member| (&member.info.address, member.state)).collect();
+        let expected = [(&isolated_address, WorkerState::Cordoned(Fault::Unreachable))];
+        ensure!(members.len() == 3 && inactive == expected, "the inactive members are {inactive:?}");
         Ok(())
     })
     .await;
     wait_until_ok(async || {
         let (_, body) = RawRequest::start(&cluster, Party::Helper, "GET /v1/service", &[]).await.read_response().await;
-        let body = String::from_utf8(body)?;
-        ensure!(body.contains("this worker is excluded"), "the isolated worker's service discovery returned {body}");
+        let urls: Vec<_> =
+            serde_json::from_slice::<ServiceInfo>(&body)?.endpoints.into_iter().map(|endpoint| endpoint.url).collect();
+        ensure!(
+            urls.len() == 2 && !urls.contains(&isolated_url),
+            "the isolated worker's service discovery returned {urls:?}"
+        );
         Ok(())
     })
     .await;
     cluster.complete_round(0, &[&upload]).await;
+
+    blocked_links.send_replace(BlockedLinks::new());
+    wait_until_ok(async || {
+        let members = admin.get_ledger_status().await?.workers;
+        ensure!(members.iter().all(|member| member.state == WorkerState::Active), "a worker is still cordoned");
+        Ok(())
+    })
+    .await;
 }
 
 async fn run_proxy(listener: TcpListener, upstream: SocketAddr, blocked_links: watch::Receiver<BlockedLinks>) {

@@ -145,9 +145,10 @@ impl Primary {
     fn handle_message(&mut self, network: &mut Network, source: Node, message: Message) {
         let (now, chain) = (network.now, self.ledger.get_chain());
         let reply = match message {
-            Message::Register(registration) => {
-                Message::Admit(registration.session, self.scheduler.handle_registration(now, chain, registration))
-            }
+            Message::Register(registration) => Message::Admit(
+                registration.session,
+                self.scheduler.handle_registration(now, chain, registration).unwrap(),
+            ),
             Message::Report(session, load, events) => {
                 let result = self.scheduler.handle_report(now, session, load, events);
                 Message::Commands(session, result.and_then(|()| self.scheduler.poll_commands(now, session)).ok())

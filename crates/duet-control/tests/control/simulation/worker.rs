@@ -61,7 +61,7 @@ impl Worker {
     pub fn new(network: &mut Network, index: WorkerIndex) -> Self {
         network.set_timer(Node::Worker(index), 0..500, Message::Tick);
         let zone = network.choose(&["", "east", "west"]).into();
-        let info = WorkerInfo { address: format!("{:?}-{}", index.0, index.1), url: String::new(), zone };
+        let info = WorkerInfo { address: format!("{:?}-{}", index.0, index.1), zone, ..WorkerInfo::default() };
         Self {
             id: info.get_id(),
             info,
@@ -75,7 +75,12 @@ impl Worker {
 
     fn get_load(&self) -> WorkerLoad {
         let loaded_version = self.memory.get_loaded_version();
-        WorkerLoad { has_space: true, uploads_per_second: self.uploads_per_second, loaded_version }
+        WorkerLoad {
+            has_space: true,
+            uploads_per_second: self.uploads_per_second,
+            loaded_version,
+            ..WorkerLoad::default()
+        }
     }
 }
 
@@ -246,7 +251,15 @@ impl World {
                 let (blobs, accumulators) = (worker.disk.iter().copied().collect(), worker.memory.list_accumulators());
                 (
                     primary,
-                    Message::Register(Registration { session, info: worker.info.clone(), load, blobs, accumulators }),
+                    Message::Register(Registration {
+                        session,
+                        info: worker.info.clone(),
+                        incarnation: 0,
+                        cordon: None,
+                        load,
+                        blobs,
+                        accumulators,
+                    }),
                 )
             }
         };
@@ -273,6 +286,10 @@ impl World {
             }
             WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
                 assert_eq!(memory.accumulators[&round].multiset_hash, multiset_hash)
+            }
+            WorkerCommand::DiscardWork => {
+                memory.discard_rounds(|_| true);
+                memory.jobs.retain(|job| !matches!(job, Job::Run(_)));
             }
             WorkerCommand::Run(task) => memory.jobs.push(Job::Run(task)),
             WorkerCommand::Delete(blob) => {

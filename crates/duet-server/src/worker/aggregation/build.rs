@@ -129,6 +129,6 @@ impl Aggregator {
         let directory = self.view.get_directory(Side::Peer);
         let get_owner = |attempt| Some((attempt, directory.get_shard_owner(shard_index, attempt)?.id));
         let mut owners = (first_attempt..).take(directory.members.len()).filter_map(get_owner);
-        owners.find(|(_, owner)| !self.network.reachability.is_broken((Side::Peer, *owner)))
+        owners.next()
     }
 }

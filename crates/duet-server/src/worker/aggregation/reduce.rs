@@ -116,7 +116,7 @@ impl Aggregator {
             if relay == self.identity.id {
                 return self.sum_group(round, shard_index, &members).await;
             }
-            self.request_sum(self.network.find_proxy(relay).unwrap_or(relay), round, shard_index, members).await
+            self.request_sum(relay, round, shard_index, members).await
         };
         let total = add_sums(groups.into_iter().map(sum_group).collect()).await?;
         ensure!(
@@ -129,11 +129,7 @@ impl Aggregator {
     }
 
     async fn sum_group(&self, round: Round, shard_index: u32, members: &[WorkerId]) -> Result<PartialSum> {
-        let read_member = async |member: WorkerId| match self.network.find_proxy(member) {
-            // Only the last hop takes from a read budget, so two workers never wait for each other's.
-            Some(proxy) => self.request_sum(proxy, round, shard_index, vec![member]).await,
-            None => self.read_accumulator(round, shard_index, member).await,
-        };
+        let read_member = async |member: WorkerId| self.read_accumulator(round, shard_index, member).await;
         add_sums(members.iter().copied().map(read_member).collect()).await
     }
 

@@ -156,7 +156,7 @@ impl TableLoader {
         }
         let mut groups = members.chunks((members.len() - 1).isqrt() + 1);
         let group = groups.find(|group| group.iter().any(|member| member.id == self.identity.id)).unwrap_or_default();
-        group.iter().filter(|member| member.weight > 0).map(|member| member.id).collect()
+        group.iter().filter(|member| member.is_active()).map(|member| member.id).collect()
     }
 
     async fn load_shard(&self, table: &Arc<Table>, index: u32, relay: Option<WorkerId>) -> Result<()> {

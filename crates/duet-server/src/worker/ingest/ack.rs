@@ -86,8 +86,7 @@ impl Ingest {
             let search = async {
                 let holders = self.storage.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
                 let request = SearchList { round, list_hash: record.list.hash, upload_id };
-                let holder =
-                    holders.into_iter().find(|holder| !self.network.reachability.is_broken((Side::Own, *holder)));
+                let holder = holders.into_iter().find(|holder| self.network.is_available(*holder));
                 anyhow::Ok(
                     self.network
                         .call_worker(Side::Own, holder.unwrap_or(self.identity.id), request, QUERY_TIMEOUT)

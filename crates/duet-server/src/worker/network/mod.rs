@@ -1,19 +1,32 @@
-//! Calls to other workers, and what they show about the links to them.
+//! Calls to other workers.
+//!
+//! A caller names a worker, or a list of them, and never a route. `calls` sends a call by the route that works, `links`
+//! finds that route, and `probes` tests the links that no call is using.
 
-mod peers;
+mod calls;
+mod links;
 mod probes;
-mod reachability;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use duet_transport::{Client, Router};
+use duet_control::{Member, RouteSelector, WorkerId, WorkerInfo};
+use duet_transport::{Client, Router, Side};
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::Instant;
 
-use self::peers::Peers;
-use self::reachability::Reachability;
+use crate::api::{BulkPing, Ping, Pong};
 use crate::monitor::WorkerMetrics;
 use crate::worker::events::EventQueue;
 use crate::worker::view::View;
-use crate::worker::{Identity, Shared, route};
+use crate::worker::{Identity, route};
+
+/// The number of workers of each operator that this one sends uploads to. It bounds the connections, and makes the
+/// recovery from this worker's loss parallel.
+const NEIGHBOR_COUNT: usize = 8;
+
+/// Names the connection from this worker to another.
+type Link = (Side, WorkerId);
 
 /// This worker's calls to other workers.
 pub(crate) struct Network {
@@ -22,24 +35,88 @@ pub(crate) struct Network {
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
     client: Client,
-    peers: Peers,
-    pub(crate) reachability: Reachability,
+    start_time: Instant,
+    /// Each notifies its receivers only when the state of a link changes.
+    own_routes: watch::Sender<RouteSelector>,
+    peer_routes: watch::Sender<RouteSelector>,
+    check_sender: mpsc::UnboundedSender<Link>,
+    /// The links to check, each at most once. It is locked by the loop that takes them.
+    check_receiver: Mutex<mpsc::UnboundedReceiver<Link>>,
 }
 
 impl Network {
-    pub(crate) fn new(shared: &Shared) -> Self {
+    pub(crate) fn new(
+        identity: Arc<Identity>,
+        view: Arc<View>,
+        events: Arc<EventQueue>,
+        metrics: Arc<WorkerMetrics>,
+        client: Client,
+    ) -> Self {
+        let (check_sender, check_receiver) = mpsc::unbounded_channel();
         Self {
-            identity: shared.identity.clone(),
-            view: shared.view.clone(),
-            events: shared.events.clone(),
-            metrics: shared.metrics.clone(),
-            client: shared.client.clone(),
-            peers: Peers::default(),
-            reachability: Reachability::default(),
+            identity,
+            view,
+            events,
+            metrics,
+            client,
+            start_time: Instant::now(),
+            own_routes: watch::Sender::default(),
+            peer_routes: watch::Sender::default(),
+            check_sender,
+            check_receiver: Mutex::new(check_receiver),
         }
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        route(self, Self::handle_check_link)
+        let pong = Pong { worker: self.identity.id, incarnation: self.identity.incarnation };
+        route(self, Self::handle_proxy_call)
+            .route(move |Ping {}| std::future::ready(Ok(pong)))
+            .route(move |BulkPing {}| std::future::ready(Ok(pong)))
+    }
+
+    /// Returns this worker's active neighbors in the operator `side` that satisfy `filter`, best first. Within its own
+    /// operator these are other workers, in other zones where possible.
+    pub(crate) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
+        let (own_directory, directory) = (self.view.get_directory(Side::Own), self.view.get_directory(side));
+        let first_index = own_directory.locate_member(self.identity.id) * directory.members.len()
+            / own_directory.members.len().max(1);
+        let shares_zone = |member: &Member| side == Side::Own && member.info.shares_zone(&self.identity.info);
+        let is_self = |member: &Member| side == Side::Own && member.id == self.identity.id;
+        let mut neighbors: Vec<&Member> = directory
+            .rotate_members(first_index)
+            .filter(|member| member.is_active() && !is_self(member) && filter(member))
+            .collect();
+        neighbors.sort_by_key(|member| shares_zone(member));
+        neighbors.truncate(NEIGHBOR_COUNT);
+        let (routes, now) = (self.get_routes(side).borrow(), self.get_time());
+        neighbors.sort_by_cached_key(|member| {
+            let (health, load) = routes.rank_member(now, member, rand::random());
+            (health, shares_zone(member), load)
+        });
+        neighbors.into_iter().map(|member| member.info.clone()).collect()
+    }
+
+    /// Returns the number of connections that this worker has opened to other nodes.
+    pub(crate) fn count_connections(&self) -> usize {
+        self.client.count_connections()
+    }
+
+    fn get_routes(&self, side: Side) -> &watch::Sender<RouteSelector> {
+        match side {
+            Side::Own => &self.own_routes,
+            Side::Peer => &self.peer_routes,
+        }
+    }
+
+    /// Applies an `update` that changes the state of no link.
+    fn update_routes(&self, side: Side, update: impl FnOnce(&mut RouteSelector, Duration)) {
+        self.get_routes(side).send_if_modified(|routes| {
+            update(routes, self.get_time());
+            false
+        });
+    }
+
+    fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
     }
 }

@@ -1,13 +1,14 @@
 //! Writes a blob to several workers, and reads it from whichever node has it.
 
+pub(crate) mod disk;
 pub(crate) mod store;
+mod timer;
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{WorkerId, WorkerInfo};
+use duet_control::{TIMING, WorkerId, WorkerInfo};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, hash_bytes};
@@ -15,7 +16,7 @@ use duet_transport::{Router, Side};
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 
-use self::store::BlobStore;
+use self::store::{BlobStore, is_out_of_space};
 use crate::Failure;
 use crate::api::{LocateBlob, ReadBlob, ReadList, StoreBlob};
 use crate::gateway::Uplink;
@@ -23,7 +24,6 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Shared, route};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESTORES: usize = 4;
 
@@ -94,8 +94,10 @@ impl Storage {
         };
         let peer = self.network.list_neighbors(Side::Peer, |_| true).first().map(WorkerInfo::get_id);
         let peer = peer.with_context(|| format!("{own_error:#}; the other operator has no workers"))?;
-        let bytes =
-            self.network.call_worker(Side::Peer, peer, ReadBlob { id, searches_operator: true }, READ_TIMEOUT).await;
+        let bytes = self
+            .network
+            .call_worker(Side::Peer, peer, ReadBlob { id, searches_operator: true }, TIMING.attempt_timeout)
+            .await;
         check_hash(id, bytes.with_context(|| format!("{own_error:#}; from the other operator"))?)
     }
 
@@ -114,9 +116,9 @@ impl Storage {
         if matches!(id, BlobId::Segment(_)) {
             self.check_space()?;
         }
-        self.store.write(id, bytes).await.map_err(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => create_disk_full_failure(),
-            _ => Failure::from_outage("a worker cannot write to its disk", error),
+        self.store.write(id, bytes).await.map_err(|error| match is_out_of_space(&error) {
+            true => create_disk_full_failure(),
+            false => Failure::from_outage("a worker cannot write to its disk", error),
         })
     }
 
@@ -135,20 +137,25 @@ impl Storage {
             return Ok(bytes);
         }
         let list = match id {
-            BlobId::List { round, .. } => self.uplink.direct.call(ReadList { round }, READ_TIMEOUT).await?,
+            BlobId::List { round, .. } => self.uplink.direct.call(ReadList { round }, TIMING.attempt_timeout).await?,
             _ => None,
         };
         check_hash(id, list.with_context(|| format!("no worker has a readable copy of {id:?}"))?)
     }
 
     async fn read_from_any(&self, id: BlobId, mut holders: Vec<WorkerId>) -> Option<Payload> {
-        holders.retain(|holder| !self.network.reachability.is_broken((Side::Own, *holder)));
+        let directory = self.view.get_directory(Side::Own);
+        let is_cordoned = |id| directory.get_member(id).is_some_and(|member| member.state.get_fault().is_some());
         holders.shuffle(&mut rand::rng());
+        holders.sort_by_cached_key(|holder| (is_cordoned(*holder), !self.network.is_link_working(*holder)));
         for holder in holders {
-            let result = self
-                .network
-                .call_worker(Side::Own, holder, ReadBlob { id, searches_operator: false }, READ_TIMEOUT)
-                .await;
+            let request = ReadBlob { id, searches_operator: false };
+            let result = if is_cordoned(holder) {
+                // The other operator has copies too, so a cordoned worker's is not worth a long wait.
+                self.network.call_cordoned_worker(holder, request, TIMING.max_hedge_delay).await
+            } else {
+                self.network.call_worker(Side::Own, holder, request, TIMING.attempt_timeout).await
+            };
             match result.map_err(Into::into).and_then(|bytes| check_hash(id, bytes)) {
                 Ok(bytes) => return Some(bytes),
                 Err(error) => tracing::info!(?id, %error, "cannot read a copy"),

@@ -4,25 +4,22 @@
 //! every read, so an old, partial or corrupt disk can lack blobs but never supplies a wrong one.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::Event;
+use duet_control::{Event, Fault, WorkerId};
 use duet_ledger::{BlobId, SegmentId};
-use duet_protocol::{Digest, Payload, Round, Version, hash_bytes};
+use duet_protocol::{Payload, Round, Version, hash_bytes};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tempfile::NamedTempFile;
-use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
+use super::disk::{Disk, TEMPORARY_PREFIX};
+use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 
-/// The name of the directory that holds the blobs of one deployment starts with this. The number is the format version.
-const DIRECTORY_PREFIX: &str = "blobs-v1-";
 /// Free space that uploads never use, beyond one model, so that a full disk can still publish and then drain.
 const RESERVE_BYTES: u64 = 64 << 20;
 /// One blob is verified this often, which costs a few MB/s.
@@ -35,9 +32,11 @@ pub(crate) struct DiskLimits {
 }
 
 pub(crate) struct BlobStore {
-    path: PathBuf,
-    /// Holds the lock on `path`, and syncs its entries.
-    directory: File,
+    worker: WorkerId,
+    disk: Box<dyn Disk>,
+    timer: OperationTimer,
+    /// When a write last succeeded.
+    write_time: Mutex<Option<Instant>>,
     limits: DiskLimits,
     inventory: Mutex<Inventory>,
     events: Arc<EventQueue>,
@@ -57,16 +56,21 @@ struct Entry {
 
 impl BlobStore {
     pub(crate) fn open(
-        data_directory: &Path,
-        deployment_id: Digest,
+        worker: WorkerId,
+        disk: Box<dyn Disk>,
         limits: DiskLimits,
         events: Arc<EventQueue>,
         corrupt_blobs: Counter,
     ) -> Result<Self> {
-        let path = data_directory.join(format!("{DIRECTORY_PREFIX}{deployment_id}"));
-        let (directory, inventory) =
-            open_directory(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { path, directory, limits, inventory: Mutex::new(inventory), events, corrupt_blobs })
+        let mut inventory = Inventory::default();
+        for (name, size_bytes) in disk.list_files().context("cannot list the stored blobs")? {
+            match parse_name(&name) {
+                Some(id) => inventory.insert(id, size_bytes),
+                None => tracing::warn!(name, "ignoring a file that is not a blob"),
+            }
+        }
+        let (timer, write_time, inventory) = (OperationTimer::default(), Mutex::default(), Mutex::new(inventory));
+        Ok(Self { worker, disk, timer, write_time, limits, inventory, events, corrupt_blobs })
     }
 
     pub(crate) fn list_blobs(&self) -> Vec<BlobId> {
@@ -88,28 +92,55 @@ impl BlobStore {
 
     /// Returns whether the disk has room for more uploads.
     pub(crate) fn has_space(&self) -> bool {
-        let free_bytes = rustix::fs::fstatvfs(&self.directory).map_or(0, |status| status.f_bavail * status.f_frsize);
-        free_bytes > RESERVE_BYTES + self.limits.model_bytes
+        self.disk.get_free_bytes() > RESERVE_BYTES + self.limits.model_bytes
             && self.limits.max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
+    }
+
+    /// See [`WorkerLoad::disk_time_ms`](duet_control::WorkerLoad::disk_time_ms).
+    pub(crate) fn get_disk_time(&self) -> Duration {
+        self.timer.get_duration()
+    }
+
+    pub(crate) fn has_written_within(&self, duration: Duration) -> bool {
+        self.write_time.lock().is_some_and(|time| time.elapsed() < duration)
+    }
+
+    /// Writes and syncs `size_bytes` bytes, and returns whether the disk works. A full one does.
+    pub(crate) async fn probe_disk(&self, size_bytes: usize) -> bool {
+        let result = self.write_file(format!("{TEMPORARY_PREFIX}-probe"), vec![0; size_bytes].into()).await;
+        result.err().is_none_or(|error| is_out_of_space(&error))
     }
 
     /// Returns once `bytes`, which must have the hash in `id`, would survive a loss of power.
     pub(crate) async fn write(self: &Arc<Self>, id: BlobId, bytes: Payload) -> io::Result<()> {
         let store = self.clone();
-        spawn_blocking(move || store.write_file(id, &bytes)).await?
+        // A write cannot be cancelled, so it is timed and reported even if its caller gives up.
+        let task = async move {
+            let size_bytes = bytes.len() as u64;
+            store.write_file(format_name(id), bytes).await?;
+            let mut inventory = store.inventory.lock();
+            inventory.insert(id, size_bytes);
+            store.events.push(Event::Stored(id), !matches!(id, BlobId::Segment(_)));
+            Ok(())
+        };
+        tokio::spawn(task).await?
     }
 
     /// Returns a verified blob. A copy that fails verification is deleted and reported, so that it is restored.
     pub(crate) async fn read(self: &Arc<Self>, id: BlobId) -> Result<Payload> {
         ensure!(self.contains(&id), "this worker does not store {id:?}");
         let store = self.clone();
-        spawn_blocking(move || store.read_file(id)).await?
+        tokio::spawn(async move { store.read_file(id).await }).await?
     }
 
     /// Deletes garbage in the background. A deletion that a crash undoes is ordered again.
     pub(crate) fn start_deletion(self: &Arc<Self>, ids: Vec<BlobId>) {
         let store = self.clone();
-        spawn_blocking(move || ids.into_iter().for_each(|id| _ = store.remove_file(id)));
+        tokio::spawn(async move {
+            for id in ids {
+                store.remove_file(id).await;
+            }
+        });
     }
 
     /// Reads all blobs in turn, so that corruption is found while another copy exists.
@@ -124,26 +155,29 @@ impl BlobStore {
         }
     }
 
-    fn write_file(&self, id: BlobId, bytes: &[u8]) -> io::Result<()> {
-        let mut file = NamedTempFile::new_in(&self.path)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_data()?;
-        file.persist(self.path.join(format_name(id)))?;
-        self.directory.sync_all()?;
-        let mut inventory = self.inventory.lock();
-        inventory.insert(id, bytes.len() as u64);
-        self.events.push(Event::Stored(id), !matches!(id, BlobId::Segment(_)));
-        Ok(())
+    async fn write_file(&self, name: String, bytes: Payload) -> io::Result<()> {
+        let result = self.timer.measure(self.disk.write_file(name, bytes)).await;
+        match &result {
+            Ok(()) => *self.write_time.lock() = Some(Instant::now()),
+            Err(error) if is_out_of_space(error) => {}
+            Err(error) => {
+                if self.write_time.lock().take().is_some() {
+                    tracing::error!(%error, "cannot write to the disk");
+                }
+                self.events.report_fault(self.worker, Fault::DiskFailed);
+            }
+        }
+        result
     }
 
-    fn read_file(&self, id: BlobId) -> Result<Payload> {
-        let error = match fs::read(self.path.join(format_name(id))) {
-            Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => return Ok(bytes.into()),
+    async fn read_file(&self, id: BlobId) -> Result<Payload> {
+        let error = match self.timer.watch(self.disk.read_file(format_name(id))).await {
+            Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => return Ok(bytes),
             Ok(_) => anyhow::anyhow!("the file has another hash"),
             Err(error) if is_transient(&error) => return Err(error).with_context(|| format!("cannot read {id:?}")),
             Err(error) => error.into(),
         };
-        if self.remove_file(id) {
+        if self.remove_file(id).await {
             tracing::error!(?id, %error, "dropped an unreadable blob");
             self.corrupt_blobs.inc();
             self.events.push(Event::Lost(id), true);
@@ -152,9 +186,9 @@ impl BlobStore {
     }
 
     /// Returns whether the blob was in the inventory.
-    fn remove_file(&self, id: BlobId) -> bool {
+    async fn remove_file(&self, id: BlobId) -> bool {
         let was_stored = self.inventory.lock().remove(&id);
-        if was_stored && let Err(error) = fs::remove_file(self.path.join(format_name(id))) {
+        if was_stored && let Err(error) = self.disk.remove_file(format_name(id)).await {
             tracing::warn!(?id, %error, "cannot delete a blob");
         }
         was_stored
@@ -178,28 +212,8 @@ fn is_transient(error: &io::Error) -> bool {
     error.kind() != io::ErrorKind::NotFound && rustix::io::Errno::from_io_error(error) != Some(rustix::io::Errno::IO)
 }
 
-fn open_directory(path: &Path) -> Result<(File, Inventory)> {
-    fs::create_dir_all(path)?;
-    let directory = File::open(path)?;
-    directory.try_lock().context("another worker uses the directory")?;
-    // An earlier process may have ended between a rename and its sync.
-    directory.sync_all()?;
-    // Any ancestor may be new. One that cannot be synced, such as an unreadable one, was not created here.
-    for ancestor in path.canonicalize()?.ancestors().skip(1) {
-        let _ = File::open(ancestor).and_then(|ancestor| ancestor.sync_all());
-    }
-    let mut inventory = Inventory::default();
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        match entry.file_name().to_str() {
-            Some(name) if name.starts_with(".tmp") => fs::remove_file(entry.path())?,
-            name => match name.and_then(parse_name) {
-                Some(id) => inventory.insert(id, entry.metadata()?.len()),
-                None => tracing::warn!(path = %entry.path().display(), "ignoring a file that is not a blob"),
-            },
-        }
-    }
-    Ok((directory, inventory))
+pub(super) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn format_name(id: BlobId) -> String {
@@ -230,13 +244,25 @@ fn parse_name(name: &str) -> Option<BlobId> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::path::{Path, PathBuf};
+
+    use duet_protocol::Digest;
+    use tempfile::NamedTempFile;
+
     use super::*;
+    use crate::worker::storage::disk::FileSystemDisk;
 
     const CONTENTS: &[u8] = b"contents";
 
     fn open_store(data_directory: &Path, max_bytes: Option<u64>) -> Result<Arc<BlobStore>> {
         let limits = DiskLimits { max_bytes, model_bytes: 0 };
-        BlobStore::open(data_directory, Digest::default(), limits, Arc::default(), Counter::default()).map(Arc::new)
+        let disk = Box::new(FileSystemDisk::open(data_directory, Digest::default())?);
+        BlobStore::open(WorkerId(1), disk, limits, Arc::default(), Counter::default()).map(Arc::new)
+    }
+
+    fn get_blob_directory(data_directory: &Path) -> PathBuf {
+        data_directory.join(format!("blobs-v1-{}", Digest::default()))
     }
 
     /// Writes one blob of each kind, and returns their IDs in order.
@@ -261,8 +287,8 @@ mod tests {
         let ids = write_blobs(&store).await;
         assert_eq!(store.events.take(), ids.map(Event::Stored));
         assert!(open_store(directory.path(), None).is_err(), "the directory must be locked");
-        let (_, partial_path) = NamedTempFile::new_in(&store.path).unwrap().keep().unwrap();
-        let foreign_path = store.path.join(format!("list-04-{}", hash_bytes(CONTENTS)));
+        let (_, partial_path) = NamedTempFile::new_in(get_blob_directory(directory.path())).unwrap().keep().unwrap();
+        let foreign_path = get_blob_directory(directory.path()).join(format!("list-04-{}", hash_bytes(CONTENTS)));
         fs::write(&foreign_path, CONTENTS).unwrap();
         drop(store);
 
@@ -278,13 +304,16 @@ mod tests {
         let store = open_store(directory.path(), None).unwrap();
         let [corrupt, missing, intact @ ..] = write_blobs(&store).await;
         store.events.take();
-        fs::write(store.path.join(format_name(corrupt)), b"Contents").unwrap();
-        fs::remove_file(store.path.join(format_name(missing))).unwrap();
+        fs::write(get_blob_directory(directory.path()).join(format_name(corrupt)), b"Contents").unwrap();
+        fs::remove_file(get_blob_directory(directory.path()).join(format_name(missing))).unwrap();
         for id in [corrupt, missing, corrupt, missing] {
             assert!(store.read(id).await.is_err());
         }
         assert_eq!(store.events.take(), [Event::Lost(corrupt), Event::Lost(missing)]);
-        assert_eq!((store.list_blobs(), fs::read_dir(&store.path).unwrap().count()), (intact.to_vec(), 2));
+        assert_eq!(
+            (store.list_blobs(), fs::read_dir(get_blob_directory(directory.path())).unwrap().count()),
+            (intact.to_vec(), 2)
+        );
     }
 
     #[tokio::test]
@@ -294,7 +323,18 @@ mod tests {
         write_blobs(&store).await;
         let [id, ..] = write_blobs(&store).await;
         assert!(!store.has_space());
-        assert!(store.remove_file(id));
+        assert!(store.remove_file(id).await);
         assert!(store.has_space());
+    }
+
+    #[tokio::test]
+    async fn a_failed_write_is_reported_as_a_fault_and_a_probe_leaves_no_blob() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path(), None).unwrap();
+        assert!(store.probe_disk(1).await && store.has_written_within(Duration::from_secs(3600)));
+        assert_eq!((store.list_blobs(), store.events.take()), (Vec::new(), Vec::new()));
+        fs::remove_dir_all(get_blob_directory(directory.path())).unwrap();
+        assert!(!store.probe_disk(1).await && !store.has_written_within(Duration::from_secs(3600)));
+        assert_eq!(store.events.take(), [Event::Fault(WorkerId(1), Fault::DiskFailed)]);
     }
 }

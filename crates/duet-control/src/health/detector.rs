@@ -1,0 +1,224 @@
+//! Decides which workers are cordoned.
+//!
+//! Every fault takes the same path. Evidence comes from reports, or from a worker's times compared with the median of
+//! its peers'. Evidence that persists cordons the worker. The cordon ends when its duration has passed, no evidence
+//! remains, and the worker has passed a probe.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use duet_dpf::UPDATE_BATCH_SIZE;
+
+use super::Fault;
+use crate::{TIMING, WorkerId, WorkerLoad};
+
+/// A time, or a count of failed tasks, is evidence above this multiple of the median.
+const LATE_FACTOR: u32 = 10;
+/// A pass that yields to other threads is already 10 times slower than one that does not.
+const LATE_PASS_FACTOR: u32 = 2 * LATE_FACTOR;
+const MIN_FAILED_TASK_COUNT: u32 = 3;
+
+/// Judges one operator's workers by their completed work. It remembers a worker across its sessions.
+#[derive(Default)]
+pub struct FailureDetector {
+    /// The latest time of each kind of work on each worker, by the fault that a late one shows.
+    samples: BTreeMap<Fault, BTreeMap<WorkerId, Sample>>,
+    evidence: BTreeMap<Accusation, Evidence>,
+    cordons: BTreeMap<WorkerId, Cordon>,
+    /// The duration and the end of each worker's last cordon.
+    history: BTreeMap<WorkerId, (Duration, Duration)>,
+}
+
+struct Sample {
+    duration: Duration,
+    /// When it was measured, until it has been judged.
+    time: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Accusation {
+    target: WorkerId,
+    fault: Fault,
+    /// Set only for [`Fault::Unreachable`], which depends on the observer.
+    reporter: Option<WorkerId>,
+}
+
+struct Evidence {
+    first_time: Duration,
+    last_time: Duration,
+    count: u32,
+}
+
+struct Cordon {
+    fault: Fault,
+    start_time: Duration,
+    min_duration: Duration,
+    /// When the worker last passed a probe.
+    probe_time: Option<Duration>,
+}
+
+impl FailureDetector {
+    /// Records the times in a report of the worker `id`.
+    pub fn record_load(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
+        let sample = |duration| Sample { duration, time: Some(now) };
+        for (fault, milliseconds) in [(Fault::SlowDisk, load.disk_time_ms), (Fault::Stalled, load.stall_ms)] {
+            self.samples.entry(fault).or_default().insert(id, sample(Duration::from_millis(milliseconds.into())));
+        }
+        // A worker repeats its rate until it has run another pass.
+        let passes = self.samples.entry(Fault::SlowEvaluation).or_default();
+        match Duration::from_secs(UPDATE_BATCH_SIZE as u64).checked_div(load.uploads_per_second) {
+            Some(duration) if passes.get(&id).is_some_and(|last| last.duration == duration) => {}
+            Some(duration) => _ = passes.insert(id, sample(duration)),
+            None => _ = passes.remove(&id),
+        }
+    }
+
+    /// Records one observation of `fault` in the worker `id`.
+    pub fn record_fault(&mut self, now: Duration, id: WorkerId, fault: Fault) {
+        self.record_report(now, id, id, fault);
+    }
+
+    /// Records that the worker `reporter` has observed `fault` in the worker `target`.
+    pub fn record_report(&mut self, now: Duration, reporter: WorkerId, target: WorkerId, fault: Fault) {
+        let accusation = Accusation { target, fault, reporter: (fault == Fault::Unreachable).then_some(reporter) };
+        let evidence =
+            self.evidence.entry(accusation).or_insert(Evidence { first_time: now, last_time: now, count: 0 });
+        (evidence.last_time, evidence.count) = (now, evidence.count.saturating_add(1));
+    }
+
+    /// Records that the worker `id` has accepted a connection from another, and has written and synced a file.
+    pub fn record_probe(&mut self, now: Duration, id: WorkerId) {
+        if let Some(cordon) = self.cordons.get_mut(&id) {
+            cordon.probe_time = Some(now);
+        }
+    }
+
+    /// Cordons the worker `id` without further evidence, unless it is already cordoned for a more harmful fault.
+    pub fn start_cordon(&mut self, now: Duration, id: WorkerId, fault: Fault) {
+        if self.get_fault(id).is_some_and(|current| current <= fault) {
+            return;
+        }
+        let min_duration = match self.history.get(&id) {
+            _ if fault == Fault::WrongResult => TIMING.wrong_result_cordon_duration,
+            Some((last_duration, _)) => TIMING.max_cordon_duration.min(2 * *last_duration),
+            None => TIMING.min_cordon_duration,
+        };
+        self.cordons.insert(id, Cordon { fault, start_time: now, min_duration, probe_time: None });
+    }
+
+    /// Returns the fault for which the worker `id` is cordoned, or would be if its operator could spare it.
+    pub fn get_fault(&self, id: WorkerId) -> Option<Fault> {
+        self.cordons.get(&id).map(|cordon| cordon.fault)
+    }
+
+    /// Starts and ends the cordons that are due. `workers` are the registered ones.
+    pub fn update(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
+        self.samples.values_mut().for_each(|samples| samples.retain(|id, _| workers.contains(id)));
+        self.evidence.retain(|accusation, evidence| {
+            let is_rare = matches!(accusation.fault, Fault::WrongResult | Fault::SlowEvaluation);
+            // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
+            let is_void = accusation.fault == Fault::Unreachable && !workers.contains(&accusation.target);
+            let lifetime = if is_rare { TIMING.rare_evidence_lifetime } else { TIMING.evidence_lifetime };
+            !is_void && now < evidence.last_time + lifetime
+        });
+        self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);
+        self.judge_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);
+        self.judge_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
+        self.judge_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
+        let (unreachable, others): (Vec<_>, Vec<_>) =
+            self.list_confirmed(workers).into_iter().partition(|accusation| accusation.reporter.is_some());
+        for Accusation { target, fault, .. } in others {
+            self.start_cordon(now, target, fault);
+        }
+        self.cordon_unreachable(now, workers, &unreachable);
+        self.end_cordons(now, workers);
+    }
+
+    /// Returns the cordons of `candidates` that can be enforced while `min_active_count` of them remain active. Those for
+    /// the least harmful faults are the first to be left out.
+    pub fn select_cordons(&self, candidates: &BTreeSet<WorkerId>, min_active_count: usize) -> BTreeSet<WorkerId> {
+        let cordons = self.cordons.iter().filter(|(id, _)| candidates.contains(id));
+        let mut cordons: Vec<_> = cordons.map(|(id, cordon)| (cordon.fault, cordon.start_time, *id)).collect();
+        cordons.sort_unstable();
+        cordons.into_iter().take(candidates.len().saturating_sub(min_active_count)).map(|(_, _, id)| id).collect()
+    }
+
+    /// Turns each new sample that is late into evidence of `fault`. One that is not late refutes the earlier evidence.
+    fn judge_samples(&mut self, fault: Fault, factor: u32, min_late_time: Duration) {
+        let Some(samples) = self.samples.get_mut(&fault) else { return };
+        let healthy = samples.iter().filter(|(id, _)| !self.cordons.contains_key(id));
+        let limit = min_late_time.max(factor * get_median(healthy.map(|(_, sample)| sample.duration)));
+        let judge = |(&id, sample): (&WorkerId, &mut Sample)| Some((id, sample.time.take()?, sample.duration > limit));
+        for (target, time, is_late) in Vec::from_iter(samples.iter_mut().filter_map(judge)) {
+            if is_late {
+                self.record_fault(time, target, fault);
+            } else {
+                self.evidence.remove(&Accusation { target, fault, reporter: None });
+            }
+        }
+    }
+
+    fn list_confirmed(&self, workers: &BTreeSet<WorkerId>) -> Vec<Accusation> {
+        let count_failures = |&target: &WorkerId| {
+            let accusation = Accusation { target, fault: Fault::TaskFailed, reporter: None };
+            self.evidence.get(&accusation).map_or(0, |evidence| evidence.count)
+        };
+        let min_failure_count = MIN_FAILED_TASK_COUNT.max(LATE_FACTOR * get_median(workers.iter().map(count_failures)));
+        let is_confirmed = |(accusation, evidence): &(&Accusation, &Evidence)| {
+            let persists = evidence.last_time >= evidence.first_time + TIMING.fault_confirmation_time;
+            match accusation.fault {
+                Fault::WrongResult => evidence.count >= 2,
+                Fault::TaskFailed => persists && evidence.count >= min_failure_count,
+                _ => persists,
+            }
+        };
+        self.evidence.iter().filter(is_confirmed).map(|(accusation, _)| *accusation).collect()
+    }
+
+    /// When the workers are split, each side accuses the other. The most accused worker is cordoned first, and from then
+    /// on only those who cannot reach a cordoned worker are believed. So the workers that remain can reach each other.
+    fn cordon_unreachable(&mut self, now: Duration, workers: &BTreeSet<WorkerId>, accusations: &[Accusation]) {
+        loop {
+            let is_cordoned = |id: WorkerId| self.get_fault(id).is_some_and(|fault| fault <= Fault::Unreachable);
+            let is_cut_off = |accusation: &&Accusation| self.get_fault(accusation.target) == Some(Fault::Unreachable);
+            let believed: BTreeSet<_> =
+                self.evidence.keys().filter(is_cut_off).filter_map(|accusation| accusation.reporter).collect();
+            let mut counts = BTreeMap::<WorkerId, u32>::new();
+            for Accusation { target, reporter, .. } in accusations {
+                let is_believed = |id: WorkerId| {
+                    workers.contains(&id) && !is_cordoned(id) && (believed.is_empty() || believed.contains(&id))
+                };
+                if reporter.is_some_and(is_believed) && !is_cordoned(*target) {
+                    *counts.entry(*target).or_default() += 1;
+                }
+            }
+            let Some((target, _)) = counts.into_iter().max_by_key(|(_, count)| *count) else { return };
+            self.start_cordon(now, target, Fault::Unreachable);
+        }
+    }
+
+    fn end_cordons(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
+        // A cordoned worker gets no work that could renew or refute these.
+        let is_about_work = |fault| matches!(fault, Fault::WrongResult | Fault::SlowEvaluation | Fault::TaskFailed);
+        self.evidence.retain(|accusation, _| {
+            let cordon = self.cordons.get(&accusation.target);
+            !is_about_work(accusation.fault) || cordon.is_none_or(|cordon| accusation.fault < cordon.fault)
+        });
+        let accused = self.evidence.keys().filter(|accusation| !is_about_work(accusation.fault));
+        let accused: BTreeSet<WorkerId> = accused.map(|accusation| accusation.target).collect();
+        let ended = self.cordons.extract_if(.., |id, cordon| {
+            let has_passed = cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
+            let is_due = now >= cordon.start_time + cordon.min_duration;
+            is_due && (has_passed && !accused.contains(id) || !workers.contains(id))
+        });
+        self.history.extend(ended.map(|(id, cordon)| (id, (cordon.min_duration, now))));
+    }
+}
+
+/// Of an even number of values, returns the lower of the middle two.
+fn get_median<T: Ord + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    let index = values.len().saturating_sub(1) / 2;
+    values.into_iter().nth(index).unwrap_or_default()
+}

@@ -1,0 +1,51 @@
+//! How an operator finds a worker that is alive but does not do its work, and how calls avoid a broken link.
+//!
+//! The primary runs the [`FailureDetector`], and each worker one [`RouteSelector`] for each operator. Both call work late
+//! only if it takes several times as long as the same work elsewhere, so a cluster that is slow as a whole has no faults.
+
+mod detector;
+mod routes;
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use detector::FailureDetector;
+pub use routes::{LinkState, Route, RouteSelector};
+use serde::Serialize;
+
+/// Why a worker is suspected or cordoned. The variants are ordered from the most harmful to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// A recomputation has proved one of its results wrong.
+    WrongResult,
+    /// Its disk returns errors other than a lack of space.
+    DiskFailed,
+    /// Other workers of its operator cannot connect to it, directly or through a proxy.
+    Unreachable,
+    /// Its disk operations hang, or take far longer than its peers'.
+    SlowDisk,
+    /// Its process runs for a far smaller share of the time than its peers'.
+    Stalled,
+    /// It cannot connect to the other operator, and its peers can.
+    PeerUnreachable,
+    /// Its evaluation passes take far longer than its peers'.
+    SlowEvaluation,
+    /// Its tasks fail far more often than its peers'.
+    TaskFailed,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::WrongResult => "it computed a wrong result",
+            Self::DiskFailed => "its disk returns errors",
+            Self::Unreachable => "other workers cannot connect to it",
+            Self::SlowDisk => "its disk is slow or hangs",
+            Self::Stalled => "its process rarely runs",
+            Self::PeerUnreachable => "it cannot connect to the other operator",
+            Self::SlowEvaluation => "it evaluates slowly",
+            Self::TaskFailed => "its tasks fail",
+        })
+    }
+}

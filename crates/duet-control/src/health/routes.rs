@@ -1,0 +1,157 @@
+//! Decides which worker a call goes to, and by which route.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::{Member, TIMING, WorkerId};
+
+/// A call is late when it has taken this many times the usual latency of its method.
+const HEDGE_FACTOR: u32 = 4;
+/// The usual latency is the third quartile of this many, so that the calls that outlast one fault do not raise it.
+const LATENCY_SAMPLE_COUNT: usize = 64;
+
+/// How a call reaches its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// To the target's advertised address.
+    Direct,
+    /// To [`WorkerInfo::socket_address`](crate::WorkerInfo::socket_address), because the name resolves to an old one.
+    Socket,
+    /// Through this worker of the caller's operator.
+    Proxy(WorkerId),
+}
+
+/// What is known of the link to one worker. A check passes through these states in order, and ends in the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LinkState {
+    /// The last ping was answered.
+    #[default]
+    Working,
+    /// A ping is on its way.
+    Checking,
+    /// The pings are late or have failed, and other routes are being tried.
+    Late,
+    /// Only this other route works.
+    Rerouted(Route),
+    /// No route works.
+    Broken,
+}
+
+/// What one worker's calls have shown about the workers of one operator.
+#[derive(Default)]
+pub struct RouteSelector {
+    links: BTreeMap<WorkerId, Link>,
+    /// The latest latencies of each method, to any worker.
+    latencies: BTreeMap<&'static str, VecDeque<Duration>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    state: LinkState,
+    call_count: u32,
+    answer_time: Option<Duration>,
+    /// When a call was last late or refused.
+    suspicion_time: Option<Duration>,
+}
+
+impl LinkState {
+    /// Returns the route for a new call, if there is one.
+    pub fn get_route(self) -> Option<Route> {
+        match self {
+            Self::Working | Self::Checking | Self::Late => Some(Route::Direct),
+            Self::Rerouted(route) => Some(route),
+            Self::Broken => None,
+        }
+    }
+
+    /// Returns whether nothing speaks against the direct route.
+    pub fn is_working(self) -> bool {
+        matches!(self, Self::Working | Self::Checking)
+    }
+
+    /// Returns whether a check may soon yield another route.
+    pub fn is_undecided(self) -> bool {
+        matches!(self, Self::Checking | Self::Late)
+    }
+}
+
+impl RouteSelector {
+    /// Returns the state of the link to `id`.
+    pub fn get_state(&self, id: WorkerId) -> LinkState {
+        self.get_link(id).state
+    }
+
+    /// Sets the state of the link to `id`, and returns the previous one.
+    pub fn set_state(&mut self, id: WorkerId, state: LinkState) -> LinkState {
+        std::mem::replace(&mut self.links.entry(id).or_default().state, state)
+    }
+
+    /// Returns the number of links whose direct route does not work.
+    pub fn count_faulty_links(&self) -> usize {
+        self.links.values().filter(|link| !link.state.is_working()).count()
+    }
+
+    /// Counts a call to `id` as in progress.
+    pub fn start_call(&mut self, id: WorkerId) {
+        self.links.entry(id).or_default().call_count += 1;
+    }
+
+    /// Undoes [`Self::start_call`].
+    pub fn end_call(&mut self, id: WorkerId) {
+        self.links.entry(id).or_default().call_count -= 1;
+    }
+
+    /// Records that `id` has answered a call or a ping.
+    pub fn record_answer(&mut self, now: Duration, id: WorkerId) {
+        self.links.entry(id).or_default().answer_time = Some(now);
+    }
+
+    /// Returns when the link to `id` must be checked if a call that has waited since `start_time` still waits.
+    pub fn get_check_time(&self, id: WorkerId, start_time: Duration) -> Duration {
+        start_time.max(self.get_link(id).answer_time.unwrap_or_default()) + TIMING.link_check_delay
+    }
+
+    /// Records that a call to `id` was late or refused, and has been repeated to another worker.
+    pub fn record_suspicion(&mut self, now: Duration, id: WorkerId) {
+        self.links.entry(id).or_default().suspicion_time = Some(now);
+    }
+
+    /// Records the duration of a successful call of `method`.
+    pub fn record_latency(&mut self, method: &'static str, latency: Duration) {
+        let latencies = self.latencies.entry(method).or_default();
+        latencies.push_front(latency);
+        latencies.truncate(LATENCY_SAMPLE_COUNT);
+    }
+
+    /// Returns the time after which a call of `method` is late.
+    pub fn get_hedge_delay(&self, method: &str) -> Duration {
+        let Some(latencies) = self.latencies.get(method) else { return TIMING.max_hedge_delay / 2 };
+        let mut latencies = Vec::from(latencies.clone());
+        let index = latencies.len() * 3 / 4;
+        (HEDGE_FACTOR * *latencies.select_nth_unstable(index).1).clamp(TIMING.min_hedge_delay, TIMING.max_hedge_delay)
+    }
+
+    /// Returns a key that orders workers by the state of their links, then by suspicion, then by their calls in progress
+    /// in proportion to their weights. `random_fraction`, below 1, breaks the ties.
+    pub fn rank_member(&self, now: Duration, member: &Member, random_fraction: f64) -> ((u8, bool), u64) {
+        let link = self.get_link(member.id);
+        let state_rank = match link.state {
+            LinkState::Working | LinkState::Checking | LinkState::Rerouted(Route::Direct | Route::Socket) => 0,
+            LinkState::Rerouted(Route::Proxy(_)) => 1,
+            LinkState::Late | LinkState::Broken => 2,
+        };
+        let is_suspect = link.suspicion_time.is_some_and(|time| now < time + TIMING.suspicion_duration);
+        let load = (f64::from(link.call_count) + random_fraction) / f64::from(member.weight);
+        // Non-negative numbers have the order of their bits.
+        ((state_rank, is_suspect), load.to_bits())
+    }
+
+    /// Forgets the idle links whose targets do not satisfy `is_member`.
+    pub fn retain_links(&mut self, is_member: impl Fn(WorkerId) -> bool) {
+        self.links.retain(|id, link| is_member(*id) || link.call_count > 0 || link.state != LinkState::Working);
+    }
+
+    fn get_link(&self, id: WorkerId) -> Link {
+        self.links.get(&id).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,106 @@
+//! Takes workers out of service and returns them, as the failure detector, the administrator and the clock require.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::membership::Worker;
+use super::{Conditions, Scheduler};
+use crate::{Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
+
+/// Something about one worker that an administrator should be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The worker was silent for too long, and has lost its session.
+    TimedOut,
+    /// The worker now has this state.
+    StateChanged(WorkerState),
+    /// The worker has this fault and stays active, because its operator could not publish without it.
+    CordonDeferred(Fault),
+    /// One of the worker's results was proved wrong.
+    WrongResult,
+}
+
+impl Scheduler {
+    /// Records that the worker `reporter` has observed `fault` in the worker `target`. The scheduler names the target as
+    /// the reporter of what it has found itself.
+    pub(super) fn record_fault(&mut self, now: Duration, reporter: WorkerId, target: WorkerId, fault: Fault) {
+        self.health.record_report(now, reporter, target, fault);
+        if fault == Fault::WrongResult {
+            self.add_notice(target, Notice::WrongResult);
+        }
+    }
+
+    pub(super) fn remove_silent_workers(&mut self, now: Duration) {
+        // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
+        let slack = 4 * self.get_batch_interval();
+        let is_silent = |worker: &Worker| {
+            now >= worker.report_time + self.policy.worker_timeout.max(3 * slack)
+                || worker.disconnect_time.is_some_and(|time| now >= time + TIMING.reconnect_timeout + slack)
+        };
+        let silent = self.membership.workers.iter().filter(|(_, worker)| is_silent(worker));
+        for id in Vec::from_iter(silent.map(|(id, _)| *id)) {
+            self.add_notice(id, Notice::TimedOut);
+            self.remove_worker(now, id);
+        }
+    }
+
+    /// Ends the session of the worker `id`, and returns what was known of it.
+    pub(super) fn remove_worker(&mut self, now: Duration, id: WorkerId) -> Option<Worker> {
+        let worker = self.membership.workers.remove(&id)?;
+        self.evaluation.remove_worker(now, id, &mut self.membership);
+        self.storage.remove_worker(id);
+        Some(worker)
+    }
+
+    pub(super) fn mark_draining_workers(&mut self, conditions: &Conditions) {
+        for worker in self.membership.workers.values_mut() {
+            let is_draining = conditions.draining_addresses.contains(&worker.info.address);
+            if std::mem::replace(&mut worker.is_draining, is_draining) != is_draining {
+                self.last_scan = None;
+            }
+        }
+    }
+
+    /// Gives each worker the state that it should have, and tells all workers if the directory has changed.
+    pub(super) fn update_states(&mut self, now: Duration) {
+        let workers = &self.membership.workers;
+        let ids: BTreeSet<WorkerId> = workers.keys().copied().collect();
+        self.health.update(now, &ids);
+        let candidates = workers.iter().filter(|(_, worker)| !worker.is_draining).map(|(id, _)| *id).collect();
+        let enforced = self.health.select_cordons(&candidates, self.policy.copy_count);
+        for id in ids {
+            let (state, deferred_fault) = match (self.health.get_fault(id), candidates.contains(&id)) {
+                (Some(fault), true) if !enforced.contains(&id) => (WorkerState::Active, Some(fault)),
+                (Some(fault), _) => (WorkerState::Cordoned(fault), None),
+                (None, true) => (WorkerState::Active, None),
+                (None, false) => (WorkerState::Draining, None),
+            };
+            self.set_state(now, id, state, deferred_fault);
+        }
+        if let Some(directory) = self.membership.refresh_directory(now) {
+            self.broadcast_command(WorkerCommand::SetDirectory(directory));
+        }
+    }
+
+    fn set_state(&mut self, now: Duration, id: WorkerId, state: WorkerState, deferred_fault: Option<Fault>) {
+        let worker = self.membership.workers.get_mut(&id).expect("the worker is registered");
+        let previous_fault = std::mem::replace(&mut worker.deferred_fault, deferred_fault);
+        let previous_state = std::mem::replace(&mut worker.state, state);
+        if previous_state == WorkerState::Active && state != WorkerState::Active {
+            worker.tasks.clear();
+            worker.send_now(WorkerCommand::DiscardWork);
+            self.evaluation.remove_worker(now, id, &mut self.membership);
+        }
+        if state != previous_state {
+            self.last_scan = None;
+            self.add_notice(id, Notice::StateChanged(state));
+        }
+        if let Some(fault) = deferred_fault.filter(|_| deferred_fault != previous_fault) {
+            self.add_notice(id, Notice::CordonDeferred(fault));
+        }
+    }
+
+    fn add_notice(&mut self, id: WorkerId, notice: Notice) {
+        self.notices.extend(self.membership.workers.get(&id).map(|worker| (worker.info.address.clone(), notice)));
+    }
+}

@@ -1,0 +1,126 @@
+//! The intervals, delays and timeouts that depend on each other, with those dependencies asserted.
+//!
+//! None of them is the limit for a piece of work. Such a limit is a multiple of the time that the same work takes
+//! elsewhere, and the durations here only bound it.
+
+use std::time::Duration;
+
+/// The timing of every node.
+pub const TIMING: Timing = Timing {
+    retry_delay: Duration::from_millis(50),
+
+    report_interval: Duration::from_millis(500),
+    report_timeout: Duration::from_secs(2),
+    poll_duration: Duration::from_secs(5),
+    session_call_timeout: Duration::from_secs(10),
+    session_outage_delay: Duration::from_millis(3500),
+    registration_period: Duration::from_millis(1500),
+    reconnect_timeout: Duration::from_secs(1),
+
+    probe_interval: Duration::from_secs(1),
+    link_check_delay: Duration::from_millis(750),
+    link_retry_delay: Duration::from_millis(400),
+    ping_timeout: Duration::from_secs(7),
+    min_hedge_delay: Duration::from_millis(400),
+    max_hedge_delay: Duration::from_secs(4),
+    attempt_timeout: Duration::from_secs(15),
+    suspicion_duration: Duration::from_secs(5),
+
+    min_late_disk_time: Duration::from_secs(1),
+    min_late_stall_time: Duration::from_millis(800),
+    min_late_pass_time: Duration::from_secs(1),
+    fault_confirmation_time: Duration::from_secs(2),
+    evidence_lifetime: Duration::from_secs(4),
+    rare_evidence_lifetime: Duration::from_secs(3600),
+    min_cordon_duration: Duration::from_secs(4),
+    max_cordon_duration: Duration::from_secs(300),
+    wrong_result_cordon_duration: Duration::from_secs(3600),
+};
+
+/// The type of [`TIMING`].
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The first delay before a failed call is repeated.
+    pub retry_delay: Duration,
+
+    /// The longest time between two reports of a worker, unless the batch interval is longer.
+    pub report_interval: Duration,
+    /// The limit for a report, apart from the batch intervals that it spends in gateways.
+    pub report_timeout: Duration,
+    /// How long the primary holds a worker's call for commands.
+    pub poll_duration: Duration,
+    /// The limit for a registration, and for a call for commands.
+    pub session_call_timeout: Duration,
+    /// A worker refuses uploads after this long without an answered report. It outlasts most elections.
+    pub session_outage_delay: Duration,
+    /// A new primary gives workers this long to register before it treats their accumulators and copies as lost.
+    pub registration_period: Duration,
+    /// The time that a worker whose connection to the primary has closed has to register again.
+    pub reconnect_timeout: Duration,
+
+    /// A worker tests a few links this often, and its disk if nothing else has written to it.
+    pub probe_interval: Duration,
+    /// A link is checked when a call has waited this long without any answer from its target.
+    pub link_check_delay: Duration,
+    /// The pause between two attempts to find a route to a worker.
+    pub link_retry_delay: Duration,
+    /// A ping that is late is still awaited for this long, which exceeds the timeout of a connection attempt.
+    pub ping_timeout: Duration,
+    /// The lower bound of the time after which a call is late.
+    pub min_hedge_delay: Duration,
+    /// The upper bound of the time after which a call is late.
+    pub max_hedge_delay: Duration,
+    /// A call that is late, and has been repeated to another worker, is still awaited for this long.
+    pub attempt_timeout: Duration,
+    /// A worker whose call was late is chosen last for this long, by when the primary has dealt with a faulty one.
+    pub suspicion_duration: Duration,
+
+    /// A shorter disk operation is never late.
+    pub min_late_disk_time: Duration,
+    /// A shorter stall is never late. See [`WorkerLoad::stall_ms`](crate::WorkerLoad::stall_ms).
+    pub min_late_stall_time: Duration,
+    /// A shorter evaluation pass is never late.
+    pub min_late_pass_time: Duration,
+    /// A fault cordons a worker once its evidence spans this long.
+    pub fault_confirmation_time: Duration,
+    /// Evidence that is not renewed within this time is forgotten.
+    pub evidence_lifetime: Duration,
+    /// The same for the faults that show only when a round is evaluated.
+    pub rare_evidence_lifetime: Duration,
+    /// The least duration of a worker's first cordon. It doubles with each further one.
+    pub min_cordon_duration: Duration,
+    /// The limit of that doubling.
+    pub max_cordon_duration: Duration,
+    /// The least duration of a cordon for wrong results, whose cause no probe can find.
+    pub wrong_result_cordon_duration: Duration,
+}
+
+const fn is_ascending(durations: &[Duration]) -> bool {
+    match durations {
+        [first, rest @ ..] if !rest.is_empty() => first.as_nanos() < rest[0].as_nanos() && is_ascending(rest),
+        _ => true,
+    }
+}
+
+const _: () = {
+    let timing = TIMING;
+    // An idle poll is answered before its caller gives up.
+    assert!(is_ascending(&[timing.poll_duration, timing.session_call_timeout]));
+    // One lost report ends a session, and does not yet refuse uploads.
+    assert!(is_ascending(&[timing.report_interval.saturating_add(timing.report_timeout), timing.session_outage_delay]));
+    // The answers to routine reports spare a gateway the checks of its links.
+    assert!(is_ascending(&[timing.report_interval, timing.link_check_delay]));
+    assert!(is_ascending(&[
+        timing.min_hedge_delay,
+        timing.max_hedge_delay,
+        timing.ping_timeout,
+        timing.attempt_timeout
+    ]));
+    // A single probe or report confirms nothing, and a lasting fault renews its evidence in time.
+    assert!(is_ascending(&[timing.probe_interval, timing.fault_confirmation_time, timing.evidence_lifetime]));
+    assert!(is_ascending(&[
+        timing.min_cordon_duration,
+        timing.max_cordon_duration,
+        timing.wrong_result_cordon_duration
+    ]));
+};

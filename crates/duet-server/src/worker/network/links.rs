@@ -1,0 +1,197 @@
+//! Checks a link, and finds another route while it is broken.
+//!
+//! A check pings the target until it answers. While that ping is late it tries the other routes in turn: the control
+//! connection, in case the bulk one is only congested; the target's socket address; and each neighbor as a proxy.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use duet_control::{Fault, LinkState, Member, Route, TIMING, WorkerId, WorkerState};
+use duet_protocol::decode;
+use duet_transport::{Method, Side};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Link, Network};
+use crate::api::{BulkPing, Ping, Pong};
+use crate::worker::view::wait_for_value;
+
+/// What the neighbors say about a worker.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ProxySearch {
+    Found(WorkerId),
+    /// At least one has answered that it cannot reach the worker either.
+    TargetUnreachable,
+    /// None has answered, so the fault may be this worker's.
+    NoAnswer,
+}
+
+impl Network {
+    /// Returns whether nothing speaks against the direct link to the worker `id` of this operator.
+    pub(crate) fn is_link_working(&self, id: WorkerId) -> bool {
+        self.get_state((Side::Own, id)).is_working()
+    }
+
+    /// Returns whether the worker `id` of this operator is active, and its link working.
+    pub(crate) fn is_available(&self, id: WorkerId) -> bool {
+        self.is_link_working(id) && self.view.get_directory(Side::Own).get_member(id).is_some_and(Member::is_active)
+    }
+
+    /// Returns the number of links whose direct route does not work.
+    pub(crate) fn count_faulty_links(&self) -> usize {
+        self.own_routes.borrow().count_faulty_links() + self.peer_routes.borrow().count_faulty_links()
+    }
+
+    pub(super) fn get_state(&self, (side, id): Link) -> LinkState {
+        self.get_routes(side).borrow().get_state(id)
+    }
+
+    /// Starts a check of `link`, unless one is in progress.
+    pub(super) fn request_check(&self, link @ (side, id): Link) {
+        self.update_routes(side, |routes, _| {
+            if routes.get_state(id) == LinkState::Working {
+                routes.set_state(id, LinkState::Checking);
+                self.check_sender.send(link).expect("this component holds the receiver");
+            }
+        });
+    }
+
+    /// Runs the requested checks.
+    pub(super) async fn run_checks(&self) {
+        let mut receiver = self.check_receiver.lock().await;
+        futures::stream::poll_fn(|context| receiver.poll_recv(context))
+            .for_each_concurrent(None, |link| self.check_link(link))
+            .await;
+    }
+
+    /// Asks `proxies` at once to ping the target of `link`.
+    pub(super) async fn search_proxies(&self, link: Link, proxies: impl IntoIterator<Item = WorkerId>) -> ProxySearch {
+        let ping_timeout = 3 * self.get_ping_delay(link.0);
+        let ping = async |proxy| (proxy, self.send_to_proxy(link, proxy, &BulkPing {}, ping_timeout).await);
+        let mut pings: FuturesUnordered<_> = proxies.into_iter().map(ping).collect();
+        let mut result = ProxySearch::NoAnswer;
+        while let Some((proxy, answer)) = pings.next().await {
+            match answer {
+                Ok(Ok(pong)) if decode::<Pong>(&pong).is_ok_and(|pong| pong.worker == link.1) => {
+                    return ProxySearch::Found(proxy);
+                }
+                Ok(_) => result = ProxySearch::TargetUnreachable,
+                Err(_) => {}
+            }
+        }
+        result
+    }
+
+    /// Returns the neighbors that could be a proxy for `link`.
+    pub(super) fn list_proxies(&self, link: Link) -> Vec<WorkerId> {
+        let neighbors = self.list_neighbors(Side::Own, |member| (Side::Own, member.id) != link);
+        neighbors.iter().map(|neighbor| neighbor.get_id()).collect()
+    }
+
+    /// Returns the time after which a ping to the operator `side` is late.
+    pub(super) fn get_ping_delay(&self, side: Side) -> Duration {
+        self.get_routes(side).borrow().get_hedge_delay(BulkPing::NAME)
+    }
+
+    /// Ends when the direct route works, or the target no longer matters.
+    async fn check_link(&self, link @ (side, id): Link) {
+        let failure_signal = Notify::new();
+        let wait_for_repair = async {
+            while !self.ping(link, Route::Direct, BulkPing {}, TIMING.ping_timeout).await {
+                failure_signal.notify_one();
+                sleep(TIMING.link_retry_delay).await;
+            }
+        };
+        let find_other_routes = async {
+            let _ = timeout(self.get_ping_delay(side), failure_signal.notified()).await;
+            if !self.ping(link, Route::Direct, Ping {}, self.get_ping_delay(side)).await {
+                match self.maintain_route(link).await {}
+            }
+        };
+        // The pings to a worker that is cut off continue, because they show which side of a split this worker is on.
+        let is_relevant = |state| {
+            matches!(state, WorkerState::Active | WorkerState::Draining | WorkerState::Cordoned(Fault::Unreachable))
+        };
+        let wait_for_removal = wait_for_value(self.view.select_directory(side), |directory| {
+            (!directory.get_member(id).is_some_and(|member| is_relevant(member.state))).then_some(())
+        });
+        tokio::select! {
+            () = wait_for_repair => {}
+            () = find_other_routes => {}
+            () = wait_for_removal => {}
+        }
+        self.set_state(link, LinkState::Working);
+    }
+
+    /// Keeps the state of a link without a direct route current, and reports a target that no neighbor reaches either.
+    async fn maintain_route(&self, link @ (side, id): Link) -> Infallible {
+        self.set_state(link, LinkState::Late);
+        loop {
+            let state = if self.ping(link, Route::Socket, BulkPing {}, self.get_ping_delay(side)).await {
+                LinkState::Rerouted(Route::Socket)
+            } else {
+                match self.find_proxy(link).await {
+                    ProxySearch::Found(proxy) => LinkState::Rerouted(Route::Proxy(proxy)),
+                    search => {
+                        if search == ProxySearch::TargetUnreachable && side == Side::Own {
+                            self.events.report_fault(id, Fault::Unreachable);
+                        }
+                        LinkState::Broken
+                    }
+                }
+            };
+            self.set_state(link, state);
+            sleep(TIMING.link_retry_delay).await;
+        }
+    }
+
+    /// Keeps a proxy that works, because the calls in progress are repeated by each new route.
+    async fn find_proxy(&self, link: Link) -> ProxySearch {
+        if let Some(Route::Proxy(proxy)) = self.get_state(link).get_route()
+            && let search @ ProxySearch::Found(_) = self.search_proxies(link, [proxy]).await
+        {
+            return search;
+        }
+        self.search_proxies(link, self.list_proxies(link)).await
+    }
+
+    /// Returns whether the target of `link`, and not another worker, answers `request` by `route`.
+    async fn ping<M: Method<Response = Pong>>(
+        &self,
+        link @ (side, id): Link,
+        route: Route,
+        request: M,
+        timeout: Duration,
+    ) -> bool {
+        let start_time = Instant::now();
+        let is_answered = self.send(link, route, request, timeout).await.is_ok_and(|pong| pong.worker == id);
+        if is_answered {
+            self.update_routes(side, |routes, now| {
+                routes.record_answer(now, id);
+                routes.record_latency(BulkPing::NAME, start_time.elapsed());
+            });
+        }
+        is_answered
+    }
+
+    fn set_state(&self, link @ (side, id): Link, state: LinkState) {
+        let mut previous = state;
+        self.get_routes(side).send_if_modified(|routes| {
+            previous = routes.set_state(id, state);
+            previous != state
+        });
+        let address = || self.describe_link(link);
+        match state {
+            _ if state == previous => {}
+            LinkState::Rerouted(Route::Proxy(proxy)) => {
+                let proxy = self.describe_link((Side::Own, proxy));
+                tracing::warn!(address = address(), proxy, "using a proxy around a broken link");
+            }
+            LinkState::Rerouted(_) => tracing::warn!(address = address(), "using a worker's IP address for its name"),
+            LinkState::Broken => tracing::warn!(address = address(), "no route to a worker works"),
+            LinkState::Working | LinkState::Checking | LinkState::Late => {}
+        }
+    }
+}
