@@ -117,10 +117,10 @@ define_methods! {
 
     /// Passes a call to the primary in this worker's next batch.
     Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
-    /// Shows which process answers at an address.
-    Worker Ping {} -> Pong, callers: [WORKER, COORDINATOR, PEER_WORKER];
-    /// Like [`Ping`], on the connection that blobs and sums use.
-    Worker BulkPing {} -> Pong, callers: [WORKER, PEER_WORKER], bulk: true;
+    /// Returns the [`Registration::incarnation`] of the process at an address.
+    Worker Ping {} -> u64, callers: [WORKER, COORDINATOR, PEER_WORKER];
+    /// Tests the connection that blobs and sums use.
+    Worker BulkPing {} -> (), callers: [WORKER, PEER_WORKER], bulk: true;
     /// Sends an encoded request to a worker of this operator or the other, for a caller whose own link to it is broken.
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
@@ -144,15 +144,6 @@ define_methods! {
     Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
     /// Looks for an upload in the list of a published round.
     Worker SearchList { round: Round, list_hash: Digest, upload_id: UploadId } -> Option<InclusionProof>, callers: [WORKER];
-}
-
-/// The answer to a [`Ping`].
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Pong {
-    /// The worker that answered.
-    pub worker: WorkerId,
-    /// See [`Registration::incarnation`].
-    pub incarnation: u64,
 }
 
 /// One operator's masked inputs to the multiplication of the sparsity check.

@@ -26,7 +26,8 @@ type Handler = dyn Fn(http::Request<Incoming>) -> BoxFuture<http::Response<Body>
 #[derive(Clone, Default)]
 pub struct Router {
     routes: HashMap<&'static str, Route>,
-    required_address: Option<String>,
+    /// Empty if calls for any address are taken.
+    required_addresses: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -79,15 +80,19 @@ impl Router {
         self
     }
 
-    /// Refuses the calls that are not for `address`. A stale DNS record can send this node the calls of another.
+    /// Refuses the calls that are not for `address`, or for the address of another call of this method. A stale DNS record
+    /// can send this node the calls of another.
     #[must_use]
-    pub fn require_address(self, address: &str) -> Self {
-        Self { required_address: Some(address.to_owned()), ..self }
+    pub fn require_address(mut self, address: &str) -> Self {
+        self.required_addresses.push(address.to_owned());
+        self
     }
 
     fn check_destination(&self, headers: &http::HeaderMap) -> anyhow::Result<()> {
-        let Some(address) = &self.required_address else { return Ok(()) };
-        let is_for_this_node = headers.get(DESTINATION_HEADER).is_some_and(|destination| destination == address);
+        let Some(address) = self.required_addresses.first() else { return Ok(()) };
+        let is_required =
+            |destination: &http::HeaderValue| self.required_addresses.iter().any(|other| destination == other);
+        let is_for_this_node = headers.get(DESTINATION_HEADER).is_some_and(is_required);
         anyhow::ensure!(is_for_this_node, "the name leads to another node, {address}");
         Ok(())
     }

@@ -189,6 +189,12 @@ impl Worker {
                 .merge(ingest.create_router())
                 .merge(fetcher.create_router())
                 .require_address(&shared.identity.info.address);
+        let rpc_router = shared
+            .identity
+            .info
+            .socket_address
+            .iter()
+            .fold(rpc_router, |router, address| router.require_address(address));
 
         let mut loops = JoinSet::new();
         loops.spawn(Arc::new(session).run_sessions());

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{Member, Route, TIMING, WorkerDirectory, WorkerId, WorkerInfo};
+use duet_protocol::Payload;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Payload, decode, encode};
 use duet_transport::{Method, RpcError, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -129,7 +129,7 @@ impl Network {
         let Route::Proxy(proxy) = route else {
             return self.client.call(side, &self.find_address(link, route == Route::Socket)?, request, timeout).await;
         };
-        decode(&self.send_to_proxy(link, proxy, &request, timeout).await??)
+        borsh::from_slice(&self.send_to_proxy(link, proxy, &request, timeout).await??)
             .map_err(|error| RpcError::NoAnswer(format!("cannot decode a proxied response: {error}")))
     }
 
@@ -145,7 +145,7 @@ impl Network {
             is_peer: side == Side::Peer,
             target,
             method_name: M::NAME.into(),
-            request: encode(request).into(),
+            request: borsh::to_vec(request).expect("writing to a vector succeeds").into(),
             // The proxy gives up first, so that its answer tells its own failure from the target's.
             timeout_ms: (timeout.as_millis() * 2 / 3) as u64,
         };
@@ -221,8 +221,7 @@ impl Network {
             never = self.check_while_silent(link) => match never {},
         };
         match result {
-            Ok(_) => self.update_routes(side, |routes, now| routes.record_answer(now, id)),
-            // Even a handler's error may come from another worker, to which an outdated name has led.
+            Ok(_) | Err(RpcError::Failed(_)) => self.update_routes(side, |routes, now| routes.record_answer(now, id)),
             Err(_) => self.request_check(link),
         }
         result

@@ -7,7 +7,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use duet_control::{Fault, LinkState, Member, Route, TIMING, WorkerId, WorkerState};
-use duet_protocol::decode;
 use duet_transport::{Method, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Link, Network};
-use crate::api::{BulkPing, Ping, Pong};
+use crate::api::{BulkPing, Ping};
 use crate::worker::view::wait_for_value;
 
 /// What the neighbors say about a worker.
@@ -74,7 +73,7 @@ impl Network {
         let mut result = ProxySearch::NoAnswer;
         while let Some((proxy, answer)) = pings.next().await {
             match answer {
-                Ok(Ok(pong)) if decode::<Pong>(&pong).is_ok_and(|pong| pong.worker == link.1) => {
+                Ok(Ok(_)) => {
                     return ProxySearch::Found(proxy);
                 }
                 Ok(_) => result = ProxySearch::TargetUnreachable,
@@ -157,16 +156,10 @@ impl Network {
         self.search_proxies(link, self.list_proxies(link)).await
     }
 
-    /// Returns whether the target of `link`, and not another worker, answers `request` by `route`.
-    async fn ping<M: Method<Response = Pong>>(
-        &self,
-        link @ (side, id): Link,
-        route: Route,
-        request: M,
-        timeout: Duration,
-    ) -> bool {
+    /// Returns whether the target of `link` answers `request` by `route`.
+    async fn ping<M: Method>(&self, link @ (side, id): Link, route: Route, request: M, timeout: Duration) -> bool {
         let start_time = Instant::now();
-        let is_answered = self.send(link, route, request, timeout).await.is_ok_and(|pong| pong.worker == id);
+        let is_answered = self.send(link, route, request, timeout).await.is_ok();
         if is_answered {
             self.update_routes(side, |routes, now| {
                 routes.record_answer(now, id);

@@ -15,7 +15,7 @@ use duet_transport::{Client, Router, Side};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::Instant;
 
-use crate::api::{BulkPing, Ping, Pong};
+use crate::api::{BulkPing, Ping};
 use crate::monitor::WorkerMetrics;
 use crate::worker::events::EventQueue;
 use crate::worker::view::View;
@@ -68,10 +68,10 @@ impl Network {
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        let pong = Pong { worker: self.identity.id, incarnation: self.identity.incarnation };
+        let incarnation = self.identity.incarnation;
         route(self, Self::handle_proxy_call)
-            .route(move |Ping {}| std::future::ready(Ok(pong)))
-            .route(move |BulkPing {}| std::future::ready(Ok(pong)))
+            .route(move |Ping {}| std::future::ready(Ok(incarnation)))
+            .route(|BulkPing {}| std::future::ready(Ok(())))
     }
 
     /// Returns this worker's active neighbors in the operator `side` that satisfy `filter`, best first. Within its own

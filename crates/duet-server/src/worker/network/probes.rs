@@ -55,9 +55,7 @@ impl Network {
     pub(crate) async fn check_own_address(&self) -> Result<(), AddressInUse> {
         let address = &self.identity.info.address;
         match self.client.call(Side::Own, address, Ping {}, TIMING.min_hedge_delay).await {
-            Ok(pong) if pong.worker == self.identity.id && pong.incarnation != self.identity.incarnation => {
-                Err(AddressInUse(address.clone()))
-            }
+            Ok(incarnation) if incarnation != self.identity.incarnation => Err(AddressInUse(address.clone())),
             _ => Ok(()),
         }
     }
@@ -68,6 +66,7 @@ impl Network {
         let others = directory.rotate_members(directory.locate_member(self.identity.id));
         let successors = others.filter(|member| member.id != self.identity.id && member.is_active());
         let cut_off = directory.members.iter().find(|member| member.state == WorkerState::Cordoned(Fault::Unreachable));
+        let cut_off = cut_off.filter(|member| member.id != self.identity.id);
         for member in successors.take(PROBED_WORKER_COUNT).chain(cut_off) {
             self.request_check((Side::Own, member.id));
         }
