@@ -173,10 +173,10 @@ fn both_operators_know_which_rounds_hold_legacy_uploads() {
     let list_rounds = |ledger: &Ledger| -> Vec<u64> {
         (0..30).filter(|round| ledger.get_chain().holds_legacy_uploads(Round(*round))).collect()
     };
-    // The recording ends with the sealed round 16, and one upload in round 17 from the pending block.
+    // The recording ends with the sealed round 9, and one upload in round 10 from the pending block.
     let mut pair = replay_recording(&read_recording(Rules::V1));
-    assert_eq!(list_rounds(&pair.leader), [16, 17]);
-    for expected in [&[17][..], &[], &[]] {
+    assert_eq!(list_rounds(&pair.leader), [9, 10]);
+    for expected in [&[10][..], &[], &[]] {
         pair.advance_epoch();
         pair.publish_version();
         pair.fill_round();

@@ -54,7 +54,7 @@ fn small_rounds_do_not_lower_the_minimum() {
     assert_eq!([restored, adopter].map(|ledger| ledger.get_chain().get_min_round_size()), [2000; 2]);
 }
 
-/// These sizes are part of the released rules.
+/// The sizes and the hash are part of the released rules. The recorded logs are too short to cover hours and days.
 #[test]
 fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
     let mut pair = create_pair(1000, Rules::LATEST);
@@ -63,6 +63,10 @@ fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
         seal_smallest_round(&mut pair)
     });
     assert_eq!(sizes, [2000, 1750, 1532, 1340, 1173, 1026, 1000, 1000]);
+    assert_eq!(
+        pair.get_chain().get_head().unwrap().header.state_hash.to_string(),
+        "258bdcab92913aa61b423ac97501b4468e6d70afe384cd0f9a1e533880a873ce"
+    );
 }
 
 #[test]

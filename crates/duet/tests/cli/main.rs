@@ -2,6 +2,7 @@
 
 mod compatibility;
 mod interruption;
+mod ledger;
 mod local;
 mod maintenance;
 mod model;

@@ -1,0 +1,112 @@
+//! What a coordinator does with a stored or an adopted ledger.
+
+use std::fs;
+
+use duet_config::{Operator, PolicySettings, get_party_name};
+use duet_consensus::{Replica, StateMachine};
+use duet_ledger::{BlockBody, Command, LogEntry, Proposal};
+use duet_local::{LocalCluster, Node, NodeId, NodeRole};
+use duet_protocol::{BlockHeader, Party, Round, Signed, Version};
+use duet_transport::Role;
+
+use crate::support::phones::Phones;
+use crate::support::{run_duet, start_cluster_with, wait_until};
+
+/// Appends to a coordinator's log without executing anything.
+struct LogWriter;
+
+impl StateMachine for LogWriter {
+    type Command = LogEntry;
+    type Output = ();
+    type Snapshot = ();
+
+    fn apply(&mut self, _: LogEntry) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn take_snapshot(&self) {}
+
+    fn restore_snapshot(&mut self, (): ()) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+fn get_coordinator(cluster: &LocalCluster, party: Party) -> &Node {
+    cluster.get_node(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap()
+}
+
+fn restart_with_policy(cluster: &LocalCluster, party: Party, change: impl FnOnce(&mut PolicySettings)) {
+    let path = cluster.get_config_path(party);
+    let mut config = Operator::open(&path).unwrap().get_config().clone();
+    change(&mut config.policy);
+    config.save(&path).unwrap();
+    let id = get_coordinator(cluster, party).id;
+    cluster.kill(id).unwrap();
+    cluster.start(id).unwrap();
+}
+
+#[tokio::test]
+async fn a_coordinator_exits_if_a_signed_block_replays_with_another_hash() {
+    let (_directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
+    let head = cluster.get_admin(Party::Leader).unwrap().get_head().await.unwrap().unwrap().header.header;
+    cluster.stop_all().unwrap();
+
+    // No execution gives this header, as if the block had been signed under other rules.
+    let (deployment, node) = (cluster.get_deployment(), get_coordinator(&cluster, Party::Helper));
+    let key = cluster.get_operator(Party::Leader).load_secret(deployment).unwrap().derive_identity_key();
+    let header = Signed::new(&key, deployment.get_id(), BlockHeader { height: 1000, ..head });
+    let command = Command::Append(Box::new(Proposal { body: BlockBody::default(), header }));
+    let address = node.rpc.advertised.to_string();
+    let options =
+        duet_consensus::Options { directory: node.data_directory.clone(), addresses: vec![address.clone()], address };
+    let client = cluster.get_rpc_client(Party::Helper, Role::Coordinator).unwrap();
+    let (replica, _router) = Replica::start(options, client, LogWriter).await.unwrap();
+    replica.watch_primary_term().wait_for(Option::is_some).await.unwrap();
+    replica.propose(command.into()).await.unwrap();
+    replica.shutdown().await;
+
+    cluster.start(node.id).unwrap();
+    wait_until("the coordinator exits", async || !cluster.find_exited_nodes().unwrap().is_empty()).await;
+    assert!(!cluster.find_exited_nodes().unwrap()[0].1.success());
+    let log = fs::read_to_string(&node.log_file).unwrap();
+    let last_line = log.lines().last().unwrap();
+    assert!(last_line.contains("the stored ledger does not reproduce what was signed"), "{log}");
+}
+
+#[tokio::test]
+async fn a_recovered_operator_keeps_its_old_lists_and_copies_their_records() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.parameters.max_staleness, options.round_size, options.coordinators_per_operator) = (2, 1, 1);
+    })
+    .await;
+    let phones = Phones::open(directory.path());
+    restart_with_policy(&cluster, Party::Leader, |policy| (policy.retained_lists, policy.retained_list_days) = (3, 0));
+    let mut upload_ids = Vec::new();
+    for version in (1..=6).map(Version) {
+        upload_ids.push(phones.upload().await.unwrap().get_ack().proof.uploads.clone());
+        phones.count_updates(version).await;
+    }
+
+    // The helper adopts a checkpoint that has only the last 3 records.
+    let node = get_coordinator(&cluster, Party::Helper);
+    cluster.kill(node.id).unwrap();
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    let config = format!("--config {}/duet.toml", get_party_name(Party::Helper));
+    run_duet(
+        directory.path(),
+        &format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id),
+    )
+    .await;
+    cluster.start(node.id).unwrap();
+    phones.upload().await.unwrap();
+    phones.count_updates(Version(7)).await;
+    let helper = cluster.get_admin(Party::Helper).unwrap();
+    assert!(helper.download_list(Round(0)).await.is_err());
+
+    // The leader's log still yields every record, but only the helper's workers have the old lists.
+    restart_with_policy(&cluster, Party::Leader, |policy| policy.retained_list_days = 30);
+    for (round, expected) in (0..).map(Round).zip(upload_ids) {
+        wait_until("the helper serves the list", async || helper.download_list(round).await.is_ok()).await;
+        assert_eq!(helper.download_list(round).await.unwrap(), expected);
+    }
+}
