@@ -4,6 +4,7 @@ mod acks;
 mod decoders;
 mod deployments;
 mod fixture;
+mod releases;
 mod requests;
 #[cfg(feature = "tokens")]
 mod tokens;
