@@ -11,6 +11,7 @@
 //! `journal/raft-restart.md` has the safety argument.
 
 mod application;
+mod blocking;
 mod directory;
 mod inspection;
 mod member;
@@ -28,6 +29,7 @@ mod supervisor;
 mod types;
 
 pub use application::StateMachine;
+pub use blocking::{run_storage_inline, spawn_blocking};
 pub use directory::{initialize_group, recreate_group};
 pub use inspection::{StoredState, is_initialized, read_stored_state};
 pub use options::Options;

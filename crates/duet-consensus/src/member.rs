@@ -13,10 +13,11 @@ use openraft::{
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest},
 };
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, task::spawn_blocking};
+use tokio::sync::oneshot;
 
 use crate::{
     application::Application,
+    blocking::spawn_blocking,
     network::{
         AppendEntries, AppendReply, BULK_TIMEOUT, Network, RequestVote, SnapshotChunk, TransferLeadership, VoteReply,
     },

@@ -10,11 +10,12 @@ use openraft::{
     errors::{ClientWriteError, RaftError},
 };
 use parking_lot::RwLock;
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     Options, ReplicaStatus, StateMachine,
     application::Application,
+    blocking::spawn_blocking,
     directory::{DataDirectory, Disk},
     member::Member,
     node::{Node, Phase},

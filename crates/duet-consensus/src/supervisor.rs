@@ -9,12 +9,12 @@ use std::{
 use anyhow::Result;
 use tokio::{
     sync::watch,
-    task::spawn_blocking,
     time::{sleep, timeout},
 };
 
 use crate::{
     application::Application,
+    blocking::spawn_blocking,
     directory::DataDirectory,
     member::Member,
     membership::reconcile_membership,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Status, body::Body, client::Grpc, metadata::MetadataMap};
 
 use crate::{
-    Method, Role, Side, Tls,
+    Carrier, EncodedCall, Method, Role, Side, Tls,
     codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED, Encoded},
     dialer::{Dialer, Resolver, create_system_resolver},
     method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
@@ -40,7 +40,13 @@ pub enum RpcError {
 /// Calls other nodes. Clones share their connections, which open on first use and close when idle.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<Pool>,
+    transport: Transport,
+}
+
+#[derive(Clone)]
+enum Transport {
+    Sockets(Arc<Pool>),
+    Memory(Carrier),
 }
 
 impl Client {
@@ -51,13 +57,19 @@ impl Client {
 
     /// Like [`Self::new`], with `resolver` in place of the system's.
     pub fn with_resolver(tls: Tls, source_address: Option<IpAddr>, resolver: Resolver) -> Self {
-        Self { pool: Arc::new(Pool::new(tls, Dialer { source_address, resolver })) }
+        Self { transport: Transport::Sockets(Arc::new(Pool::new(tls, Dialer { source_address, resolver }))) }
+    }
+
+    /// Creates a client that opens no socket, and gives each call to `carrier`.
+    pub fn with_carrier(carrier: Carrier) -> Self {
+        Self { transport: Transport::Memory(carrier) }
     }
 
     /// Describes the certificates whose validity period has made a handshake of this node fail in the last seconds. That
     /// includes the handshakes of a server with the same [`Tls`].
     pub fn list_certificate_problems(&self) -> Vec<String> {
-        self.pool.tls.get_validity_problems().list_recent()
+        let Transport::Sockets(pool) = &self.transport else { return Vec::new() };
+        pool.tls.get_validity_problems().list_recent()
     }
 
     /// Sends `request` once to the node of operator `side` at `address` (`host:port`).
@@ -90,7 +102,8 @@ impl Client {
 
     /// Returns the number of connections that this client keeps open.
     pub fn count_connections(&self) -> usize {
-        self.pool.count_connections()
+        let Transport::Sockets(pool) = &self.transport else { return 0 };
+        pool.count_connections()
     }
 
     async fn send<
@@ -109,23 +122,34 @@ impl Client {
         let not_sent = |cause: String| RpcError::NotSent(describe(&cause));
 
         let path = check_request(method_name, &request, limit_bytes).map_err(|error| not_sent(error.to_string()))?;
-        let connection = self.pool.get_connection(destination, deadline).await.map_err(not_sent)?;
+        let timed_out = |_| RpcError::NoAnswer(describe(&format!("timed out after {timeout:?}")));
+        let pool = match &self.transport {
+            Transport::Sockets(pool) => pool,
+            Transport::Memory(carrier) => {
+                let Destination { side, role, address, is_bulk } = destination;
+                let request = borsh::to_vec(&request).map_err(|error| not_sent(error.to_string()))?.into();
+                let call =
+                    EncodedCall { side, role, address, is_bulk, method_name: method_name.into(), timeout, request };
+                let response = timeout_at(deadline, carrier(call)).await.map_err(timed_out)??;
+                return borsh::from_slice(&response).map_err(|error| RpcError::NoAnswer(describe(&error.to_string())));
+            }
+        };
+        let connection = pool.get_connection(destination, deadline).await.map_err(not_sent)?;
 
         let mut grpc = Grpc::with_origin(Channel(connection), Uri::from_static("https://duet.internal"))
             .max_decoding_message_size(limit_bytes);
         let mut headers = HeaderMap::new();
-        self.pool.tls.get_affiliation().write_headers(&mut headers);
+        pool.tls.get_affiliation().write_headers(&mut headers);
         headers.insert(DESTINATION_HEADER, address.parse().map_err(|_| not_sent("invalid address".to_owned()))?);
         let request = tonic::Request::from_parts(MetadataMap::from_headers(headers), Extensions::new(), request);
         let response = grpc.unary(request, path, BorshCodec::new(Code::Internal));
-        match timeout_at(deadline, response).await {
-            Ok(Ok(response)) => Ok(response.into_inner()),
-            Ok(Err(status)) => Err(match status.code() {
+        match timeout_at(deadline, response).await.map_err(timed_out)? {
+            Ok(response) => Ok(response.into_inner()),
+            Err(status) => Err(match status.code() {
                 CODE_HANDLER_FAILED => RpcError::Failed(status.message().to_owned()),
                 CODE_NOT_HANDLED => not_sent(status.message().to_owned()),
                 _ => RpcError::NoAnswer(describe(status.message())),
             }),
-            Err(_) => Err(RpcError::NoAnswer(describe(&format!("timed out after {timeout:?}")))),
         }
     }
 }

@@ -2,16 +2,18 @@
 
 use std::{
     collections::HashMap,
+    io,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
 };
 
+use bytes::Bytes;
 use hyper::body::Incoming;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
-    Affiliation, Method, Role, Side,
+    Affiliation, EncodedCall, Method, Role, RpcError, Side,
     codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED},
     method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
 };
@@ -21,6 +23,7 @@ const MAX_ERROR_BYTES: usize = 4096;
 
 type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 type Handler = dyn Fn(http::Request<Incoming>) -> BoxFuture<http::Response<Body>> + Send + Sync;
+type EncodedHandler = dyn Fn(&[u8]) -> io::Result<BoxFuture<anyhow::Result<Bytes>>> + Send + Sync;
 
 /// The methods that a server offers.
 #[derive(Clone, Default)]
@@ -34,6 +37,8 @@ pub struct Router {
 struct Route {
     callers: &'static [(Side, Role)],
     handler: Arc<Handler>,
+    /// The same handler, for [`Router::dispatch_encoded`].
+    encoded_handler: Arc<EncodedHandler>,
 }
 
 impl Router {
@@ -55,6 +60,11 @@ impl Router {
         R: Future<Output = anyhow::Result<M::Response>> + Send + 'static,
     {
         let handler = Arc::new(handler);
+        let shared_handler = handler.clone();
+        let encoded_handler: Arc<EncodedHandler> = Arc::new(move |request| {
+            let response = shared_handler(borsh::from_slice(request)?);
+            Ok(Box::pin(async move { Ok(borsh::to_vec(&response.await?)?.into()) }))
+        });
         let handler: Arc<Handler> = Arc::new(move |request| {
             let service = UnaryHandler(handler.clone());
             let limit_bytes = Some(get_size_limit_bytes(M::IS_BULK));
@@ -63,7 +73,7 @@ impl Router {
                 Grpc::new(codec).apply_max_message_size_config(limit_bytes, limit_bytes).unary(service, request).await
             })
         });
-        self.insert_route(M::NAME, Route { callers: M::CALLERS, handler });
+        self.insert_route(M::NAME, Route { callers: M::CALLERS, handler, encoded_handler });
         self
     }
 
@@ -113,13 +123,28 @@ impl Router {
         {
             return Status::new(CODE_NOT_HANDLED, error.to_string()).into_http();
         }
-        let path = request.uri().path();
-        let cause = match path.strip_prefix(PATH_PREFIX).and_then(|name| self.routes.get(name)) {
-            Some(route) if route.callers.contains(&caller) => return (route.handler)(request).await,
-            Some(route) => format!("permission denied: the caller is {caller:?}, expected one of {:?}", route.callers),
-            None => format!("unknown method {path}; this server's methods start with {PATH_PREFIX}"),
-        };
-        Status::new(CODE_NOT_HANDLED, cause).into_http()
+        match self.find_route(caller, request.uri().path()) {
+            Ok(route) => (route.handler)(request).await,
+            Err(cause) => Status::new(CODE_NOT_HANDLED, cause).into_http(),
+        }
+    }
+
+    /// Runs the handler of a call that a [`Carrier`](crate::Carrier) has brought from a node with `caller_role`.
+    pub async fn dispatch_encoded(&self, caller_role: Role, call: EncodedCall) -> Result<Bytes, RpcError> {
+        let path = format!("{PATH_PREFIX}{}", call.method_name);
+        let route = self.find_route((call.side, caller_role), &path).map_err(RpcError::NotSent)?;
+        let response = (route.encoded_handler)(&call.request).map_err(|error| RpcError::NotSent(error.to_string()))?;
+        response.await.map_err(|error| RpcError::Failed(format!("{error:#}")))
+    }
+
+    fn find_route(&self, caller: (Side, Role), path: &str) -> Result<&Route, String> {
+        match path.strip_prefix(PATH_PREFIX).and_then(|name| self.routes.get(name)) {
+            Some(route) if route.callers.contains(&caller) => Ok(route),
+            Some(route) => {
+                Err(format!("permission denied: the caller is {caller:?}, expected one of {:?}", route.callers))
+            }
+            None => Err(format!("unknown method {path}; this server's methods start with {PATH_PREFIX}")),
+        }
     }
 }
 

@@ -15,11 +15,12 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, task::spawn_blocking};
+use tokio::sync::oneshot;
 
 use super::{Snapshot, SnapshotFile};
 use crate::{
     application::{Application, SnapshotWriter},
+    blocking::spawn_blocking,
     types::{LogId, SnapshotMeta, Types, get_command_bytes},
 };
 

@@ -5,8 +5,7 @@ use std::{
     fmt::Debug,
     io, iter, mem,
     ops::{Bound, RangeBounds},
-    sync::{Arc, mpsc},
-    thread,
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,10 +15,16 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use redb::Database;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
 use super::database::{self, Contents, Write};
-use crate::types::{Entry, LogId, Membership, NO_NODE, Types, Vote, get_command_bytes};
+use crate::{
+    blocking::{spawn_thread, wait_for_simulated_sync},
+    types::{Entry, LogId, Membership, NO_NODE, Types, Vote, get_command_bytes},
+};
 
 /// A replication request ends with the entry that reaches this size: about 40 ms at 100 MB/s.
 const REPLICATION_BATCH_BYTES: usize = 4 << 20;
@@ -31,7 +36,7 @@ const ELECTION_SYNC_COUNT: u32 = 4;
 pub(crate) struct Log {
     state: Arc<Mutex<State>>,
     syncs: Arc<Mutex<SyncTimes>>,
-    requests: mpsc::Sender<Request>,
+    requests: mpsc::UnboundedSender<Request>,
 }
 
 #[derive(Default)]
@@ -61,8 +66,8 @@ enum Request {
 
 impl Log {
     pub(super) fn start(database: Database, mut contents: Contents) -> io::Result<Self> {
-        let (requests, receiver) = mpsc::channel();
-        thread::Builder::new().name("raft-log".to_owned()).spawn(move || run_writer(database, &receiver))?;
+        let (requests, receiver) = mpsc::unbounded_channel();
+        spawn_thread("raft-log", run_writer(database, receiver))?;
         let entries = mem::take(&mut contents.entries);
         let mut state = State { contents, memberships: BTreeMap::new(), vote_write: None };
         state.insert_entries(entries.into_values());
@@ -239,11 +244,11 @@ impl RaftLogStorage<Types> for Log {
 }
 
 /// Commits all queued writes in one transaction whenever one of them is awaited. It stops at the first error.
-fn run_writer(database: Database, requests: &mpsc::Receiver<Request>) {
+async fn run_writer(database: Database, mut requests: mpsc::UnboundedReceiver<Request>) {
     let mut writes = Vec::new();
-    while let Ok(first_request) = requests.recv() {
+    while let Some(first_request) = requests.recv().await {
         let (mut callbacks, mut is_closing) = (Vec::new(), false);
-        for request in iter::once(first_request).chain(requests.try_iter()) {
+        for request in iter::once(first_request).chain(iter::from_fn(|| requests.try_recv().ok())) {
             is_closing |= matches!(request, Request::Close(_));
             match request {
                 Request::Write(write) => writes.push(write),
@@ -253,12 +258,17 @@ fn run_writer(database: Database, requests: &mpsc::Receiver<Request>) {
         if callbacks.is_empty() {
             continue;
         }
-        let result = if writes.is_empty() { Ok(()) } else { database::commit(&database, mem::take(&mut writes)) };
+        let result = if writes.is_empty() { Ok(()) } else { commit_writes(&database, mem::take(&mut writes)).await };
         if is_closing || result.is_err() {
             return report_result(callbacks, &result.and(database.close().map_err(Into::into)));
         }
         report_result(callbacks, &result);
     }
+}
+
+async fn commit_writes(database: &Database, writes: Vec<Write>) -> anyhow::Result<()> {
+    wait_for_simulated_sync().await?;
+    database::commit(database, writes)
 }
 
 fn report_result(callbacks: Vec<Callback>, result: &anyhow::Result<()>) {

@@ -1,8 +1,9 @@
-//! Tests over real loopback sockets.
+//! Tests over real loopback sockets, and of calls within a process.
 
 mod access;
 mod calls;
 mod connections;
 mod fixture;
 mod https;
+mod memory;
 mod names;
