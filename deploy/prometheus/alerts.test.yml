@@ -28,6 +28,7 @@ tests:
     input_series:
       - {series: 'up{job="duet"}', values: 0x30}
       - {series: 'duet_is_primary{job="duet"}', values: 1x30}
+      - {series: 'duet_is_impaired{job="duet"}', values: 1x30}
       - {series: 'duet_is_peer_reachable{job="duet"}', values: 0x30}
       - {series: 'duet_is_accepting_uploads{job="duet"}', values: 0x30}
       - {series: 'duet_is_paused{job="duet"}', values: 0x30}
@@ -46,6 +47,7 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="DuetNodeDown"}', value: 1}
+          - {labels: '{alertname="DuetCoordinatorImpaired"}', value: 1}
           - {labels: '{alertname="DuetPeerUnreachable"}', value: 1}
           - {labels: '{alertname="DuetUploadsRefused"}', value: 1}
           - {labels: '{alertname="DuetPublicationStalled"}', value: 1}
@@ -58,9 +60,37 @@ tests:
   - name: an operator with no primary
     interval: 1m
     input_series:
+      - {series: 'up{job="duet"}', values: 1x30}
       - {series: 'duet_is_primary{job="duet"}', values: 0x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="DuetNoPrimary"}', value: 1}
+  - name: one of two operators loses every coordinator
+    interval: 1m
+    input_series:
+      - {series: 'up{job="duet-leader", instance="coordinator"}', values: 1x10 0x19}
+      - {series: 'up{job="duet-leader", instance="worker"}', values: 1x30}
+      - {series: 'duet_is_primary{job="duet-leader", instance="coordinator"}', values: 1x10 stale}
+      - {series: 'up{job="duet-helper", instance="coordinator"}', values: 1x30}
+      - {series: 'duet_is_primary{job="duet-helper", instance="coordinator"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: DuetNoPrimary, eval_time: 10m, exp_alerts: []}
+      - alertname: DuetNoPrimary
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: duet-leader, severity: critical}
+            exp_annotations: {summary: "No coordinator is the primary."}
+  - name: every node leaves service discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="duet"}', values: 1x10 stale}
+      - {series: 'duet_is_primary{job="duet"}', values: 1x10 stale}
+    alert_rule_test:
+      - {alertname: DuetNoTargets, eval_time: 10m, exp_alerts: []}
+      - alertname: DuetNoTargets
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Service discovery finds no node."}

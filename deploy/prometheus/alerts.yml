@@ -8,10 +8,23 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: DuetNoPrimary
-        expr: max by (job) (duet_is_primary) == 0
+        # A coordinator that is down has no series, whereas `up` remains for every target.
+        expr: >-
+          group by (job) (up{job=~"duet.*"} or duet_is_primary)
+          unless max by (job) (duet_is_primary) == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No coordinator is the primary."}
+      - alert: DuetNoTargets
+        expr: absent(up{job=~"duet.*"})
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Service discovery finds no node."}
+      - alert: DuetCoordinatorImpaired
+        expr: duet_is_impaired == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} could not serve as the primary."}
       - alert: DuetPeerUnreachable
         expr: max by (job) (duet_is_primary - duet_is_peer_reachable) == 1
         for: 1m

@@ -3,15 +3,23 @@
 //! [`Scheduler`] directs the operator's workers. Its state is not replicated: a new primary rebuilds it from the workers'
 //! reports, and no promise depends on it being right. Its [`FailureDetector`] cordons the workers that are alive but do
 //! not do their work, and each worker's [`RouteSelector`] avoids broken links. [`TIMING`] holds their durations.
+//!
+//! [`Cosigner`] follows the other operator's primary, and [`Leadership`] decides when a primary gives way to a follower.
 
+mod clock;
+mod cosigning;
 mod directory;
 mod health;
+mod leadership;
 mod messages;
 mod scheduler;
 mod timing;
 
+pub use clock::ClockEstimate;
+pub use cosigning::{Cosigner, PeerStatus, WorkerShortage};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerState};
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
+pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{
     AccumulatorReport, Admission, Assignment, Event, ModelLocations, ReducePlan, Registration, RoundStatus, Session,
     Task, WorkerCommand, WorkerLoad,

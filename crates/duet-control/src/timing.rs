@@ -35,6 +35,25 @@ pub const TIMING: Timing = Timing {
     min_cordon_duration: Duration::from_secs(4),
     max_cordon_duration: Duration::from_secs(300),
     wrong_result_cordon_duration: Duration::from_secs(3600),
+
+    exchange_interval: Duration::from_millis(200),
+    attestation_interval: Duration::from_millis(10),
+    exchange_timeout: Duration::from_millis(1500),
+    first_contact_delay: Duration::from_secs(1),
+    peer_outage_delay: Duration::from_secs(3),
+    cosign_timeout: Duration::from_secs(5),
+    mismatch_delay: Duration::from_secs(5),
+
+    tick_interval: Duration::from_millis(100),
+    fitness_interval: Duration::from_millis(200),
+    check_in_interval: Duration::from_millis(400),
+    check_in_spacing: Duration::from_millis(10),
+    check_in_timeout: Duration::from_secs(1),
+    fitness_window: Duration::from_millis(1500),
+    isolation_delay: Duration::from_secs(1),
+    handover_delay: Duration::from_secs(1),
+    helper_handover_delay: Duration::from_millis(2500),
+    clock_reading_lifetime: Duration::from_secs(60),
 };
 
 /// The type of [`TIMING`].
@@ -93,6 +112,42 @@ pub struct Timing {
     pub max_cordon_duration: Duration,
     /// The least duration of a cordon for wrong results, whose cause no probe can find.
     pub wrong_result_cordon_duration: Duration,
+
+    /// The leader's primary exchanges statuses with the helper's this often.
+    pub exchange_interval: Duration,
+    /// The same while the leader has stored the next version and awaits the helper's attestation.
+    pub attestation_interval: Duration,
+    /// The limit for one exchange.
+    pub exchange_timeout: Duration,
+    /// A new primary tells its workers of no outage for this long, so that uploads in flight survive an election.
+    pub first_contact_delay: Duration,
+    /// Uploads are refused after this long without an exchange or a signature. It outlasts most elections.
+    pub peer_outage_delay: Duration,
+    /// The limit for the helper to commit and sign a block.
+    pub cosign_timeout: Duration,
+    /// Attestations that differ for this long are reported. They also differ while a publication is under way.
+    pub mismatch_delay: Duration,
+
+    /// A coordinator measures its fitness this often.
+    pub tick_interval: Duration,
+    /// A coordinator calls each other coordinator this often.
+    pub fitness_interval: Duration,
+    /// The mean time between a worker's check-ins in a small operator. The longest is 1.5 times this.
+    pub check_in_interval: Duration,
+    /// The mean time between the check-ins that a coordinator of a large operator receives.
+    pub check_in_spacing: Duration,
+    /// The limit for a check-in, and for a call between coordinators that measures their link.
+    pub check_in_timeout: Duration,
+    /// A link counts towards a coordinator's fitness for this long after it was last used.
+    pub fitness_window: Duration,
+    /// A primary that has heard no node for this long gives up its leadership.
+    pub isolation_delay: Duration,
+    /// A primary hands its leadership over once a follower has been fitter for this long.
+    pub handover_delay: Duration,
+    /// The same for a helper's primary that the leader's does not reach.
+    pub helper_handover_delay: Duration,
+    /// A node's clock counts towards the agreed time for this long after it was last heard.
+    pub clock_reading_lifetime: Duration,
 }
 
 const fn is_ascending(durations: &[Duration]) -> bool {
@@ -104,6 +159,25 @@ const fn is_ascending(durations: &[Duration]) -> bool {
 
 const _: () = {
     let timing = TIMING;
+    // One lost exchange is no outage.
+    assert!(is_ascending(&[
+        timing.exchange_interval.saturating_add(timing.exchange_timeout),
+        timing.peer_outage_delay
+    ]));
+    // A worker that waits for a dead coordinator still counts at the others.
+    assert!(is_ascending(&[
+        timing.check_in_interval.saturating_mul(2),
+        timing.check_in_timeout,
+        timing.fitness_window
+    ]));
+    // Measurements that were taken at different times cause no handover, and the leader's ends the need for the helper's.
+    assert!(is_ascending(&[
+        timing.tick_interval,
+        timing.check_in_interval.saturating_mul(2),
+        timing.handover_delay,
+        timing.handover_delay.saturating_add(timing.check_in_timeout),
+        timing.helper_handover_delay
+    ]));
     // An idle poll is answered before its caller gives up.
     assert!(is_ascending(&[timing.poll_duration, timing.session_call_timeout]));
     // One lost report ends a session, and does not yet refuse uploads.

@@ -1,5 +1,7 @@
 //! Device tokens: JSON Web Tokens (RFC 7519) signed with EdDSA, whose `cnf` claim (RFC 7800) holds the device's key.
 
+use std::time::Duration;
+
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use ed25519_dalek::pkcs8::EncodePrivateKey;
@@ -14,7 +16,7 @@ pub const AUDIENCE: &str = "duet";
 /// Longer tokens are refused before they are parsed.
 pub const MAX_TOKEN_BYTES: usize = 2048;
 /// The operators' and the issuer's clocks may be this far apart.
-const CLOCK_LEEWAY_SECONDS: u64 = 2 * 3600;
+const CLOCK_LEEWAY_SECONDS: f64 = 2.0 * 3600.0;
 
 /// Why a token does not authorize a request.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,25 +47,30 @@ pub fn issue_token(issuer_key: &SigningKey, subject: &str, device_key: &PublicKe
         .expect("an Ed25519 key signs any claims")
 }
 
-/// Returns the device that one of `issuers` certified as the owner of `device_key`.
-pub fn verify_token(issuers: &[PublicKey], token: &str, device_key: &PublicKey) -> Result<DeviceId, TokenError> {
+/// Returns the device that one of `issuers` certified as the owner of `device_key` at `unix_time`.
+pub fn verify_token(
+    issuers: &[PublicKey],
+    token: &str,
+    device_key: &PublicKey,
+    unix_time: Duration,
+) -> Result<DeviceId, TokenError> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err(TokenError::Malformed);
     }
     let mut validation = Validation::new(Algorithm::EdDSA);
     validation.set_audience(&[AUDIENCE]);
     validation.set_required_spec_claims(&["aud", "exp", "sub"]);
-    validation.validate_nbf = true;
-    validation.leeway = CLOCK_LEEWAY_SECONDS;
+    // The library would read this machine's clock.
+    validation.validate_exp = false;
     for issuer in issuers {
         let result = jsonwebtoken::decode::<VerifiedClaims>(token, &DecodingKey::from_ed_der(&issuer.0), &validation);
         return match result.map(|data| data.claims).map_err(|error| error.into_kind()) {
+            Ok(claims) if !claims.is_valid_at(unix_time.as_secs_f64()) => Err(TokenError::Expired),
             Ok(claims) if claims.cnf.jwk == Jwk::new(device_key) => {
                 Ok(DeviceId(hash_value(Domain::Device, &claims.sub).truncate()))
             }
             Ok(_) => Err(TokenError::WrongDevice),
             Err(ErrorKind::InvalidSignature) => continue,
-            Err(ErrorKind::ExpiredSignature | ErrorKind::ImmatureSignature) => Err(TokenError::Expired),
             Err(_) => Err(TokenError::Malformed),
         };
     }
@@ -82,7 +89,15 @@ struct Claims {
 #[derive(Deserialize)]
 struct VerifiedClaims {
     sub: String,
+    exp: f64,
+    nbf: Option<f64>,
     cnf: Confirmation,
+}
+
+impl VerifiedClaims {
+    fn is_valid_at(&self, unix_seconds: f64) -> bool {
+        (self.nbf.unwrap_or(0.0) - CLOCK_LEEWAY_SECONDS..=self.exp + CLOCK_LEEWAY_SECONDS).contains(&unix_seconds)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub struct ClusterStatus {
     pub coordinators: Vec<CoordinatorStatus>,
     /// The primary's view, if there is a primary.
     pub ledger: Option<LedgerStatus>,
+    /// The certificates whose validity period has made one of the caller's own handshakes fail.
+    pub certificate_problems: Vec<String>,
 }
 
 /// The state of one coordinator.
@@ -87,7 +89,11 @@ impl Admin {
         let addresses = &self.deployment.get_profile(self.party).coordinators;
         let (coordinators, ledger) =
             tokio::join!(futures::future::join_all(addresses.iter().map(get_coordinator)), self.get_ledger_status());
-        Ok(ClusterStatus { coordinators, ledger: ledger.ok() })
+        Ok(ClusterStatus {
+            coordinators,
+            ledger: ledger.ok(),
+            certificate_problems: self.client.list_certificate_problems(),
+        })
     }
 
     /// Returns the primary's view. Unlike [`Admin::get_status`], it does not wait for the other coordinators.

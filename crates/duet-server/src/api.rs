@@ -2,21 +2,22 @@
 //!
 //! Only a primary executes a [`PrimaryMethod`]. Other coordinators answer `None`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::{
-    AddressInUse, Admission, Event, Progress, Registration, Session, WorkerCommand, WorkerDirectory, WorkerId,
-    WorkerInfo, WorkerLoad, WorkerStatus,
+    AddressInUse, Admission, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session, WorkerCommand,
+    WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
 use duet_ledger::{
-    Attestation, BlobId, Change, Checkpoint, CosignReply, Manifest, MultisetHash, Proposal, Receipt, RetainedModel,
-    Submission, SubmissionResult,
+    BlobId, Change, Checkpoint, CosignReply, Manifest, MultisetHash, Proposal, Receipt, RetainedModel, Submission,
+    SubmissionResult,
 };
 use duet_protocol::{
-    Digest, InclusionProof, MaskedAnswer, Payload, Round, SealingKey, SealingKeyId, Secret, Signed, SignedVersion,
-    UploadId, Version, WorkerSecrets,
+    Digest, InclusionProof, MaskedAnswer, Payload, Round, SealingKeyId, Secret, Signed, SignedVersion, UploadId,
+    Version, WorkerSecrets,
 };
 use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
@@ -68,6 +69,13 @@ define_methods! {
     Coordinator WaitForPrimacy {} -> bool, callers: [WORKER, COORDINATOR, ADMIN, PEER_COORDINATOR];
     /// Returns this coordinator's view of its Raft group.
     Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
+    /// Records a worker's clock and its link to this coordinator. Returns the operator's agreed Unix time in milliseconds.
+    /// `was_answered` says whether the worker's previous call got its answer.
+    Coordinator CheckIn { address: String, unix_time_ms: u64, was_answered: bool } -> u64, callers: [WORKER];
+    /// Helper: records the link to a coordinator of the leader, and returns whether this one is the primary.
+    Coordinator CheckInWithHelper { is_primary: bool, was_answered: bool } -> bool, callers: [PEER_COORDINATOR];
+    /// Returns this coordinator's fitness, and its own clock's Unix time in milliseconds.
+    Coordinator GetFitness {} -> (Fitness, u64), callers: [COORDINATOR];
 
     /// Starts a worker's session. It is bulk because a worker can store hundreds of thousands of lists.
     Primary Register { registration: Registration } -> Result<(Admission, WorkerSecrets), AddressInUse>,
@@ -167,31 +175,6 @@ pub struct PartialSum {
     pub rows: Payload,
 }
 
-/// What one primary tells the other several times a second.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct PeerStatus {
-    /// Whether this primary has co-signed a block since its election.
-    pub is_synchronized: bool,
-    /// Whether the administrator has paused the rounds.
-    pub is_paused: bool,
-    /// See [`Scheduler::is_catching_up`](duet_control::Scheduler::is_catching_up).
-    pub is_catching_up: bool,
-    /// The number of live workers.
-    pub worker_count: u32,
-    /// Why the workers cannot store an upload, if they cannot.
-    pub worker_shortage: Option<WorkerShortage>,
-    /// The newest version that nearly all workers have in memory.
-    pub loaded_version: Option<Version>,
-    /// The HPKE key that phones seal to.
-    pub sealing_key: Signed<SealingKey>,
-    /// Set once the next version is stored durably.
-    pub attestation: Option<Signed<Attestation>>,
-    /// The workers, unless the receiver already has this directory.
-    pub directory: Option<Arc<WorkerDirectory>>,
-    /// The hash of the receiver's directory as the sender has it.
-    pub known_directory_hash: Digest,
-}
-
 /// The state of one operator, as its primary sees it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct LedgerStatus {
@@ -228,6 +211,10 @@ pub struct LedgerStatus {
     pub draining_addresses: Vec<String>,
     /// The other operator, if it has answered in the last seconds.
     pub peer: Option<PeerSummary>,
+    /// What each coordinator lacks that another has, by its address.
+    pub impairments: BTreeMap<String, Vec<Impairment>>,
+    /// The certificates whose validity period has just made one of the primary's handshakes fail.
+    pub certificate_problems: Vec<String>,
 }
 
 /// What an operator knows of the other.
@@ -241,14 +228,4 @@ pub struct PeerSummary {
     pub worker_shortage: Option<WorkerShortage>,
     /// The newest version that nearly all of its workers have in memory.
     pub loaded_version: Option<Version>,
-}
-
-/// Why an operator's workers cannot store `copy_count` copies of an upload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WorkerShortage {
-    /// Too few are in service.
-    TooFew,
-    /// Too few of those in service have disk space.
-    DisksFull,
 }

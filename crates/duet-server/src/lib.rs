@@ -8,6 +8,7 @@ compile_error!("workers keep rows in memory in their little-endian wire format")
 
 mod admin;
 pub mod api;
+mod check_in;
 mod coordinator;
 mod failure;
 #[cfg(test)]
@@ -18,6 +19,7 @@ mod options;
 mod ownership;
 mod primary;
 mod segment;
+mod stall;
 mod worker;
 
 pub use admin::{Admin, ClusterStatus, CoordinatorStatus, MissingVersionError};

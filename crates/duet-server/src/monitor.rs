@@ -58,6 +58,7 @@ impl Monitor {
 /// The metrics of a coordinator. Those that only a primary knows are 0 on the others.
 pub(crate) struct CoordinatorMetrics {
     pub(crate) is_primary: Gauge,
+    pub(crate) is_impaired: Gauge,
     pub(crate) ledger_height: Gauge,
     pub(crate) published_version: Gauge,
     pub(crate) open_round: Gauge,
@@ -77,6 +78,8 @@ impl CoordinatorMetrics {
     pub(crate) fn new(monitor: &Monitor) -> Self {
         Self {
             is_primary: monitor.register_gauge("is_primary", "1 while this coordinator is the primary"),
+            is_impaired: monitor
+                .register_gauge("is_impaired", "1 while this coordinator lacks a link or speed that another has"),
             ledger_height: monitor.register_gauge("ledger_height", "The number of co-signed blocks"),
             published_version: monitor.register_gauge("published_version", "The latest published version, or -1"),
             open_round: monitor.register_gauge("open_round", "The round that takes uploads"),

@@ -1,10 +1,12 @@
 //! Tests of the control logic through its public interface.
 
+mod cosigning;
 mod decoding;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../duet-ledger/tests/ledger/fixture.rs"]
 mod fixture;
 #[path = "../../../duet-ledger/tests/ledger/fuzzer.rs"]
 mod fuzzer;
+mod leadership;
 mod scheduler;
 mod simulation;

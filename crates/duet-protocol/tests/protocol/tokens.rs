@@ -1,6 +1,6 @@
 //! Device tokens.
 
-use std::time::SystemTime;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -13,11 +13,9 @@ use crate::decoders::fuzz_decoder;
 
 const ISSUER_SEED: Secret = Secret([8; 32]);
 const DEVICE_KEY: PublicKey = PublicKey([9; 32]);
+/// Years before any machine's clock, so that no test passes by that clock.
+const NOW_SECONDS: u64 = 1_500_000_000;
 const HOUR_SECONDS: u64 = 3600;
-
-fn get_unix_seconds() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
-}
 
 fn issue(subject: &str, expires_at_seconds: u64) -> String {
     issue_token(&SigningKey::from_seed(&ISSUER_SEED), subject, &DEVICE_KEY, expires_at_seconds)
@@ -26,13 +24,13 @@ fn issue(subject: &str, expires_at_seconds: u64) -> String {
 /// The issuer is second in the list, as it is during a key rotation.
 fn verify(token: &str) -> Result<DeviceId, TokenError> {
     let issuers = [Secret([7; 32]), ISSUER_SEED].map(|seed| SigningKey::from_seed(&seed).get_public_key());
-    verify_token(&issuers, token, &DEVICE_KEY)
+    verify_token(&issuers, token, &DEVICE_KEY, Duration::from_secs(NOW_SECONDS))
 }
 
 /// Builds a token without the crate's issuer, as an account service would.
 fn sign_claims(algorithm: &str, change: impl Fn(&mut Value)) -> String {
     let jwk = json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(DEVICE_KEY.0)});
-    let mut claims = json!({"sub": "a", "aud": "duet", "exp": get_unix_seconds(), "cnf": {"jwk": jwk}});
+    let mut claims = json!({"sub": "a", "aud": "duet", "exp": NOW_SECONDS, "cnf": {"jwk": jwk}});
     change(&mut claims);
     let body = [json!({"alg": algorithm}), claims].map(|part| URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
     let signature = ed25519_dalek::SigningKey::from_bytes(&ISSUER_SEED.0).sign(body.as_bytes());
@@ -41,10 +39,9 @@ fn sign_claims(algorithm: &str, change: impl Fn(&mut Value)) -> String {
 
 #[test]
 fn subject_determines_the_device() {
-    let now = get_unix_seconds();
-    let device_id = verify(&issue("a", now)).unwrap();
-    assert_eq!(verify(&issue("a", now + 1)), Ok(device_id));
-    assert_ne!(verify(&issue("b", now)).unwrap(), device_id);
+    let device_id = verify(&issue("a", NOW_SECONDS)).unwrap();
+    assert_eq!(verify(&issue("a", NOW_SECONDS + 1)), Ok(device_id));
+    assert_ne!(verify(&issue("b", NOW_SECONDS)).unwrap(), device_id);
     assert_eq!(verify(&sign_claims("EdDSA", |_| {})), Ok(device_id));
     assert_eq!(verify(&sign_claims("EdDSA", |claims| claims["aud"] = json!(["other", "duet"]))), Ok(device_id));
     assert_eq!(verify(&sign_claims("EdDSA", |claims| claims["iss"] = json!("accounts"))), Ok(device_id));
@@ -52,25 +49,23 @@ fn subject_determines_the_device() {
 
 #[test]
 fn validity_tolerates_clocks_an_hour_apart() {
-    let now = get_unix_seconds();
-    assert!(verify(&issue("a", now - HOUR_SECONDS)).is_ok());
-    assert_eq!(verify(&issue("a", now - 3 * HOUR_SECONDS)), Err(TokenError::Expired));
-    let early_token = sign_claims("EdDSA", |claims| claims["nbf"] = json!(now + 3 * HOUR_SECONDS));
+    assert!(verify(&issue("a", NOW_SECONDS - HOUR_SECONDS)).is_ok());
+    assert_eq!(verify(&issue("a", NOW_SECONDS - 3 * HOUR_SECONDS)), Err(TokenError::Expired));
+    let early_token = sign_claims("EdDSA", |claims| claims["nbf"] = json!(NOW_SECONDS + 3 * HOUR_SECONDS));
     assert_eq!(verify(&early_token), Err(TokenError::Expired));
 }
 
 #[test]
 fn invalid_tokens_are_refused() {
-    let now = get_unix_seconds();
     let other_issuer = SigningKey::from_seed(&Secret([6; 32]));
-    assert_eq!(verify(&issue_token(&other_issuer, "a", &DEVICE_KEY, now)), Err(TokenError::UnknownIssuer));
-    let other_device = issue_token(&SigningKey::from_seed(&ISSUER_SEED), "a", &PublicKey::default(), now);
+    assert_eq!(verify(&issue_token(&other_issuer, "a", &DEVICE_KEY, NOW_SECONDS)), Err(TokenError::UnknownIssuer));
+    let other_device = issue_token(&SigningKey::from_seed(&ISSUER_SEED), "a", &PublicKey::default(), NOW_SECONDS);
     assert_eq!(verify(&other_device), Err(TokenError::WrongDevice));
 
     let remove_claim = |name| sign_claims("EdDSA", move |claims| drop(claims.as_object_mut().unwrap().remove(name)));
     let tokens = [
         String::new(),
-        issue(&"a".repeat(MAX_TOKEN_BYTES), now),
+        issue(&"a".repeat(MAX_TOKEN_BYTES), NOW_SECONDS),
         sign_claims("none", |_| {}),
         sign_claims("HS256", |_| {}),
         sign_claims("EdDSA", |claims| claims["aud"] = json!("other")),

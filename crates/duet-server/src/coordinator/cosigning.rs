@@ -1,11 +1,11 @@
 //! Carries each block through both ledgers. The leader's side comes first, then the helper's.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use duet_ledger::{Block, Checkpoint, Command, CosignReply, NextBlock, Proposal, Publication, SubmissionResult};
+use duet_control::TIMING;
+use duet_ledger::{Block, Checkpoint, Command, CosignReply, NextBlock, Proposal, SubmissionResult};
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
@@ -23,7 +23,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_BLOCKS_PER_BATCH_INTERVAL: u32 = 4;
 /// 20 blocks a second take about 7% of a small coordinator's core.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
-const COSIGN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A checkpoint at full scale has about 60 MB.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -49,11 +48,11 @@ impl PrimaryState {
         let mut responders = BlockResponders::default();
         let mut next_block_time = Instant::now();
         loop {
-            let result = if let Some(pending) = self.coordinator.read_ledger(|ledger| ledger.get_pending().cloned()) {
-                self.cosign_start_time.lock().get_or_insert_with(Instant::now);
+            let pending = self.coordinator.read_ledger(|ledger| ledger.get_pending().cloned());
+            self.cosigner.lock().set_block_pending(self.get_time(), pending.is_some());
+            let result = if let Some(pending) = pending {
                 self.cosign_block(&pending.0, &pending.1, &mut responders).await
             } else {
-                *self.cosign_start_time.lock() = None;
                 // Any responders that remain belong to a block that was dropped for the helper's checkpoint.
                 responders = BlockResponders::default();
                 if Instant::now() < next_block_time {
@@ -78,12 +77,14 @@ impl PrimaryState {
 
     /// Commits the block that is due, if any, and sets the earliest time of the next.
     async fn propose_block(&self, next_block_time: &mut Instant) -> Result<BlockResponders> {
-        let publication = self.find_publication();
-        let is_paused = self.is_paused();
         let (height, next_block) = {
-            let mut proposer = self.proposer.lock();
-            self.coordinator.read_chain(|chain| {
-                (chain.get_height() + 1, proposer.poll_block(self.get_time(), chain, publication, is_paused))
+            let (mut proposer, cosigner, now) = (self.proposer.lock(), self.cosigner.lock(), self.get_time());
+            self.coordinator.read_ledger(|ledger| {
+                let (chain, is_paused) = (ledger.get_chain(), cosigner.is_paused(ledger.get_settings()));
+                (
+                    chain.get_height() + 1,
+                    proposer.poll_block(now, chain, cosigner.find_publication(now, chain), is_paused),
+                )
             })
         };
         let Some(NextBlock { body, responders }) = next_block else {
@@ -96,18 +97,9 @@ impl PrimaryState {
         Ok(BlockResponders { height, responders })
     }
 
-    /// Returns the next version once both operators have stored the same one.
-    fn find_publication(&self) -> Option<Publication> {
-        let attestation = self.peer.lock().get_status()?.attestation.clone()?;
-        let stored =
-            self.stored_version.lock().clone().filter(|stored| stored.attestation.value == attestation.value)?;
-        let next_record = self.coordinator.read_chain(|chain| chain.derive_next_record(&stored.manifest))?;
-        (next_record.compute_hash() == attestation.value.0).then_some(Publication { attestation, ..stored })
-    }
-
     async fn cosign_block(&self, proposal: &Proposal, block: &Block, responders: &mut BlockResponders) -> Result<()> {
         let coordinator = &self.coordinator;
-        match coordinator.peer.call(Cosign { proposal: proposal.clone() }, COSIGN_TIMEOUT).await? {
+        match coordinator.peer.call(Cosign { proposal: proposal.clone() }, TIMING.cosign_timeout).await? {
             CosignReply::Signed(signature) => {
                 let deployment = &coordinator.deployment;
                 deployment.get_profile(Party::Helper).keys.identity.verify(
@@ -124,7 +116,7 @@ impl PrimaryState {
                     let _ = responder.send(Ok(result));
                 }
                 self.commit_command(Command::Commit(Box::new(head))).await?;
-                self.is_synchronized.store(true, Ordering::Relaxed);
+                self.cosigner.lock().handle_cosigned_block();
             }
             CosignReply::HelperIsBehind => {
                 tracing::warn!("the helper's ledger is behind; sending it the co-signed checkpoint");
@@ -159,7 +151,9 @@ impl PrimaryState {
             Some(_) => self.coordinator.replica.confirm_primary().await?,
         }
         let reply = get_reply().context("the ledger changed during the call")?;
-        self.is_synchronized.fetch_or(matches!(reply, CosignReply::Signed(_)), Ordering::Relaxed);
+        if let CosignReply::Signed(_) = reply {
+            self.cosigner.lock().handle_cosigned_block();
+        }
         Ok(reply)
     }
 

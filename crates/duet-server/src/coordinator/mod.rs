@@ -3,7 +3,7 @@
 mod backfill;
 mod cosigning;
 mod gateways;
-mod mismatch;
+mod leadership;
 mod monitoring;
 mod ownership;
 mod peer;
@@ -22,12 +22,14 @@ use duet_consensus::{Replica, StateMachine};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
+use leadership::LeadershipMonitor;
 pub use ownership::bind_coordinator_directory;
 use quorum::wait_for_term_end;
 use term::PrimaryState;
 use tokio::sync::watch;
 
 use crate::api::{GetReplicaStatus, PrimaryMethod, WaitForPrimacy};
+use crate::stall::StallMonitor;
 use crate::{Monitor, NodeOptions, PrimaryClient};
 
 const PRIMACY_POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,15 +52,19 @@ pub async fn run_coordinator(
     let client = Client::new(tls.clone(), source_address);
     let addresses = deployment.get_profile(party).coordinators.clone();
     let ledger = ReplicatedLedger(Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy));
-    let group = duet_consensus::Options { directory: data_directory, address, addresses };
+    let group = duet_consensus::Options { directory: data_directory, address: address.clone(), addresses };
     let (replica, raft_router) = Replica::start(group, client.clone(), ledger).await?;
-    let peer = PrimaryClient::new(client, Side::Peer, deployment.get_peer_profile(party).coordinators.clone());
+    let leadership = Arc::new(LeadershipMonitor::new(&deployment, party, address, client.clone(), replica.clone()));
+    let stall_monitor = StallMonitor::start()?;
+    let peer = PrimaryClient::new(client.clone(), Side::Peer, deployment.get_peer_profile(party).coordinators.clone());
     let term = watch::Sender::new(None);
-    let coordinator = Arc::new(Coordinator { party, deployment, policy, secret, replica, peer, term });
+    let coordinator =
+        Arc::new(Coordinator { party, deployment, policy, secret, replica, client, leadership, peer, term });
     tokio::select! {
         result = serve_rpc(listener, tls, coordinator.create_router().merge(raft_router)) => result,
         error = coordinator.replica.wait_for_failure() => Err(error),
         result = coordinator.run_terms() => result,
+        result = coordinator.leadership.run(&stall_monitor) => result,
         result = coordinator.update_monitor(&monitor) => result,
     }
 }
@@ -69,6 +75,8 @@ struct Coordinator {
     policy: Policy,
     secret: OperatorSecret,
     replica: Replica<ReplicatedLedger>,
+    client: Client,
+    leadership: Arc<LeadershipMonitor<ReplicatedLedger>>,
     /// Reaches the other operator's primary.
     peer: PrimaryClient,
     /// Set while this coordinator is the primary.
@@ -78,7 +86,8 @@ struct Coordinator {
 impl Coordinator {
     fn create_router(self: &Arc<Self>) -> Router {
         let (term, replica) = (self.term.subscribe(), self.replica.clone());
-        Router::new()
+        self.leadership
+            .create_router()
             .route(move |_: WaitForPrimacy| {
                 let mut term = term.clone();
                 async move {

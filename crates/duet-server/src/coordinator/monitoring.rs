@@ -29,6 +29,7 @@ impl Coordinator {
             let status = term.map(|term| term.get_ledger_status());
             let status = status.as_ref();
             metrics.is_primary.set(status.is_some().into());
+            metrics.is_impaired.set(self.leadership.list_impairments().contains_key(&self.leadership.address).into());
             metrics.live_workers.set(status.map_or(0, |status| status.workers.len() as i64));
             metrics.set_faults(status.map_or(&[], |status| &status.workers));
             metrics.backlog_uploads.set(status.map_or(0, |status| status.progress.backlog_upload_count as i64));

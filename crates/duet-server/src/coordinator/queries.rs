@@ -1,17 +1,17 @@
 //! The calls that read the ledger or change its settings.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
+use duet_control::PeerStatus;
 use duet_ledger::{Command, Manifest, RetainedModel};
 use duet_protocol::{Payload, Secret, SignedVersion, encode_list};
 
-use super::refusal::find_refusal;
+use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
 use crate::api::{
     Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetVersion, LedgerStatus, ListModels,
-    ReadList,
+    PeerSummary, ReadList,
 };
 
 impl PrimaryState {
@@ -77,8 +77,15 @@ impl PrimaryState {
 
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
         let scheduler = self.scheduler.lock();
-        let outage = self.find_peer_outage();
-        let peer = self.peer.lock().get_summary();
+        let (cosigner, now) = (self.cosigner.lock(), self.get_time());
+        let peer = cosigner.get_peer_status(now).map(
+            |&PeerStatus { is_paused, worker_count, worker_shortage, loaded_version, .. }| PeerSummary {
+                is_paused,
+                worker_count,
+                worker_shortage,
+                loaded_version,
+            },
+        );
         let throughput = self.throughput.lock();
         let mut status = self.coordinator.read_ledger(|ledger| {
             let (chain, settings) = (ledger.get_chain(), ledger.get_settings());
@@ -100,17 +107,23 @@ impl PrimaryState {
                 workers: scheduler.list_workers(),
                 draining_addresses: settings.draining_addresses.iter().cloned().collect(),
                 peer,
+                impairments: self.coordinator.leadership.list_impairments(),
+                certificate_problems: self.coordinator.client.list_certificate_problems(),
             }
         });
-        let broadcast = scheduler.get_status().and_then(|status| status.refusal.as_ref());
-        let hidden_cause = outage.or(broadcast.map(|(_, reason)| reason.as_str()));
-        status.refusal = find_refusal(&status, hidden_cause, self.coordinator.policy.copy_count).map(String::from);
+        let hidden = HiddenState {
+            peer_outage: cosigner.find_outage(now),
+            scheduler_refusal: scheduler.get_status().and_then(|status| Some(status.refusal.as_ref()?.1.as_str())),
+            primary_address: &self.coordinator.leadership.address,
+            copy_count: self.coordinator.policy.copy_count,
+        };
+        status.refusal = find_refusal(&status, &hidden);
         status
     }
 
     /// After a recovery or a restore of every disk the ledger is behind, and must not claim that a version is absent.
     fn check_synchronized(&self) -> Result<()> {
-        ensure!(self.is_synchronized.load(Ordering::Relaxed), "this primary has not yet co-signed a block");
+        ensure!(self.cosigner.lock().is_synchronized(), "this primary has not yet co-signed a block");
         Ok(())
     }
 }

@@ -2,36 +2,41 @@
 //!
 //! What the scheduler has last broadcast is no substitute: it lags behind the workers' reports.
 
-use duet_control::WorkerStatus;
+use duet_control::WorkerShortage;
 
-use crate::api::{LedgerStatus, WorkerShortage};
+use crate::api::LedgerStatus;
 
-/// Returns why no upload can be acked. `hidden_cause` is a cause that the fields of `status` may not show.
-pub(super) fn find_refusal<'a>(
-    status: &LedgerStatus,
-    hidden_cause: Option<&'a str>,
-    copy_count: usize,
-) -> Option<&'a str> {
-    let own_shortage = find_worker_shortage(&status.workers, copy_count);
+/// What the fields of a status do not show.
+pub(super) struct HiddenState<'a> {
+    pub(super) peer_outage: Option<&'a str>,
+    pub(super) scheduler_refusal: Option<&'a str>,
+    pub(super) primary_address: &'a str,
+    pub(super) copy_count: usize,
+}
+
+/// Returns why no upload can be acked. A cause goes before its consequences.
+pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Option<String> {
+    let own_shortage = WorkerShortage::find(&status.workers, hidden.copy_count);
     let peer_shortage = status.peer.as_ref().and_then(|peer| peer.worker_shortage);
     let is_paused = status.is_paused || status.peer.as_ref().is_some_and(|peer| peer.is_paused);
+    let lacks_workers = own_shortage == Some(WorkerShortage::TooFew);
+    let link_fault = find_link_fault(status, hidden.primary_address);
     let causes = [
         is_paused.then_some("rounds are paused"),
-        status.peer.is_none().then_some("the other operator is unreachable"),
-        hidden_cause,
-        (own_shortage == Some(WorkerShortage::TooFew)).then_some("this operator has fewer workers than copy_count"),
+        link_fault.as_deref().filter(|_| status.peer.is_none() || lacks_workers),
+        hidden.peer_outage,
+        lacks_workers.then_some("this operator has fewer workers than copy_count"),
+        hidden.scheduler_refusal,
         (peer_shortage == Some(WorkerShortage::TooFew))
             .then_some("the other operator has fewer workers than its copy_count"),
         status.published_version.is_none().then_some("version 0 is not yet published"),
         own_shortage.or(peer_shortage).map(|_| "an operator's disks are full"),
     ];
-    causes.into_iter().flatten().next()
+    causes.into_iter().flatten().next().map(String::from)
 }
 
-pub(super) fn find_worker_shortage(workers: &[WorkerStatus], copy_count: usize) -> Option<WorkerShortage> {
-    let in_service = || workers.iter().filter(|worker| !worker.is_draining && worker.state.get_fault().is_none());
-    if in_service().count() < copy_count {
-        return Some(WorkerShortage::TooFew);
-    }
-    (in_service().filter(|worker| worker.load.has_space).count() < copy_count).then_some(WorkerShortage::DisksFull)
+/// Returns a known reason for which running nodes are not connected to the primary.
+fn find_link_fault(status: &LedgerStatus, primary_address: &str) -> Option<String> {
+    let impairment = status.impairments.get(primary_address).and_then(|impairments| impairments.first());
+    status.certificate_problems.first().cloned().or(impairment.map(|impairment| format!("the primary {impairment}")))
 }

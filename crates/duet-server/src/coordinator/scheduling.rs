@@ -107,22 +107,22 @@ impl PrimaryState {
 
     /// Attests to the next version while the workers hold all its copies.
     fn update_stored_version(&self, stored: Option<(Attestation, Manifest)>) {
-        let mut current = self.stored_version.lock();
-        if current.as_ref().map(|current| &current.attestation.value)
+        let mut cosigner = self.cosigner.lock();
+        if cosigner.get_stored_version().map(|current| &current.attestation.value)
             != stored.as_ref().map(|(attestation, _)| attestation)
         {
             if stored.is_some() {
                 tracing::info!("stored the next version");
             }
             let coordinator = &self.coordinator;
-            *current = stored.map(|(attestation, manifest)| Publication {
+            cosigner.set_stored_version(stored.map(|(attestation, manifest)| Publication {
                 manifest,
                 attestation: Signed::new(
                     &coordinator.secret.derive_identity_key(),
                     coordinator.deployment.get_id(),
                     attestation,
                 ),
-            });
+            }));
             self.exchange_signal.notify_one();
         }
     }

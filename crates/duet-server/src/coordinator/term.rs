@@ -2,19 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Scheduler, WorkerId};
-use duet_ledger::{Command, ProposalGuard, Proposer, Publication, SubmissionResult};
-use duet_protocol::Party;
+use duet_control::{Cosigner, Scheduler, WorkerId};
+use duet_ledger::{Command, ProposalGuard, Proposer, SubmissionResult};
+use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::Coordinator;
-use super::peer::PeerState;
 use super::throughput::Throughput;
 use crate::Failure;
 
@@ -28,16 +26,12 @@ pub(super) struct PrimaryState {
     pub(super) scheduler: Mutex<Scheduler>,
     pub(super) proposer: Mutex<Proposer<Responder>>,
     pub(super) proposal_guard: Mutex<ProposalGuard>,
-    pub(super) peer: Mutex<PeerState>,
+    pub(super) cosigner: Mutex<Cosigner>,
     pub(super) throughput: Mutex<Throughput>,
-    /// The next version once this operator has stored it, with this operator's own attestation.
-    pub(super) stored_version: Mutex<Option<Publication>>,
+    /// This operator's key, which costs a signature to derive.
+    pub(super) sealing_key: Mutex<Option<Signed<SealingKey>>>,
     /// Wakes each worker's `PollCommands` call.
     pub(super) command_signals: Mutex<HashMap<WorkerId, Arc<Notify>>>,
-    /// Since when the leader's pending block has awaited its signature.
-    pub(super) cosign_start_time: Mutex<Option<Instant>>,
-    /// Whether a block was co-signed in this term. Before that, the ledger may be an old copy.
-    pub(super) is_synchronized: AtomicBool,
     pub(super) scheduler_signal: Notify,
     pub(super) proposer_signal: Notify,
     pub(super) exchange_signal: Notify,
@@ -50,12 +44,10 @@ impl PrimaryState {
             scheduler: Mutex::new(Scheduler::new(coordinator.policy.clone(), Duration::ZERO)),
             proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO)),
             proposal_guard: Mutex::default(),
-            peer: Mutex::default(),
+            cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             throughput: Mutex::default(),
-            stored_version: Mutex::default(),
+            sealing_key: Mutex::default(),
             command_signals: Mutex::default(),
-            cosign_start_time: Mutex::default(),
-            is_synchronized: AtomicBool::new(false),
             scheduler_signal: Notify::new(),
             proposer_signal: Notify::new(),
             exchange_signal: Notify::new(),
@@ -71,7 +63,7 @@ impl PrimaryState {
         }
     }
 
-    /// Returns the time for the scheduler and the proposer.
+    /// Returns the time for the state machines.
     pub(super) fn get_time(&self) -> Duration {
         self.start_time.elapsed()
     }

@@ -19,6 +19,7 @@ use super::Identity;
 use super::compute::{Compute, Priority};
 use crate::Failure;
 use crate::api::GetOpeningSeed;
+use crate::check_in::Clock;
 use crate::gateway::Uplink;
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,14 +38,15 @@ pub(crate) struct Keyring {
     identity: Arc<Identity>,
     compute: Arc<Compute>,
     uplink: Arc<Uplink>,
+    clock: Arc<Clock>,
     secrets: OnceLock<WorkerSecrets>,
     opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
 }
 
 impl Keyring {
-    pub(super) fn new(identity: Arc<Identity>, compute: Arc<Compute>, uplink: Arc<Uplink>) -> Self {
+    pub(super) fn new(identity: Arc<Identity>, compute: Arc<Compute>, uplink: Arc<Uplink>, clock: Arc<Clock>) -> Self {
         let opening_keys = Mutex::new(LruCache::new(MAX_OPENING_KEYS));
-        Self { identity, compute, uplink, secrets: OnceLock::new(), opening_keys }
+        Self { identity, compute, uplink, clock, secrets: OnceLock::new(), opening_keys }
     }
 
     /// The secrets are the same in every session.
@@ -133,7 +135,7 @@ impl Keyring {
 
     fn authenticate_request(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
         let issuers = &self.identity.deployment.get_profile(self.identity.party).token_issuers;
-        let device = verify_token(issuers, token, &request.get_header().device_key)?;
+        let device = verify_token(issuers, token, &request.get_header().device_key, self.clock.get_unix_time())?;
         request.verify_signature()?;
         Ok((request, device))
     }

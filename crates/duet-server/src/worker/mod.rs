@@ -44,7 +44,7 @@ use self::aggregation::accumulators::Accumulators;
 use self::compute::Compute;
 pub use self::events::EventQueue;
 use self::fetch::{Fetcher, ServingTables, TableLoader};
-use self::health::{SelfTest, StallMonitor};
+use self::health::SelfTest;
 use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
@@ -55,8 +55,10 @@ use self::storage::disk::FileSystemDisk;
 use self::storage::store::{BlobStore, DiskLimits};
 use self::view::View;
 use crate::api::Forward;
+use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
+use crate::stall::StallMonitor;
 use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 
 /// An idle connection costs about 30 KB, so this many fit in 500 MB.
@@ -121,6 +123,8 @@ pub(crate) struct Shared {
     admission: Arc<AdmissionControl>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
+    client: Client,
+    clock: Arc<Clock>,
     stall_monitor: StallMonitor,
     metrics: Arc<WorkerMetrics>,
     monitor: Monitor,
@@ -147,11 +151,13 @@ impl Shared {
         let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));
         let (view, events) = (Arc::<View>::default(), Arc::<EventQueue>::default());
         let metrics = Arc::new(WorkerMetrics::new(&monitor));
-        let network = Arc::new(Network::new(identity.clone(), view.clone(), events.clone(), metrics.clone(), client));
+        let network =
+            Arc::new(Network::new(identity.clone(), view.clone(), events.clone(), metrics.clone(), client.clone()));
+        let clock = Arc::<Clock>::default();
         let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
         Self {
             evaluator: Arc::new(Evaluator::new(identity.deployment.get_catalog().clone(), backend)),
-            keyring: Arc::new(Keyring::new(identity.clone(), compute.clone(), uplink.clone())),
+            keyring: Arc::new(Keyring::new(identity.clone(), compute.clone(), uplink.clone(), clock.clone())),
             view,
             events,
             admission: Arc::default(),
@@ -160,6 +166,8 @@ impl Shared {
             compute,
             uplink,
             network,
+            client,
+            clock,
             stall_monitor,
             monitor,
         }
@@ -200,6 +208,14 @@ impl Worker {
         loops.spawn(Arc::new(session).run_sessions());
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());
+        let (identity, view) = (shared.identity.clone(), shared.view.clone());
+        loops.spawn(run_check_ins(
+            shared.client.clone(),
+            identity.info.address.clone(),
+            identity.deployment.get_profile(identity.party).coordinators.clone(),
+            shared.clock.clone(),
+            move || view.get_directory(Side::Own).members.len(),
+        ));
         loops.spawn(network.run_probes());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());

@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep};
 use super::aggregation::Aggregator;
 use super::events::EventQueue;
 use super::fetch::ServingTables;
-use super::health::StallMonitor;
 use super::keyring::Keyring;
 use super::network::Network;
 use super::storage::Storage;
@@ -26,6 +25,7 @@ use crate::Monitor;
 use crate::api::{PollCommands, Register, Report};
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
+use crate::stall::StallMonitor;
 
 /// Reports the components' state, and passes each command to its component.
 pub(crate) struct PrimarySession {

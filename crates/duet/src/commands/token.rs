@@ -1,7 +1,7 @@
 //! `duet token`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use duet_config::{TokenIssuer, parse_public_key};
@@ -64,7 +64,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Action::Verify { config, device_key } => {
             let (operator, text) = (config.open()?, std::io::read_to_string(std::io::stdin())?);
-            let device_id = token::verify_token(&operator.get_config().token_issuers, text.trim(), &device_key)?;
+            let device_id = token::verify_token(
+                &operator.get_config().token_issuers,
+                text.trim(),
+                &device_key,
+                SystemTime::UNIX_EPOCH.elapsed()?,
+            )?;
             println!("The token is valid, for device {device_id}.");
         }
     }

@@ -4,9 +4,9 @@ mod page;
 mod text;
 
 use duet_config::get_party_name;
-use duet_control::{WorkerState, WorkerStatus};
+use duet_control::{WorkerShortage, WorkerState, WorkerStatus};
 use duet_protocol::{Party, Version};
-use duet_server::api::{LedgerStatus, PeerSummary, WorkerShortage};
+use duet_server::api::{LedgerStatus, PeerSummary};
 use duet_server::{ClusterStatus, CoordinatorStatus};
 
 /// What an administrator reads about one operator.
@@ -33,7 +33,7 @@ impl Summary {
         let coordinators = Table {
             title: "Coordinators",
             columns: &["Address", "Role", "Term", "Log index", "Problem"],
-            rows: status.coordinators.iter().map(describe_coordinator).collect(),
+            rows: status.coordinators.iter().map(|coordinator| describe_coordinator(coordinator, ledger)).collect(),
         };
         let workers = ledger.map(|ledger| Table {
             title: "Workers",
@@ -49,11 +49,16 @@ impl Summary {
             ],
             rows: list_workers(ledger),
         });
+        let certificate_problems = status
+            .certificate_problems
+            .iter()
+            .chain(ledger.into_iter().flat_map(|ledger| &ledger.certificate_problems));
+        let certificate_facts = certificate_problems.map(|problem| ("Certificate", problem.clone()));
         Self {
             title: format!("Duet {}", get_party_name(party)),
             problem: ledger.map_or_else(|| Some(explain_missing_primary(status)), |ledger| ledger.refusal.clone()),
             round_progress: ledger.map(|ledger| (ledger.open_upload_count, ledger.round_size)),
-            facts: ledger.map(list_facts).unwrap_or_default(),
+            facts: ledger.into_iter().flat_map(list_facts).chain(certificate_facts).collect(),
             tables: [coordinators].into_iter().chain(workers).collect(),
         }
     }
@@ -67,7 +72,7 @@ impl Summary {
 pub fn explain_missing_primary(status: &ClusterStatus) -> String {
     let mut replicas = status.coordinators.iter().filter_map(|coordinator| coordinator.replica.as_ref()).peekable();
     if replicas.peek().is_none() {
-        return "no coordinator answers".into();
+        return status.certificate_problems.first().map_or("no coordinator answers", String::as_str).into();
     }
     let problem = replicas.find_map(|replica| replica.problem.as_ref());
     problem.map_or("there is no primary".into(), |problem| format!("there is no primary ({problem})"))
@@ -96,7 +101,10 @@ fn describe_peer(peer: &PeerSummary) -> String {
     format!("{state}, {} workers, version {}", peer.worker_count, describe_version(peer.loaded_version))
 }
 
-fn describe_coordinator(CoordinatorStatus { address, replica, error }: &CoordinatorStatus) -> Vec<String> {
+fn describe_coordinator(
+    CoordinatorStatus { address, replica, error }: &CoordinatorStatus,
+    ledger: Option<&LedgerStatus>,
+) -> Vec<String> {
     let Some(replica) = replica else {
         return vec![
             address.clone(),
@@ -106,12 +114,14 @@ fn describe_coordinator(CoordinatorStatus { address, replica, error }: &Coordina
             error.clone().unwrap_or_default(),
         ];
     };
+    let impairments = ledger.and_then(|ledger| ledger.impairments.get(address)).into_iter().flatten();
+    let problems = replica.problem.iter().map(ToString::to_string).chain(impairments.map(ToString::to_string));
     vec![
         address.clone(),
         format!("{:?}", replica.role).to_lowercase(),
         replica.term.to_string(),
         replica.applied_index.to_string(),
-        replica.problem.as_ref().map(ToString::to_string).unwrap_or_default(),
+        problems.collect::<Vec<_>>().join("; "),
     ]
 }
 
@@ -160,7 +170,10 @@ mod tests {
     fn text_from_other_nodes_is_escaped() {
         let error = Some("<script>\u{1b}[2J".into());
         let coordinators = vec![CoordinatorStatus { address: "a:1".into(), replica: None, error }];
-        let summary = Summary::new(Party::Helper, &ClusterStatus { coordinators, ledger: None });
+        let summary = Summary::new(
+            Party::Helper,
+            &ClusterStatus { coordinators, ledger: None, certificate_problems: Vec::new() },
+        );
         let (page, text) = (summary.render_page(), summary.to_string());
         assert!(page.contains("&lt;script&gt;") && !page.contains("<script>"));
         assert!(text.contains("<script>") && !text.contains('\u{1b}'));

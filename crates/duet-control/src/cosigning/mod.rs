@@ -1,0 +1,174 @@
+//! What a primary knows of the other operator outside the ledger, and what follows from it: whether uploads can be
+//! taken, and whether the next version can be published.
+//!
+//! The leader's primary sends its [`PeerStatus`] several times a second, and the helper's answers with its own. Time
+//! counts from the start of the term.
+
+mod mismatch;
+mod status;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_ledger::{Chain, Policy, Publication, Settings};
+use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
+use mismatch::MismatchDetector;
+pub use status::{PeerStatus, WorkerShortage};
+
+use crate::{Conditions, Scheduler, TIMING, WorkerDirectory};
+
+/// One primary's side of the cooperation with the other, for one term.
+pub struct Cosigner {
+    party: Party,
+    copy_count: usize,
+    /// The other primary's latest status, and when it arrived.
+    peer_status: Option<(Duration, PeerStatus)>,
+    peer_directory: Option<(Digest, Arc<WorkerDirectory>)>,
+    /// The next version once this operator has stored it, with this operator's own attestation.
+    stored_version: Option<Publication>,
+    /// Since when the leader's pending block has awaited its signature.
+    pending_since: Option<Duration>,
+    is_synchronized: bool,
+    mismatch_detector: MismatchDetector,
+}
+
+impl Cosigner {
+    /// Returns the state at the start of a term.
+    pub fn new(party: Party, policy: &Policy) -> Self {
+        Self {
+            party,
+            copy_count: policy.copy_count,
+            peer_status: None,
+            peer_directory: None,
+            stored_version: None,
+            pending_since: None,
+            is_synchronized: false,
+            mismatch_detector: MismatchDetector::default(),
+        }
+    }
+
+    /// Records the other primary's status.
+    pub fn handle_peer_status(&mut self, now: Duration, mut status: PeerStatus) {
+        if let Some(directory) = status.directory.take() {
+            self.peer_directory = Some((hash_directory(&directory), directory));
+        }
+        self.peer_status = Some((now, status));
+    }
+
+    /// Records that both operators have signed a block in this term.
+    pub fn handle_cosigned_block(&mut self) {
+        self.is_synchronized = true;
+    }
+
+    /// Leader: records whether a block awaits the helper's signature.
+    pub fn set_block_pending(&mut self, now: Duration, is_pending: bool) {
+        self.pending_since = is_pending.then(|| self.pending_since.unwrap_or(now));
+    }
+
+    /// Records the next version while this operator's workers hold all its copies.
+    pub fn set_stored_version(&mut self, version: Option<Publication>) {
+        self.stored_version = version;
+    }
+
+    /// Returns what [`Self::set_stored_version`] has recorded.
+    pub fn get_stored_version(&self) -> Option<&Publication> {
+        self.stored_version.as_ref()
+    }
+
+    /// Returns whether a block was co-signed in this term. Before that, the ledger may be an old copy.
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
+    /// Returns the other primary's status unless it is out of date.
+    pub fn get_peer_status(&self, now: Duration) -> Option<&PeerStatus> {
+        self.peer_status.as_ref().filter(|(time, _)| now < *time + TIMING.peer_outage_delay).map(|(_, status)| status)
+    }
+
+    /// Returns whether either operator's administrator has paused the rounds. An outage does not end a pause.
+    pub fn is_paused(&self, settings: &Settings) -> bool {
+        settings.is_paused || self.peer_status.as_ref().is_some_and(|(_, status)| status.is_paused)
+    }
+
+    /// Returns why the other operator cannot take part in an upload now, if it cannot.
+    pub fn find_outage(&self, now: Duration) -> Option<&'static str> {
+        let is_ledger_stalled = self.pending_since.is_some_and(|time| now >= time + TIMING.peer_outage_delay);
+        match self.get_peer_status(now) {
+            None => Some("the other operator is unreachable"),
+            Some(status) if status.worker_count == 0 => Some("the other operator has no workers"),
+            Some(status) if status.is_catching_up => Some("the other operator is restoring its lost files"),
+            Some(_) if is_ledger_stalled => Some("the helper does not co-sign blocks"),
+            Some(_) if !self.is_synchronized => Some("the ledgers are not yet synchronized"),
+            Some(_) => None,
+        }
+    }
+
+    /// Leader: returns the next version once both operators have stored the same one.
+    pub fn find_publication(&self, now: Duration, chain: &Chain) -> Option<Publication> {
+        let attestation = self.get_peer_status(now)?.attestation.clone()?;
+        let stored = self.stored_version.clone().filter(|stored| stored.attestation.value == attestation.value)?;
+        let next_record = chain.derive_next_record(&stored.manifest)?;
+        (next_record.compute_hash() == attestation.value.0).then_some(Publication { attestation, ..stored })
+    }
+
+    /// Leader: returns whether to report now that the operators have stored different contents for the next version.
+    pub fn poll_mismatch(&mut self, now: Duration) -> bool {
+        let peer = self.get_peer_status(now).filter(|status| status.is_synchronized && self.is_synchronized);
+        let attestations = peer.and_then(|status| status.attestation.as_ref()).zip(self.stored_version.as_ref());
+        let attestations = attestations.map(|(peer, own)| [own.attestation.value.clone(), peer.value.clone()]);
+        self.mismatch_detector.record_attestations(now, attestations)
+    }
+
+    /// Leader: returns the delay before the next exchange. It is short while a publication awaits the helper.
+    pub fn get_exchange_interval(&self, now: Duration) -> Duration {
+        let is_awaited = self.get_peer_status(now).is_some_and(|status| status.attestation.is_none());
+        if is_awaited && self.stored_version.is_some() { TIMING.attestation_interval } else { TIMING.exchange_interval }
+    }
+
+    /// Returns the input of the scheduler's next step.
+    pub fn get_conditions(&self, now: Duration, settings: &Settings, own_key: &Signed<SealingKey>) -> Conditions {
+        let outage = self.find_outage(now).filter(|_| now >= TIMING.first_contact_delay);
+        let last_status = self.peer_status.as_ref().map(|(_, status)| status);
+        let get_keys = |status: &PeerStatus| match self.party {
+            Party::Leader => SealingKeys { leader: own_key.clone(), helper: status.sealing_key.clone() },
+            Party::Helper => SealingKeys { leader: status.sealing_key.clone(), helper: own_key.clone() },
+        };
+        Conditions {
+            unavailability: self.is_paused(settings).then_some("rounds are paused").or(outage),
+            sealing_keys: last_status.map(get_keys),
+            peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
+            peer_loaded_version: last_status.and_then(|status| status.loaded_version),
+            draining_addresses: settings.draining_addresses.clone(),
+        }
+    }
+
+    /// Returns this primary's status for the other.
+    pub fn create_status(
+        &self,
+        now: Duration,
+        scheduler: &Scheduler,
+        settings: &Settings,
+        sealing_key: Signed<SealingKey>,
+    ) -> PeerStatus {
+        let directory = scheduler.get_directory();
+        let is_known =
+            self.get_peer_status(now).is_some_and(|status| status.known_directory_hash == hash_directory(directory));
+        PeerStatus {
+            is_synchronized: self.is_synchronized,
+            is_paused: settings.is_paused,
+            is_catching_up: scheduler.is_catching_up(),
+            worker_count: scheduler.count_workers() as u32,
+            worker_shortage: WorkerShortage::find(&scheduler.list_workers(), self.copy_count),
+            loaded_version: scheduler.get_loaded_version(),
+            sealing_key,
+            attestation: self.stored_version.as_ref().map(|stored| stored.attestation.clone()),
+            // A new primary's directory is empty until its workers have registered.
+            directory: (!is_known && !directory.members.is_empty()).then(|| directory.clone()),
+            known_directory_hash: self.peer_directory.as_ref().map(|(hash, _)| *hash).unwrap_or_default(),
+        }
+    }
+}
+
+fn hash_directory(directory: &WorkerDirectory) -> Digest {
+    hash_bytes(&encode(directory))
+}

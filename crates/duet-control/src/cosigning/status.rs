@@ -1,0 +1,56 @@
+//! The message that the two primaries exchange.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::Attestation;
+use duet_protocol::{Digest, SealingKey, Signed, Version};
+use serde::Serialize;
+
+use crate::{WorkerDirectory, WorkerStatus};
+
+/// What one primary tells the other several times a second.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PeerStatus {
+    /// Whether this primary has co-signed a block since its election.
+    pub is_synchronized: bool,
+    /// Whether the administrator has paused the rounds.
+    pub is_paused: bool,
+    /// See [`Scheduler::is_catching_up`](crate::Scheduler::is_catching_up).
+    pub is_catching_up: bool,
+    /// The number of live workers.
+    pub worker_count: u32,
+    /// Why the workers cannot store an upload, if they cannot.
+    pub worker_shortage: Option<WorkerShortage>,
+    /// The newest version that nearly all workers have in memory.
+    pub loaded_version: Option<Version>,
+    /// The HPKE key that phones seal to.
+    pub sealing_key: Signed<SealingKey>,
+    /// Set once the next version is stored durably.
+    pub attestation: Option<Signed<Attestation>>,
+    /// The workers, unless the receiver already has this directory.
+    pub directory: Option<Arc<WorkerDirectory>>,
+    /// The hash of the receiver's directory as the sender has it.
+    pub known_directory_hash: Digest,
+}
+
+/// Why an operator's workers cannot store `copy_count` copies of an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerShortage {
+    /// Too few are in service.
+    TooFew,
+    /// Too few of those in service have disk space.
+    DisksFull,
+}
+
+impl WorkerShortage {
+    /// Returns the shortage among `workers`, if there is one.
+    pub fn find(workers: &[WorkerStatus], copy_count: usize) -> Option<Self> {
+        let in_service = || workers.iter().filter(|worker| !worker.is_draining && worker.state.get_fault().is_none());
+        if in_service().count() < copy_count {
+            return Some(Self::TooFew);
+        }
+        (in_service().filter(|worker| worker.load.has_space).count() < copy_count).then_some(Self::DisksFull)
+    }
+}

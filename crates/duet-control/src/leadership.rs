@@ -1,0 +1,183 @@
+//! Decides when a primary hands its leadership to a follower that can do the job better.
+//!
+//! Every coordinator measures its [`Fitness`] in the same way, whether or not it is the primary, and learns that of the
+//! others. An [`Impairment`] is a shortfall against the best of them, so a fault that all share is none. Leadership moves
+//! only to a coordinator with fewer impairments, and moving it changes no measurement, so it cannot move in a circle.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::Party;
+use serde::Serialize;
+
+use crate::TIMING;
+
+/// A coordinator is impaired if it exchanges check-ins with less than this share of the workers that another does.
+const MIN_WORKER_SHARE: f64 = 0.75;
+/// A late write or a stall is an impairment if another coordinator's is this many times shorter.
+const MIN_SLOWDOWN: u32 = 4;
+
+/// How well one coordinator could serve as the primary.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fitness {
+    /// Whether it votes and follows a primary, or is one.
+    pub is_eligible: bool,
+    /// The workers whose check-ins it has answered recently.
+    pub worker_count: u32,
+    /// Whether it has recently exchanged a check-in with the other operator's primary.
+    pub reaches_peer: bool,
+    /// See [`WorkerLoad::stall_ms`](crate::WorkerLoad::stall_ms).
+    pub stall_ms: u32,
+    /// The time that a write to its log takes.
+    pub write_latency_ms: u32,
+}
+
+/// What a coordinator lacks that another has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum Impairment {
+    #[error("gets almost no processor time")]
+    Starved,
+    #[error("has a slow or hung disk")]
+    SlowDisk,
+    #[error("has no link to the other operator's primary")]
+    PeerUnreachable,
+    #[error("has no link to workers that other coordinators reach")]
+    WorkersUnreachable,
+    #[error("receives nothing from any node")]
+    Isolated,
+}
+
+/// The decision to give up the leadership.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Handover {
+    /// The address of the follower to ask, or `None` if nothing is known of the followers.
+    pub successor: Option<String>,
+    /// The primary's first impairment.
+    pub cause: Impairment,
+}
+
+/// One coordinator's view of its own fitness and that of the others.
+pub struct Leadership {
+    party: Party,
+    address: String,
+    /// When each worker last checked in.
+    worker_times: BTreeMap<String, Duration>,
+    peer_time: Option<Duration>,
+    /// When any node was last heard.
+    contact_time: Duration,
+    /// Each coordinator's latest fitness, this one's included, and when it was recorded.
+    coordinators: BTreeMap<String, (Duration, Fitness)>,
+    /// Since when this primary has had the same cause for a handover.
+    cause_since: Option<(Impairment, Duration)>,
+}
+
+impl Leadership {
+    /// Returns the view of the coordinator at `address` at time zero.
+    pub fn new(party: Party, address: String) -> Self {
+        Self {
+            party,
+            address,
+            worker_times: BTreeMap::new(),
+            peer_time: None,
+            contact_time: Duration::ZERO,
+            coordinators: BTreeMap::new(),
+            cause_since: None,
+        }
+    }
+
+    /// Records that the link to the worker at `address` works in both directions.
+    pub fn handle_worker_contact(&mut self, now: Duration, address: String) {
+        self.worker_times.insert(address, now);
+        self.contact_time = now;
+    }
+
+    /// Records that the link to the other operator's primary works in both directions.
+    pub fn handle_peer_contact(&mut self, now: Duration) {
+        (self.peer_time, self.contact_time) = (Some(now), now);
+    }
+
+    /// Records the fitness of another coordinator.
+    pub fn handle_fitness(&mut self, now: Duration, address: String, fitness: Fitness) {
+        self.coordinators.insert(address, (now, fitness));
+        self.contact_time = now;
+    }
+
+    /// Updates this coordinator's fitness. Call it every [`Timing::tick_interval`](crate::Timing::tick_interval).
+    pub fn handle_tick(&mut self, now: Duration, stall_ms: u32, write_latency: Duration, is_eligible: bool) {
+        let window_start = now.saturating_sub(TIMING.fitness_window);
+        self.worker_times.retain(|_, time| *time > window_start);
+        self.coordinators.retain(|_, (time, _)| *time > window_start);
+        let fitness = Fitness {
+            is_eligible,
+            worker_count: self.worker_times.len() as u32,
+            reaches_peer: self.peer_time > Some(window_start),
+            stall_ms,
+            write_latency_ms: write_latency.as_millis().try_into().unwrap_or(u32::MAX),
+        };
+        self.coordinators.insert(self.address.clone(), (now, fitness));
+    }
+
+    /// Returns this coordinator's fitness at the last tick.
+    pub fn get_fitness(&self) -> Fitness {
+        self.coordinators.get(&self.address).map(|(_, fitness)| *fitness).unwrap_or_default()
+    }
+
+    /// Returns the impairments of each coordinator that has any.
+    pub fn list_impairments(&self) -> BTreeMap<String, Vec<Impairment>> {
+        let all = self.coordinators.iter().map(|(address, (_, fitness))| (address.clone(), self.compare(fitness)));
+        all.filter(|(_, impairments)| !impairments.is_empty()).collect()
+    }
+
+    /// Returns the handover that is due. Call it after each tick.
+    pub fn poll_handover(&mut self, now: Duration, is_primary: bool) -> Option<Handover> {
+        let earlier = self.cause_since.take();
+        let handover = self.find_handover(now).filter(|_| is_primary)?;
+        let since = earlier.filter(|(cause, _)| *cause == handover.cause).map_or(now, |(_, time)| time);
+        let delay = match (handover.cause, self.party) {
+            (Impairment::Isolated, _) => TIMING.fitness_interval,
+            // If both ends of the link moved, they could meet another broken link, and then move back.
+            (Impairment::PeerUnreachable, Party::Helper) => TIMING.helper_handover_delay,
+            _ => TIMING.handover_delay,
+        };
+        if now >= since + delay {
+            return Some(handover);
+        }
+        self.cause_since = Some((handover.cause, since));
+        None
+    }
+
+    fn find_handover(&self, now: Duration) -> Option<Handover> {
+        // Such a primary may still be sending heartbeats, and its followers would then never elect another.
+        if now >= self.contact_time + TIMING.isolation_delay {
+            return Some(Handover { successor: None, cause: Impairment::Isolated });
+        }
+        let own_impairments = self.compare(&self.get_fitness());
+        let candidates = self.coordinators.iter().filter(|(_, (_, fitness))| fitness.is_eligible);
+        let (count, address) =
+            candidates.map(|(address, (_, fitness))| (self.compare(fitness).len(), address)).min()?;
+        (count < own_impairments.len())
+            .then(|| Handover { successor: Some(address.clone()), cause: own_impairments[0] })
+    }
+
+    fn compare(&self, fitness: &Fitness) -> Vec<Impairment> {
+        let has_other =
+            |is_better: &dyn Fn(&Fitness) -> bool| self.coordinators.values().any(|(_, other)| is_better(other));
+        let is_late = |get_ms: fn(&Fitness) -> u32, min_time: Duration| {
+            Duration::from_millis(get_ms(fitness).into()) >= min_time
+                && has_other(&|other| get_ms(other) < get_ms(fitness) / MIN_SLOWDOWN)
+        };
+        let checks = [
+            (Impairment::Starved, is_late(|fitness| fitness.stall_ms, TIMING.min_late_stall_time)),
+            (Impairment::SlowDisk, is_late(|fitness| fitness.write_latency_ms, TIMING.min_late_disk_time)),
+            (Impairment::PeerUnreachable, !fitness.reaches_peer && has_other(&|other| other.reaches_peer)),
+            (
+                Impairment::WorkersUnreachable,
+                has_other(&|other| f64::from(fitness.worker_count) < MIN_WORKER_SHARE * f64::from(other.worker_count)),
+            ),
+        ];
+        checks.into_iter().filter_map(|(impairment, applies)| applies.then_some(impairment)).collect()
+    }
+}

@@ -1,0 +1,72 @@
+//! What a primary concludes from the other primary's status.
+
+use std::time::Duration;
+
+use duet_control::{Cosigner, PeerStatus, Scheduler, TIMING};
+use duet_ledger::Settings;
+use duet_protocol::{OperatorSecret, Party, Secret};
+
+use crate::fixture::{LedgerPair, create_digest};
+
+const START: Duration = Duration::ZERO;
+
+/// Returns the leader's state at the start of a term, and the status of a healthy helper.
+fn create_leader(pair: &LedgerPair) -> (Cosigner, PeerStatus) {
+    let key = OperatorSecret(Secret([2; 32])).sign_sealing_key(pair.get_chain().get_deployment(), Default::default());
+    let scheduler = Scheduler::new(pair.policy.clone(), START);
+    let status = Cosigner::new(Party::Helper, &pair.policy).create_status(START, &scheduler, &Settings::default(), key);
+    (Cosigner::new(Party::Leader, &pair.policy), PeerStatus { is_synchronized: true, worker_count: 2, ..status })
+}
+
+#[test]
+fn uploads_need_a_recent_status_and_a_ledger_that_advances() {
+    let (mut leader, status) = create_leader(&LedgerPair::with_initial_version(4));
+    let get_refusal =
+        |leader: &Cosigner, now| leader.get_conditions(now, &Settings::default(), &status.sealing_key).unavailability;
+    assert_eq!(get_refusal(&leader, START), None);
+    let now = TIMING.first_contact_delay;
+    assert_eq!(get_refusal(&leader, now), Some("the other operator is unreachable"));
+    leader.handle_peer_status(now, status.clone());
+    assert_eq!(get_refusal(&leader, now), Some("the ledgers are not yet synchronized"));
+    leader.handle_cosigned_block();
+    leader.set_block_pending(now, true);
+    assert_eq!(get_refusal(&leader, now), None);
+
+    let now = now + TIMING.peer_outage_delay;
+    assert_eq!(get_refusal(&leader, now), Some("the other operator is unreachable"));
+    leader.handle_peer_status(now, status.clone());
+    leader.set_block_pending(now, true);
+    assert_eq!(get_refusal(&leader, now), Some("the helper does not co-sign blocks"));
+    leader.set_block_pending(now, false);
+    assert_eq!(get_refusal(&leader, now), None);
+}
+
+#[test]
+fn an_outage_does_not_end_the_other_operators_pause() {
+    let (mut leader, status) = create_leader(&LedgerPair::with_initial_version(4));
+    leader.handle_peer_status(START, PeerStatus { is_paused: true, ..status.clone() });
+    let conditions = leader.get_conditions(Duration::from_hours(1), &Settings::default(), &status.sealing_key);
+    assert_eq!(conditions.unavailability, Some("rounds are paused"));
+}
+
+#[test]
+fn a_version_is_published_only_while_both_attest_to_it_and_it_is_next() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    pair.fill_round();
+    let (publication, (mut leader, status)) = (pair.create_publication().unwrap(), create_leader(&pair));
+    leader.set_stored_version(Some(publication.clone()));
+    let mut other = publication.attestation.clone();
+    other.value.0 = create_digest(7);
+    for (attestation, expected, expected_interval) in [
+        (None, None, TIMING.attestation_interval),
+        (Some(other), None, TIMING.exchange_interval),
+        (Some(publication.attestation.clone()), Some(publication), TIMING.exchange_interval),
+    ] {
+        leader.handle_peer_status(START, PeerStatus { attestation, ..status.clone() });
+        assert_eq!(leader.find_publication(START, pair.get_chain()), expected);
+        assert_eq!(leader.get_exchange_interval(START), expected_interval);
+    }
+    assert_eq!(leader.find_publication(TIMING.peer_outage_delay, pair.get_chain()), None);
+    pair.publish_version();
+    assert_eq!(leader.find_publication(START, pair.get_chain()), None);
+}

@@ -1,0 +1,157 @@
+//! Two operators' coordinators exchange their measurements over links that are broken at random.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use duet_control::{Impairment, Leadership, TIMING};
+use duet_protocol::Party;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const COORDINATOR_COUNT: usize = 3;
+const WORKER_COUNT: usize = 4;
+const LEADER: usize = 0;
+const HELPER: usize = 1;
+
+/// What is wrong with one coordinator.
+#[derive(Clone, Copy, Default)]
+struct Faults {
+    unreachable_worker_count: usize,
+    write_latency: Duration,
+    stall_ms: u32,
+    is_isolated: bool,
+}
+
+/// Arrays are indexed by party and then by coordinator. Coordinator 0 of each party is the first primary.
+struct World {
+    views: [[Leadership; COORDINATOR_COUNT]; 2],
+    faults: [[Faults; COORDINATOR_COUNT]; 2],
+    /// Pairs of a leader's and a helper's coordinator.
+    broken_links: BTreeSet<[usize; 2]>,
+    primaries: [usize; 2],
+    tick_count: u32,
+}
+
+impl World {
+    fn new() -> Self {
+        let create_views = |party| std::array::from_fn(|index| Leadership::new(party, index.to_string()));
+        let views = [Party::Leader, Party::Helper].map(create_views);
+        Self { views, faults: Default::default(), broken_links: BTreeSet::new(), primaries: [0; 2], tick_count: 0 }
+    }
+
+    /// Returns the party and the cause of each handover in the next `seconds`.
+    fn run_for(&mut self, seconds: u64) -> Vec<(usize, Impairment)> {
+        let mut handovers = Vec::new();
+        for _ in 0..1000 * u128::from(seconds) / TIMING.tick_interval.as_millis() {
+            self.tick_count += 1;
+            for (party, index) in (0..2).flat_map(|party| (0..COORDINATOR_COUNT).map(move |index| (party, index))) {
+                handovers.extend(self.step_coordinator(party, index).map(|cause| (party, cause)));
+            }
+        }
+        handovers
+    }
+
+    fn step_coordinator(&mut self, party: usize, index: usize) -> Option<Impairment> {
+        let (now, faults) = (TIMING.tick_interval * self.tick_count, self.faults[party][index]);
+        let fitnesses = self.views[party].each_ref().map(Leadership::get_fitness);
+        let mut link = self.primaries;
+        link[party] = index;
+        let view = &mut self.views[party][index];
+        if !faults.is_isolated {
+            (faults.unreachable_worker_count..WORKER_COUNT)
+                .for_each(|id| view.handle_worker_contact(now, id.to_string()));
+            if !self.broken_links.contains(&link) {
+                view.handle_peer_contact(now);
+            }
+            for other in (0..COORDINATOR_COUNT).filter(|other| *other != index) {
+                view.handle_fitness(now, other.to_string(), fitnesses[other]);
+            }
+        }
+        view.handle_tick(now, faults.stall_ms, faults.write_latency, true);
+        let handover = view.poll_handover(now, self.primaries[party] == index)?;
+        let successor = handover.successor.map(|address| address.parse().unwrap());
+        self.primaries[party] = successor.unwrap_or((index + 1) % COORDINATOR_COUNT);
+        Some(handover.cause)
+    }
+}
+
+const LONG_STALL_MS: u32 = 3000;
+const SLOW_DISK: Duration = Duration::from_secs(5);
+
+fn list_faults() -> [(Faults, Impairment); 4] {
+    let healthy = Faults::default();
+    [
+        (Faults { unreachable_worker_count: 2, ..healthy }, Impairment::WorkersUnreachable),
+        (Faults { write_latency: SLOW_DISK, ..healthy }, Impairment::SlowDisk),
+        (Faults { stall_ms: LONG_STALL_MS, ..healthy }, Impairment::Starved),
+        (Faults { is_isolated: true, ..healthy }, Impairment::Isolated),
+    ]
+}
+
+#[test]
+fn an_impaired_primary_hands_over_once_and_soon() {
+    for (faults, expected) in list_faults() {
+        let mut world = World::new();
+        assert_eq!(world.run_for(5), []);
+        world.faults[HELPER][0] = faults;
+        assert_eq!(world.run_for(3), [(HELPER, expected)]);
+        assert_eq!(world.run_for(60), []);
+    }
+}
+
+#[test]
+fn an_impaired_follower_is_named_and_not_chosen() {
+    let mut world = World::new();
+    world.faults[LEADER][0].unreachable_worker_count = WORKER_COUNT;
+    world.faults[LEADER][1].write_latency = SLOW_DISK;
+    world.run_for(5);
+    assert_eq!(world.primaries, [2, 0]);
+    let expected = [("0".into(), vec![Impairment::WorkersUnreachable]), ("1".into(), vec![Impairment::SlowDisk])];
+    assert_eq!(world.views[LEADER][2].list_impairments(), expected.into());
+}
+
+#[test]
+fn a_fault_that_all_coordinators_share_moves_nothing() {
+    for (faults, _) in list_faults().into_iter().filter(|(faults, _)| !faults.is_isolated) {
+        let mut world = World::new();
+        world.faults[LEADER] = [faults; COORDINATOR_COUNT];
+        world.broken_links =
+            (0..COORDINATOR_COUNT.pow(2)).map(|id| [id / COORDINATOR_COUNT, id % COORDINATOR_COUNT]).collect();
+        assert_eq!(world.run_for(60), []);
+    }
+}
+
+#[test]
+fn a_primary_that_is_a_little_slower_or_lacks_few_workers_stays() {
+    let mut world = World::new();
+    world.faults[LEADER][0] = Faults { stall_ms: 300, write_latency: Duration::from_millis(300), ..Faults::default() };
+    world.faults[HELPER][0].unreachable_worker_count = 1;
+    assert_eq!(world.run_for(60), []);
+}
+
+#[test]
+fn one_end_of_a_broken_link_between_the_primaries_moves() {
+    for (links, expected_party) in [(&[[0, 0], [1, 1]][..], LEADER), (&[[0, 0], [1, 0], [2, 0]], HELPER)] {
+        let mut world = World::new();
+        world.run_for(5);
+        world.broken_links.extend(links);
+        assert_eq!(world.run_for(5), [(expected_party, Impairment::PeerUnreachable)]);
+        assert_eq!(world.run_for(60), []);
+    }
+}
+
+#[test]
+fn leadership_settles_under_any_lasting_faults() {
+    for seed in 0..200 {
+        let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::new());
+        for faults in world.faults.as_flattened_mut() {
+            faults.unreachable_worker_count = random.random_range(0..=2 * WORKER_COUNT).saturating_sub(WORKER_COUNT);
+            faults.write_latency = SLOW_DISK * random.random_bool(0.2).into();
+            faults.stall_ms = LONG_STALL_MS * u32::from(random.random_bool(0.2));
+        }
+        let draw_link = |_| [(); 2].map(|()| random.random_range(0..COORDINATOR_COUNT));
+        world.broken_links = (0..seed % 8).map(draw_link).collect();
+        world.run_for(20);
+        assert_eq!(world.run_for(20), [], "seed {seed}");
+    }
+}
