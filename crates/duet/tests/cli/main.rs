@@ -1,6 +1,7 @@
 //! Tests that run the `duet` executable.
 
 mod compatibility;
+mod coordinators;
 mod interruption;
 mod ledger;
 mod local;
