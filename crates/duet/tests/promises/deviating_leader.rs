@@ -229,3 +229,22 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
     }
     leader.assert_total(&uploads[..3]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_helper_signs_no_epochs_faster_than_its_own_clock() {
+    let (mut leader, _) = DeviatingLeader::start().await;
+    let (start_time, first_epoch) = (std::time::Instant::now(), leader.ledger.get_chain().get_epoch());
+    for _ in 0..10 {
+        // A refused block stays pending, and is proposed again.
+        _ = leader.ledger.apply(Command::Propose(BlockBody { advances_epoch: true, ..BlockBody::default() }));
+        let proposal = leader.ledger.get_pending().unwrap().0.clone();
+        match leader.call_primary(Cosign { proposal: proposal.clone() }).await {
+            Ok(CosignReply::Signed(signature)) => {
+                leader.ledger.apply(Command::Commit(Box::new(proposal.attach_signature(signature)))).unwrap();
+            }
+            result => assert_failure(result, "ends an epoch after"),
+        }
+    }
+    let epoch_count = leader.ledger.get_chain().get_epoch() - first_epoch;
+    assert!(epoch_count <= 1 + start_time.elapsed().as_secs() / 9, "{epoch_count} epochs were signed");
+}

@@ -1,0 +1,82 @@
+# Versioned rules, the ledger's time, and retention
+
+## Problem
+
+A coordinator executes its log again at every start, and 0.2.2 discarded a command's error while it did. With one field added to the
+state hash, a restart turned version 3 into version 0, lost seven acked uploads and co-signed another version 1. Serving shards, a
+minimum round size and retention by time all change execution, so this had to be fixed first.
+
+## Telling a divergence from a command that always failed
+
+A log of 0.2.2 holds commands that failed when they were new: a commit that was repeated after a lost answer, and anything that a
+deviating leader sent to the helper. Stopping at every error would let the leader stop the helper for good with one bad proposal.
+
+| Option | Outcome |
+|---|---|
+| Log a confirmation after each appended block | It costs a fourth Raft commit for each block, and the last block is signed before its confirmation exists. Not built. |
+| Infer it from later entries: a proposal two blocks ahead shows that the one between was signed | It needs no change of format, but misses the last block. Used for format 1. |
+| Validate before logging, so that only a lost race can fail a logged command | Chosen. The helper's primary keeps the validated block, so it still executes each block once. |
+
+A commit now holds the whole co-signed header. In format 1 it held only the signature, which does not say which block it is for. There
+a commit that fails is harmless only if its signature is one that the replay has already seen. Two cases of format 1 stay inexact. If only the
+helper's very last block diverges, the helper goes on from the block before it. And a commit that was repeated after a later block and a
+snapshot stops the replica, though it is harmless; that needs a task of a deposed primary to stall through a whole later term.
+
+A restored snapshot is checked against its head's signatures, the running hashes and the records' hash chain. Checking each record's
+signatures too was the first plan, but that takes about 50 s for 434,000 records, against 0.4 to 0.8 s for the whole restore.
+
+The first recording of rules 1 had no upload that failed its check, so it could not have noticed the change of that verdict. It was recorded
+again. The recording of rules 2 spans less than an hour, so a pinned state hash covers hours and days. Five deliberate changes of the
+rules (the state hash, the verdict in each direction, the open epochs, the length of an hour) each fail a test.
+
+A leader could avoid the new rules by sending rules 1 for ever. The helper cannot refuse rules 1 outright, because one such block may be
+pending at the upgrade. It accepts one for each of its terms, and a chain that has seen rules 2 executes everything under them.
+
+## Time
+
+Timestamps in blocks would make deletion depend on a wall clock, and a clock that jumps a year ahead would delete every list. Epochs
+already count time on a monotonic clock, but the leader alone advanced them: at 20 blocks a second, 30 days pass in 3.6 hours. The helper
+therefore delays an epoch that comes within 9.99 s of the last.
+
+With the leader's old timer, which restarted when it proposed the block, each delay would have shortened the next epoch, and a clock that
+is only slightly fast would have ended up stalling the ledger all the time. The timer now restarts when the epoch is co-signed. In a test of 1,000 s, a leader whose
+clock is 0.09% fast is never delayed, and one whose clock is a million times too fast gains at most one epoch.
+
+## The minimum size of a round
+
+| "Recent size" | How far a leader gets |
+|---|---|
+| The previous round | From 200,000 to 1,000 in 4 rounds |
+| The median of the last 16 rounds | The same in about 36 rounds |
+| The largest round of the last week | To 1,000 at once, after a week in which it seals nothing |
+| The largest round, less an eighth for each whole day | To 50,000 at once, and to 1,000 after 30 days. Chosen. |
+
+The price is that one exceptionally large round raises the minimum for days. `round_size` bounds that round, and rounds only get longer. A mean
+would be gentler, but small rounds would dilute it within a day.
+
+Development is a `min_round_size` below 1,000. That already needs `allow_unsafe_settings`, and it is in the deployment ID, so both operators
+agree on it and no parameter is added.
+
+## Thirty days of short rounds
+
+In 0.2.2 a list was garbage when its record was absent. An operator that adopted a checkpoint thus deleted whatever the other had left out.
+Garbage now follows from the co-signed hour marks and the operator's own policy. That also allows a checkpoint to be short.
+
+`examples/long_history.rs` in `duet-control` executed 440,000 rounds at 2,000,000 rows, which left 450,033 required blobs. The machine was an AMD EPYC
+with a load of about 100 on 32 cores. The scans were timed alternately.
+
+| Change | Before | After |
+|---|---|---|
+| A scan examines old versions in windows: median of each run, ms | 181, 168, 165 | 3.6, 3.4, 6.5 |
+| The same: longest of each run, ms | 657, 356, 574 | 5.8, 8.1, 8.0 |
+| A checkpoint has 256 records, and the rest follow in the background: MB | 194 | 0.64 |
+
+A scan is due every 200 ms, so the full scan would have taken most of the primary's core. The full checkpoint, with 51 MB of lists from full rounds,
+would have come within 3% of the largest Raft command. Publication costs 0.56 ms on average over all the rounds, and 0.55 to 0.62 ms at the end, because
+pruning touches only what it removes.
+
+The records stay in the snapshot, at 450 bytes each. Omitting the fields that can be derived would save about a fifth. Moving old records into
+blobs on the workers would remove the cost, and is the next step if rounds get much shorter than 6 s.
+
+Hourly and daily models are counted and not timed, so a deployment that stands idle keeps them. 24 and 7 give a day to notice damage at fine
+grain and a week at coarse grain, for 36 GB at 2,000,000 rows. Thirty daily models would take 25 GB more.
