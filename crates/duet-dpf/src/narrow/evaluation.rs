@@ -91,14 +91,15 @@ impl Evaluator {
             let groups = memory.reserve(format.count_batch_blocks(key_count));
             (groups.par_chunks_mut(format.count_group_blocks()).zip(keys.par_chunks(format.get_key_count())))
                 .for_each(|(group, keys)| backend.run_kernel(PackKeys { format, keys, group }));
-            let evaluate_chunk = |mut leaf_sums: Vec<[Block; 2]>, (chunk, totals): (&Chunk, &mut [u8])| {
+            let evaluate_chunk = |mut leaf_sums: Vec<[Block; 2]>, ((chunk, totals), next_chunk): ((&Chunk, &mut [u8]), &Chunk)| {
                 self.updates.node_states.lend_value(|states| {
                     let (totals, leaf_sums) = (sign.map(|sign| (sign, totals)), &mut leaf_sums);
-                    backend.run_kernel(EvaluateChunk { format, groups, chunk, states, totals, weights, leaf_sums });
+                    backend.run_kernel(EvaluateChunk { format, groups, chunk, next_chunk, states, totals, weights, leaf_sums });
                 });
                 leaf_sums
             };
-            chunks.into_par_iter().fold(create_sums, evaluate_chunk).reduce(create_sums, |mut sums, other_sums| {
+            let next_chunks: Vec<&Chunk> = chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk).collect();
+ chunks.into_par_iter().zip(next_chunks).fold(create_sums, evaluate_chunk).reduce(create_sums, |mut sums, other_sums| {
                 sums.as_flattened_mut()
                     .iter_mut()
                     .zip(other_sums.as_flattened())

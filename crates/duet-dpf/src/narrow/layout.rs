@@ -115,7 +115,7 @@ impl ChunkBuilder<'_> {
     fn build_chunk(&mut self, leaves: &[u32]) -> Chunk {
         let arities = self.shape.get_arities();
         let (mut nodes, leaf_entries) = self.list_entries(arities.len(), leaves, LEAF_BLOCKS);
-        let mut chunk = Chunk { first_leaf: leaves[0] as usize, levels: Vec::new(), leaves: Default::default() };
+        let mut chunk = Chunk { first_leaf: leaves[0] as usize, levels: Vec::new(), leaves: Default::default(), word_pairs: Vec::new() };
         for (level, arity) in arities.iter().enumerate().rev() {
             let (parents, entries) = self.list_entries(level, &nodes, arity.child_count());
             chunk.levels.insert(0, pad_entries(entries, TILE_LEAVES / arity.child_count()));
@@ -136,6 +136,7 @@ impl ChunkBuilder<'_> {
             }
             *entries = pad_entries(indices[..count].iter().map(|&index| leaf_entries[index]).collect(), TILE_LEAVES);
         }
+        chunk.word_pairs = crate::kernels::GroupFormat::new(self.shape, crate::Backend::Portable).list_word_pairs(&chunk);
         chunk
     }
 

@@ -29,6 +29,12 @@ impl Entry {
         let words = std::array::from_fn(|table| get_offset(candidates.get_slot(table) * word_blocks));
         Self { state: get_offset(state_index), words }
     }
+
+    /// Returns the first vector of each of the node's words, within those of its level.
+    #[inline]
+    pub(super) fn locate_words(&self) -> [usize; TABLE_COUNT] {
+        self.words.map(|offset| usize::from(offset) / OFFSETS_PER_VECTOR)
+    }
 }
 
 /// One AES key for each key of a group.
@@ -52,26 +58,38 @@ pub(super) struct Source<'a, V> {
     pub(super) words: &'a [V; WINDOW_VECTORS],
 }
 
+/// Repeats `$body` for each block of each node.
+macro_rules! for_each_output {
+    ($node:ident < $node_count:ident, $block:ident < $block_count:ident, $body:block) => {
+        const { assert!(7 <= $node_count * $block_count && $node_count * $block_count <= 16) };
+        unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15] {
+            if index < $node_count * $block_count {
+                let ($node, $block) = (index / $block_count, index % $block_count);
+                $body
+            }
+        });
+    };
+}
+
 impl<V: Vector> Source<'_, V> {
-    /// For each of the first `8 / COUNT` entries, returns `blocks` of its expansion XOR those of its selected words.
+    /// For each of `entries`, returns `blocks` of its expansion XOR those of its selected words.
     ///
-    /// `COUNT` is a power of two. The counter of `blocks[i]` must be affine in the bits of `i`, within the control bits.
+    /// Where `i` has several bits set, the counter of `blocks[i]` must be affine in those bits, within the control bits.
     #[inline(always)]
-    pub(super) fn expand_entries<const COUNT: usize>(
+    pub(super) fn expand_entries<const NODES: usize, const BLOCKS: usize>(
         &self,
-        entries: &[Entry],
-        blocks: [usize; COUNT],
-    ) -> [V; GROUP_VECTORS] {
-        let (entries, keys) = (&entries[..GROUP_VECTORS / COUNT], &self.cipher.round_keys);
+        entries: &[Entry; NODES],
+        blocks: [usize; BLOCKS],
+    ) -> [[V; BLOCKS]; NODES] {
+        let keys = &self.cipher.round_keys;
         let mut outputs = self.apply_first_rounds(entries, blocks);
-        // The corrections of one vector follow each round, so that they run beside the AES units. They enter through
+        // The corrections are spread between the rounds, so that they run beside the AES units. They enter through
         // the last round key, like the feed-forward of the state.
-        let mut last_keys = [V::zeroed(); GROUP_VECTORS];
+        let mut last_keys = [[V::zeroed(); BLOCKS]; NODES];
         let (mut masks, mut common_key) = ([V::zeroed(); TABLE_COUNT], V::zeroed());
-        unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] {
-            let entry = &entries[index / COUNT];
-            if index.is_multiple_of(COUNT) {
-                let state = read_vector(self.states, entry.state, 0);
+        for_each_output!(node < NODES, block < BLOCKS, {
+            if block == 0 {
+                let state = read_vector(self.states, entries[node].state, 0);
                 let controls = state.extend_signs().pin();
                 for table in 0..TABLE_COUNT {
                     masks[table] = controls.broadcast_lane(table);
@@ -80,18 +98,20 @@ impl<V: Vector> Source<'_, V> {
             }
             let mut key = common_key;
             for table in 0..TABLE_COUNT {
-                key = key.xor(read_vector(self.words, entry.words[table], blocks[index % COUNT]).and(masks[table])).pin();
+                key = key.xor(read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table])).pin();
             }
-            last_keys[index] = key;
-            if index + 3 < ROUND_COUNT {
-                for output in &mut outputs {
-                    *output = output.apply_round(keys, index + 3);
-                }
+            last_keys[node][block] = key;
+            let index = node * BLOCKS + block;
+            let [round, next_round] = [3 + (7 * index).div_ceil(NODES * BLOCKS), 3 + (7 * index + 7).div_ceil(NODES * BLOCKS)];
+            if round < next_round {
+                for_each_output!(node < NODES, block < BLOCKS, {
+                    outputs[node][block] = outputs[node][block].apply_round(keys, round);
+                });
             }
         });
-        for index in 0..GROUP_VECTORS {
-            outputs[index] = outputs[index].apply_last_aes_round(keys[ROUND_COUNT - 1], last_keys[index]);
-        }
+        for_each_output!(node < NODES, block < BLOCKS, {
+            outputs[node][block] = outputs[node][block].apply_last_aes_round(keys[ROUND_COUNT - 1], last_keys[node][block]);
+        });
         outputs
     }
 
@@ -100,23 +120,27 @@ impl<V: Vector> Source<'_, V> {
     /// Each control bit reaches one column in round 1, and round 2 is an XOR of functions of single columns. So its result
     /// is affine in those bits, and only the blocks whose index has at most one bit set need the two rounds.
     #[inline(always)]
-    fn apply_first_rounds<const COUNT: usize>(&self, entries: &[Entry], blocks: [usize; COUNT]) -> [V; GROUP_VECTORS] {
-        let mut outputs = [V::zeroed(); GROUP_VECTORS];
+    fn apply_first_rounds<const NODES: usize, const BLOCKS: usize>(
+        &self,
+        entries: &[Entry; NODES],
+        blocks: [usize; BLOCKS],
+    ) -> [[V; BLOCKS]; NODES] {
+        let mut outputs = [[V::zeroed(); BLOCKS]; NODES];
         unroll!(round in [1, 2] {
-            unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] {
-                if (index % COUNT).count_ones() <= 1 {
+            for_each_output!(node < NODES, block < BLOCKS, {
+                if block.count_ones() <= 1 {
                     if round == 1 {
-                        let state = read_vector(self.states, entries[index / COUNT].state, 0);
-                        outputs[index] = state.xor(self.cipher.input_masks[blocks[index % COUNT]]);
+                        let state = read_vector(self.states, entries[node].state, 0);
+                        outputs[node][block] = state.xor(self.cipher.input_masks[blocks[block]]);
                     }
-                    outputs[index] = outputs[index].apply_round(&self.cipher.round_keys, round);
+                    outputs[node][block] = outputs[node][block].apply_round(&self.cipher.round_keys, round);
                 }
             });
         });
-        unroll!(index in [3, 5, 6, 7] {
-            if (index % COUNT).count_ones() > 1 {
-                let (first, bit) = (index - index % COUNT, 1 << (index % COUNT).ilog2());
-                outputs[index] = outputs[index - bit].xor(outputs[first].xor(outputs[first + bit]));
+        for_each_output!(node < NODES, block < BLOCKS, {
+            if block.count_ones() > 1 {
+                let (outputs, bit) = (&mut outputs[node], 1 << block.ilog2());
+                outputs[block] = outputs[block - bit].xor(outputs[0].xor(outputs[bit]));
             }
         });
         outputs

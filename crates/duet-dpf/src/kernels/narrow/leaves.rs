@@ -1,6 +1,7 @@
 //! Expands the leaves of a group of keys as far as their widths need, and adds the group's sum to their totals.
 
 use super::expand::{Entry, GROUP_VECTORS, Source};
+use super::prefetch::Prefetcher;
 use super::{Chunk, TILE_LEAVES};
 use crate::Width;
 use crate::kernels::vector::{Vector, unroll};
@@ -11,63 +12,78 @@ use crate::prg::BLOCK_BYTES;
 const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
 
 #[inline(always)]
-pub(super) fn add_leaves<V: Vector>(source: &Source<V>, chunk: &Chunk, mut totals: &mut [V]) {
+pub(super) fn add_leaves<V: Vector>(source: &Source<V>, chunk: &Chunk, mut totals: &mut [V], prefetcher: &mut Prefetcher<V>) {
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
         for entries in chunk.leaves[index].as_chunks().0 {
             let tile;
             (tile, totals) = totals.split_at_mut(TILE_LEAVES * width.get_total_bytes() / size_of::<V>());
             let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
-            add_heads(source, width, entries, heads);
-            add_embeddings(source, width, entries, embeddings);
+            let ends = add_embeddings(source, width, entries, embeddings, prefetcher);
+            add_heads(width, ends, heads);
         }
     });
 }
 
-/// Adds the checksums and lanes 64 to 67.
+/// Adds lanes 0 to 63, and returns each leaf's head block and, at 32 bits, its tail block.
 #[inline(always)]
-fn add_heads<V: Vector>(source: &Source<V>, width: Width, entries: &[Entry; TILE_LEAVES], totals: &mut [V]) {
-    let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
-    let [checksums, low_halves] = separate_halves(source.expand_entries(entries, [HEAD_BLOCK]));
-    add_group_sums::<V, 8, _>(checksums, checksum_totals);
-    if width == Width::Bits32 {
-        let [high_halves, _] = separate_halves(source.expand_entries(entries, [TAIL_BLOCK]));
-        add_group_sums::<V, 4, _>(join_integers::<V, 2>(&low_halves, &high_halves), scalar_totals);
-    } else {
-        add_group_sums::<V, 2, _>(low_halves, scalar_totals);
-    }
-}
-
-/// Adds lanes 0 to 63, 8 blocks at a time.
-#[inline(always)]
-fn add_embeddings<V: Vector>(source: &Source<V>, width: Width, entries: &[Entry; TILE_LEAVES], totals: &mut [V]) {
+fn add_embeddings<V: Vector>(
+    source: &Source<V>,
+    width: Width,
+    entries: &[Entry; TILE_LEAVES],
+    totals: &mut [V],
+    prefetcher: &mut Prefetcher<V>,
+) -> [[V; TILE_LEAVES]; 2] {
     const { assert!(PLANE_BLOCKS == 4 && BLOCK_BYTES == 16) };
     let step_vectors = GROUP_VECTORS / V::WIDTH;
+    let mut ends = [[V::zeroed(); TILE_LEAVES]; 2];
     match width {
         Width::Bits8 => {
-            for (entries, totals) in entries.chunks_exact(2).zip(totals.chunks_exact_mut(step_vectors)) {
-                add_group_sums::<V, 1, _>(source.expand_entries(entries, [0, 1, 2, 3]), totals);
+            for (index, entries) in entries.as_chunks::<2>().0.iter().enumerate() {
+                prefetcher.prefetch_step();
+                let [[a, b, c, d, first_head], [e, f, g, h, second_head]] =
+                    source.expand_entries(entries, [0, 1, 2, 3, HEAD_BLOCK]);
+                (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
+                add_group_sums::<V, 1, _>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
             }
         }
         Width::Bits16 => {
-            for (entries, totals) in entries.chunks_exact(1).zip(totals.chunks_exact_mut(step_vectors)) {
-                let planes = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7]);
-                add_group_sums::<V, 2, _>(join_integers::<V, 1>(&planes[..4], &planes[4..]), totals);
+            for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
+                prefetcher.prefetch_step();
+                let [planes] = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                ends[0][index] = planes[8];
+                add_group_sums::<V, 2, _>(join_integers::<V, 1>(&planes[..4], &planes[4..]), &mut totals[index * step_vectors..]);
             }
         }
         Width::Bits32 => {
-            for (entries, totals) in entries.chunks_exact(1).zip(totals.chunks_exact_mut(2 * step_vectors)) {
+            for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
                 unroll!(half in [0, 1] {
+                    prefetcher.prefetch_step();
                     // Two blocks of each plane, which hold 32 lanes.
-                    let first = 2 * half;
-                    let blocks = [first, first + 1, first + 8, first + 9, first + 4, first + 5, first + 12, first + 13];
-                    let planes = source.expand_entries(entries, blocks);
+                    let (first, end) = (2 * half, [HEAD_BLOCK, TAIL_BLOCK][half]);
+                    let blocks = [first, first + 1, first + 8, first + 9, first + 4, first + 5, first + 12, first + 13, end];
+                    let [planes] = source.expand_entries(entries, blocks);
+                    ends[half][index] = planes[8];
                     let halves = join_integers::<V, 1>(&planes[..4], &planes[4..]);
                     let lanes = join_integers::<V, 2>(&halves[..4], &halves[4..]);
-                    add_group_sums::<V, 4, _>(lanes, &mut totals[half * step_vectors..]);
+                    add_group_sums::<V, 4, _>(lanes, &mut totals[(2 * index + half) * step_vectors..]);
                 });
             }
         }
+    }
+    ends
+}
+
+/// Adds the checksums and lanes 64 to 67.
+#[inline(always)]
+fn add_heads<V: Vector>(width: Width, [heads, tails]: [[V; TILE_LEAVES]; 2], totals: &mut [V]) {
+    let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
+    let [checksums, low_halves] = separate_halves(heads);
+    add_group_sums::<V, 8, _>(checksums, checksum_totals);
+    if width == Width::Bits32 {
+        add_group_sums::<V, 4, _>(join_integers::<V, 2>(&low_halves, &separate_halves(tails)[0]), scalar_totals);
+    } else {
+        add_group_sums::<V, 2, _>(low_halves, scalar_totals);
     }
 }
 

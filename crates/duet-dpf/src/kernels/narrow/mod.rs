@@ -7,10 +7,12 @@
 mod expand;
 mod leaves;
 mod pack;
+mod prefetch;
 
 pub(crate) use self::expand::Entry;
 use self::expand::{GROUP_VECTORS, Source, WINDOW_VECTORS};
 pub(crate) use self::pack::{GroupFormat, PackKeys};
+use self::prefetch::Prefetcher;
 use super::{Kernel, Vector};
 use crate::huge_pages::MappedBlocks;
 use crate::prg::Block;
@@ -29,6 +31,8 @@ pub(crate) struct Chunk {
     pub(crate) levels: Vec<Vec<Entry>>,
     /// The leaves of each of [`Width::ALL`].
     pub(crate) leaves: [Vec<Entry>; 3],
+    /// The pairs of vectors of a packed group that hold the chunk's words, in the order of their use.
+    pub(crate) word_pairs: Vec<u16>,
 }
 
 impl Chunk {
@@ -44,6 +48,8 @@ pub(crate) struct EvaluateChunk<'a> {
     /// The results of [`PackKeys`].
     pub(crate) groups: &'a [Block],
     pub(crate) chunk: &'a Chunk,
+    /// The chunk that this thread probably expands next.
+    pub(crate) next_chunk: &'a Chunk,
     /// A reusable buffer.
     pub(crate) states: &'a mut MappedBlocks,
     /// The chunk's totals, unless only the check is computed.
@@ -63,22 +69,27 @@ impl Kernel for EvaluateChunk<'_> {
         let states: &mut [V] = bytemuck::cast_slice_mut(self.states.reserve(2 * WINDOW_VECTORS * V::WIDTH));
         let (mut parents, mut children) = states.split_at_mut(WINDOW_VECTORS);
         complement_if_subtracting(&mut totals);
+        let group_count = self.leaf_sums.len().div_ceil(V::WIDTH);
+        let get_group = |index: usize| bytemuck::cast_slice::<_, V>(&self.groups[index * format.count_group_blocks()..]);
+        let mut prefetcher = Prefetcher::new(totals.as_ref().map_or(&[], |(_, totals)| totals), group_count);
         for (index, leaf_sums) in self.leaf_sums.chunks_mut(V::WIDTH).enumerate() {
-            let group: &[V] = bytemuck::cast_slice(&self.groups[index * format.count_group_blocks()..]);
+            let group = get_group(index);
+            let next_index = (index + 1) % group_count;
+            prefetcher.select_words(get_group(next_index), if next_index == 0 { self.next_chunk } else { chunk });
             for (level, entries) in chunk.levels.iter().enumerate() {
                 let states = if level == 0 { format.get_top_states(group) } else { &*parents };
                 let source = format.create_node_source(group, level, states);
                 match (format.get_arity(level), self.weights) {
-                    (Arity::Two, _) => expand_level(&source, [0, 1], entries, children),
+                    (Arity::Two, _) => expand_level::<V, 4, 2>(&source, [0, 1], entries, children),
                     (Arity::Four, Some(weights)) if level + 1 == chunk.levels.len() => {
                         expand_and_sum_leaves(&source, entries, children, &weights[chunk.first_leaf..], leaf_sums);
                     }
-                    (Arity::Four, _) => expand_level(&source, [0, 1, 2, 3], entries, children),
+                    (Arity::Four, _) => expand_level::<V, 2, 4>(&source, [0, 1, 2, 3], entries, children),
                 }
                 std::mem::swap(&mut parents, &mut children);
             }
             if let Some((_, totals)) = &mut totals {
-                leaves::add_leaves(&format.create_leaf_source(group, parents), chunk, bytemuck::cast_slice_mut(totals));
+                leaves::add_leaves(&format.create_leaf_source(group, parents), chunk, bytemuck::cast_slice_mut(totals), &mut prefetcher);
             }
         }
         complement_if_subtracting(&mut totals);
@@ -97,13 +108,13 @@ fn complement_if_subtracting(totals: &mut Option<(Sign, &mut [u8])>) {
 
 /// Writes the children of `entries` to the start of `children`. `blocks` counts up to the arity.
 #[inline(always)]
-fn expand_level<V: Vector, const ARITY: usize>(
+fn expand_level<V: Vector, const NODES: usize, const ARITY: usize>(
     source: &Source<V>,
     blocks: [usize; ARITY],
     entries: &[Entry],
     children: &mut [V],
 ) {
-    for (entries, children) in entries.chunks_exact(GROUP_VECTORS / ARITY).zip(children.as_chunks_mut().0) {
+    for (entries, children) in entries.as_chunks::<NODES>().0.iter().zip(children.as_chunks_mut().0.as_chunks_mut().0) {
         *children = source.expand_entries(entries, blocks);
     }
 }
@@ -120,12 +131,13 @@ fn expand_and_sum_leaves<V: Vector>(
     let weights = weights[..4 * entries.len()].as_chunks::<GROUP_VECTORS>().0;
     let mut sums = [V::zeroed(); 2];
     for ((entries, leaves), weights) in
-        entries.chunks_exact(GROUP_VECTORS / 4).zip(leaves.as_chunks_mut().0).zip(weights)
+        entries.as_chunks::<2>().0.iter().zip(leaves.as_chunks_mut().0.as_chunks_mut().0).zip(weights)
     {
         let states = source.expand_entries(entries, [0, 1, 2, 3]);
         *leaves = states;
+        V::prefetch(weights.as_ptr().wrapping_add(4 * CHUNK_PARENTS));
         for index in 0..GROUP_VECTORS {
-            let [low, high] = states[index].multiply_halves(V::splat_half(weights[index]));
+            let [low, high] = states[index / 4][index % 4].multiply_halves(V::splat_half(weights[index]));
             sums = [sums[0].xor(low), sums[1].xor(high)];
         }
     }
