@@ -22,7 +22,10 @@ pub(crate) use aes_floor::EncryptBlocks;
 pub use backends::Backend;
 pub(crate) use check::{CheckTerms, ComputeCheckTerms};
 pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan};
-pub(crate) use narrow::{CHUNK_PARENTS, Chunk, Entry, EvaluateChunk, GroupFormat, PackKeys, TILE_LEAVES};
+pub(crate) use narrow::{
+    Chunk, Entry, EvaluateChunk, GroupFormat, Location, MAX_CHUNK_LEAVES, PackKeys, ReadTotals, TILE_LEAVES,
+    list_word_pairs,
+};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{MAX_GROUP_NODES, TreeExpander};
 pub(crate) use update::{AccumulateUpdates, UpdateScratch};

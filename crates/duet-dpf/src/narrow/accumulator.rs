@@ -6,12 +6,10 @@ use std::{fmt, io};
 
 use super::Layout;
 use crate::huge_pages::PooledMemory;
-use crate::kernels::{Chunk, TILE_LEAVES};
-use crate::{Width, count_total_bytes};
+use crate::kernels::{Chunk, ReadTotals};
+use crate::{Backend, count_total_bytes};
 
 /// The sum of one party's shares of any number of keys, for each row at its width.
-///
-/// Rows of one width are kept in tiles of 8: first their checksums, then their lanes 64 to 67, then their lanes 0 to 63.
 pub struct Accumulator {
     layout: Arc<Layout>,
     memory: PooledMemory,
@@ -33,22 +31,10 @@ impl Accumulator {
     /// # Panics
     /// If `rows` extends beyond the catalog.
     pub fn read_totals(&self, rows: Range<u32>) -> Vec<u8> {
-        let widths = &self.layout.get_widths()[rows.start as usize..rows.end as usize];
+        let rows = rows.start as usize..rows.end as usize;
+        let (widths, locations) = (&self.layout.get_widths()[rows.clone()], &self.layout.locations[rows]);
         let mut totals = Vec::with_capacity(count_total_bytes(widths));
-        for (row, width) in (rows.start as usize..).zip(widths) {
-            let mut append_row = |width| {
-                for field in self.locate_fields(row, width) {
-                    totals.extend_from_slice(&self.memory[field]);
-                }
-            };
-            // With a constant width, the copies have constant sizes.
-            match width {
-                Some(Width::Bits8) => append_row(Width::Bits8),
-                Some(Width::Bits16) => append_row(Width::Bits16),
-                Some(Width::Bits32) => append_row(Width::Bits32),
-                None => {}
-            }
-        }
+        Backend::detect().run_kernel(ReadTotals { memory: &self.memory, widths, locations, output: &mut totals });
         totals
     }
 
@@ -62,17 +48,6 @@ impl Accumulator {
         let mut memory = &mut *self.memory;
         let take_totals = |chunk: &Chunk| memory.split_off_mut(..chunk.count_bytes()).expect("memory fits the layout");
         self.layout.chunks.iter().zip(self.layout.chunks.iter().map(take_totals)).collect()
-    }
-
-    /// Returns the byte ranges of the checksum of `row`, of its lanes 64 to 67, and of its lanes 0 to 63.
-    #[inline(always)]
-    pub(super) fn locate_fields(&self, row: usize, width: Width) -> [Range<usize>; 3] {
-        let (mut offset, index) = self.layout.locate_row(row);
-        width.get_field_bytes().map(|field_bytes| {
-            let start = offset + index * field_bytes;
-            offset += TILE_LEAVES * field_bytes;
-            start..start + field_bytes
-        })
     }
 }
 

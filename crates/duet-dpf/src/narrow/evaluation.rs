@@ -33,7 +33,13 @@ impl Evaluator {
     pub fn create_layout(&self, widths: Vec<Option<Width>>) -> Layout {
         self.assert_row_count("widths", widths.len());
         let index = self.updates.tree_index.get_or_init(|| TreeIndex::new(self.catalog()));
-        Layout::new(self.catalog().narrow_shape(), index, widths, self.updates.accumulator_memory.clone())
+        Layout::new(
+            self.catalog().narrow_shape(),
+            self.backend(),
+            index,
+            widths,
+            self.updates.accumulator_memory.clone(),
+        )
     }
 
     /// Adds the shares of `keys` to `accumulator`, or subtracts them, on the current `rayon` thread pool.
@@ -91,21 +97,35 @@ impl Evaluator {
             let groups = memory.reserve(format.count_batch_blocks(key_count));
             (groups.par_chunks_mut(format.count_group_blocks()).zip(keys.par_chunks(format.get_key_count())))
                 .for_each(|(group, keys)| backend.run_kernel(PackKeys { format, keys, group }));
-            let evaluate_chunk = |mut leaf_sums: Vec<[Block; 2]>, ((chunk, totals), next_chunk): ((&Chunk, &mut [u8]), &Chunk)| {
-                self.updates.node_states.lend_value(|states| {
-                    let (totals, leaf_sums) = (sign.map(|sign| (sign, totals)), &mut leaf_sums);
-                    backend.run_kernel(EvaluateChunk { format, groups, chunk, next_chunk, states, totals, weights, leaf_sums });
-                });
-                leaf_sums
-            };
-            let next_chunks: Vec<&Chunk> = chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk).collect();
- chunks.into_par_iter().zip(next_chunks).fold(create_sums, evaluate_chunk).reduce(create_sums, |mut sums, other_sums| {
-                sums.as_flattened_mut()
-                    .iter_mut()
-                    .zip(other_sums.as_flattened())
-                    .for_each(|(sum, other)| *sum ^= other);
-                sums
-            })
+            let evaluate_chunk =
+                |mut leaf_sums: Vec<[Block; 2]>, ((chunk, totals), next_chunk): ((&Chunk, &mut [u8]), &Chunk)| {
+                    self.updates.node_states.lend_value(|states| {
+                        let (totals, leaf_sums) = (sign.map(|sign| (sign, totals)), &mut leaf_sums);
+                        backend.run_kernel(EvaluateChunk {
+                            format,
+                            groups,
+                            chunk,
+                            next_chunk,
+                            states,
+                            totals,
+                            weights,
+                            leaf_sums,
+                        });
+                    });
+                    leaf_sums
+                };
+            let next_chunks: Vec<&Chunk> =
+                chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk).collect();
+            chunks.into_par_iter().zip(next_chunks).fold(create_sums, evaluate_chunk).reduce(
+                create_sums,
+                |mut sums, other_sums| {
+                    sums.as_flattened_mut()
+                        .iter_mut()
+                        .zip(other_sums.as_flattened())
+                        .for_each(|(sum, other)| *sum ^= other);
+                    sums
+                },
+            )
         });
         let Some(challenge) = challenge else { return Vec::new() };
         let start_check =

@@ -3,21 +3,23 @@
 use std::fmt;
 use std::sync::Arc;
 
-use crate::blocks::CACHE_LINE_BYTES;
 use crate::huge_pages::MemoryPool;
-use crate::kernels::{CHUNK_PARENTS, Chunk, Entry, TILE_LEAVES};
+use crate::kernels::{Chunk, Entry, GroupFormat, Location, MAX_CHUNK_LEAVES, TILE_LEAVES, list_word_pairs};
 use crate::narrow::LEAF_BLOCKS;
 use crate::slots::Candidates;
-use crate::tree::{Arity, Shape};
-use crate::{Catalog, TILE_ROWS, Width};
+use crate::tree::Shape;
+use crate::{Backend, Catalog, TILE_ROWS, Width, count_total_bytes};
+
+/// The totals of a chunk with the mean width, and those of the next one, stay in the L2 cache while all keys pass by.
+const MAX_CHUNK_BYTES: usize = 320 << 10;
 
 /// The width of each row in one pass, prepared for the kernels. It takes about 20 bytes a row.
 pub struct Layout {
     widths: Vec<Option<Width>>,
     /// In the order of the leaves. Their totals are consecutive in an accumulator.
     pub(super) chunks: Vec<Chunk>,
-    /// For each evaluated row: the first cache line of its tile times [`TILE_LEAVES`], plus its index in the tile.
-    locations: Vec<u32>,
+    /// By row. Those of rows without a width are arbitrary.
+    pub(super) locations: Vec<Location>,
     pub(super) selects_every_row: bool,
     pub(super) memory_pool: Arc<MemoryPool>,
 }
@@ -32,6 +34,7 @@ pub(super) struct TreeIndex {
 impl Layout {
     pub(super) fn new(
         shape: &Shape,
+        backend: Backend,
         index: &TreeIndex,
         widths: Vec<Option<Width>>,
         memory_pool: Arc<MemoryPool>,
@@ -40,25 +43,21 @@ impl Layout {
         for (&position, width) in index.positions.iter().zip(&widths).filter(|(_, width)| width.is_some()) {
             leaf_widths[position as usize] = *width;
         }
+        let selects_every_row = !widths.contains(&None);
+        let (format, locations) = (GroupFormat::new(shape, backend), vec![Location::default(); widths.len()]);
+        let leaf_widths = &leaf_widths;
         let mut builder =
-            ChunkBuilder { shape, index, leaf_widths: &leaf_widths, locations: Vec::new(), line_count: 0 };
-        builder.locations = vec![0; widths.len()];
-        let families = (0..).step_by(Arity::Four.child_count()).zip(leaf_widths.chunks(Arity::Four.child_count()));
-        let mut families = families.filter(|(_, family)| family.iter().any(Option::is_some)).peekable();
-        let (mut chunks, mut leaves) = (Vec::new(), Vec::new());
-        while families.peek().is_some() {
-            leaves.clear();
-            for (first_leaf, family) in families.by_ref().take(CHUNK_PARENTS) {
-                leaves.extend((first_leaf..).zip(family).filter_map(|(leaf, width)| width.and(Some(leaf))));
-            }
-            chunks.push(builder.build_chunk(&leaves));
-        }
+            ChunkBuilder { shape, format, index, leaf_widths, selects_every_row, locations, byte_count: 0 };
+        let leaves: Vec<u32> = (0..).zip(leaf_widths).filter_map(|(leaf, width)| width.and(Some(leaf))).collect();
+        let mean_bytes = count_total_bytes(&widths).checked_div(leaves.len()).unwrap_or(1);
+        let chunk_leaves = MAX_CHUNK_LEAVES.min(1 << (MAX_CHUNK_BYTES / mean_bytes).ilog2());
+        let chunks = leaves.chunks(chunk_leaves).map(|leaves| builder.build_chunk(leaves)).collect();
         let locate_row = |(&position, width): (&u32, &Option<Width>)| match width {
             Some(_) => builder.locations[position as usize],
-            None => 0,
+            None => Location::default(),
         };
         let locations = index.positions.iter().zip(&widths).map(locate_row).collect();
-        Self { selects_every_row: !widths.contains(&None), widths, chunks, locations, memory_pool }
+        Self { selects_every_row, widths, chunks, locations, memory_pool }
     }
 
     /// Returns the width of each row of the catalog. A row with `None` is not evaluated.
@@ -69,12 +68,6 @@ impl Layout {
     /// Returns the size of an accumulator.
     pub(super) fn count_bytes(&self) -> usize {
         self.chunks.iter().map(Chunk::count_bytes).sum()
-    }
-
-    /// Returns the offset of the tile of `row` in an accumulator, and the row's index in the tile.
-    pub(super) fn locate_row(&self, row: usize) -> (usize, usize) {
-        let location = self.locations[row] as usize;
-        (location / TILE_LEAVES * CACHE_LINE_BYTES, location % TILE_LEAVES)
     }
 }
 
@@ -101,26 +94,37 @@ impl TreeIndex {
 
 struct ChunkBuilder<'a> {
     shape: &'a Shape,
+    format: GroupFormat<'a>,
     index: &'a TreeIndex,
     /// By position.
     leaf_widths: &'a [Option<Width>],
+    selects_every_row: bool,
     /// By position.
-    locations: Vec<u32>,
+    locations: Vec<Location>,
     /// The size of the chunks so far.
-    line_count: usize,
+    byte_count: usize,
 }
 
 impl ChunkBuilder<'_> {
     /// Plans the expansion of the sorted `leaves` and of their ancestors.
     fn build_chunk(&mut self, leaves: &[u32]) -> Chunk {
-        let arities = self.shape.get_arities();
-        let (mut nodes, leaf_entries) = self.list_entries(arities.len(), leaves, LEAF_BLOCKS);
-        let mut chunk = Chunk { first_leaf: leaves[0] as usize, levels: Vec::new(), leaves: Default::default(), word_pairs: Vec::new() };
-        for (level, arity) in arities.iter().enumerate().rev() {
-            let (parents, entries) = self.list_entries(level, &nodes, arity.child_count());
-            chunk.levels.insert(0, pad_entries(entries, TILE_LEAVES / arity.child_count()));
+        let leaf_level = self.shape.level_count() - 1;
+        let leaf_entries = self.list_entries(leaf_level, leaves, LEAF_BLOCKS);
+        let (mut nodes, mut levels) = (leaves.to_vec(), Vec::new());
+        for level in (0..leaf_level).rev() {
+            let arity = self.shape.get_arities()[level].child_count();
+            let mut parents: Vec<u32> = nodes.iter().map(|node| node >> arity.ilog2()).collect();
+            parents.dedup();
+            let entries = self.list_entries(level, &parents, arity);
+            levels.push(match self.selects_every_row {
+                true => pad_entries(entries, TILE_LEAVES / arity),
+                false => pad_entries(select_children(&entries, &nodes, arity), TILE_LEAVES),
+            });
             nodes = parents;
         }
+        levels.reverse();
+        let (first_leaf, is_dense) = (leaves[0] as usize, self.selects_every_row);
+        let mut chunk = Chunk { first_leaf, is_dense, levels, leaves: Default::default(), word_pairs: Vec::new() };
         let mut indices = vec![0; leaves.len()];
         for (width, entries) in Width::ALL.into_iter().zip(&mut chunk.leaves) {
             let mut count = 0;
@@ -129,37 +133,41 @@ impl ChunkBuilder<'_> {
                 count += usize::from(self.leaf_widths[leaf as usize] == Some(width));
             }
             for tile in indices[..count].chunks(TILE_LEAVES) {
-                for (location, &index) in (self.line_count * TILE_LEAVES..).zip(tile) {
-                    self.locations[leaves[index] as usize] = location as u32;
+                for (index_in_tile, &index) in tile.iter().enumerate() {
+                    self.locations[leaves[index] as usize] = Location::new(self.byte_count, index_in_tile);
                 }
-                self.line_count += TILE_LEAVES * width.get_total_bytes() / CACHE_LINE_BYTES;
+                self.byte_count += TILE_LEAVES * width.get_total_bytes();
             }
             *entries = pad_entries(indices[..count].iter().map(|&index| leaf_entries[index]).collect(), TILE_LEAVES);
         }
-        chunk.word_pairs = crate::kernels::GroupFormat::new(self.shape, crate::Backend::Portable).list_word_pairs(&chunk);
+        chunk.word_pairs = list_word_pairs(&self.format, &chunk);
         chunk
     }
 
-    /// Returns the parents of the sorted `nodes` of `level`, and an entry for each node, whose words have `word_blocks`.
-    ///
-    /// The kernels expand all children of each parent, in order. The top level is complete.
-    fn list_entries(&self, level: usize, nodes: &[u32], word_blocks: usize) -> (Vec<u32>, Vec<Entry>) {
+    /// Returns an entry for each of the sorted `nodes` of `level`, whose words have `word_blocks` blocks.
+    fn list_entries(&self, level: usize, nodes: &[u32], word_blocks: usize) -> Vec<Entry> {
         let candidates = &self.index.candidates[level];
-        let child_bits = match level.checked_sub(1) {
-            Some(parent_level) => self.shape.get_arities()[parent_level].child_count().ilog2(),
-            None => u32::BITS - 1,
+        // In a dense chunk, the states start with the first node's siblings.
+        let first_state = match level.checked_sub(1).filter(|_| self.selects_every_row) {
+            Some(parent_level) => nodes[0] as usize % self.shape.get_arities()[parent_level].child_count(),
+            None => 0,
         };
-        let (mut parents, mut parent_index) = (vec![nodes[0] >> child_bits; nodes.len()], 0);
-        let create_entry = |&node: &u32| {
-            parent_index += usize::from(parents[parent_index] != node >> child_bits);
-            parents[parent_index] = node >> child_bits;
-            let state_index = parent_index << child_bits | (node % (1 << child_bits)) as usize;
+        let create_entry = |(index, &node): (usize, &u32)| {
+            let state_index = if level == 0 { node as usize } else { first_state + index };
             Entry::new(state_index, candidates[node as usize], word_blocks)
         };
-        let entries = nodes.iter().map(create_entry).collect();
-        parents.truncate(parent_index + 1);
-        (parents, entries)
+        nodes.iter().enumerate().map(create_entry).collect()
     }
+}
+
+/// Returns an entry for each of the sorted `children`, given those of their parents.
+fn select_children(parents: &[Entry], children: &[u32], arity: usize) -> Vec<Entry> {
+    let families = children.chunk_by(|a, b| a >> arity.ilog2() == b >> arity.ilog2()).zip(parents);
+    let mut entries = Vec::with_capacity(children.len().next_multiple_of(TILE_LEAVES));
+    for (family, parent) in families {
+        entries.extend(family.iter().map(|&child| parent.select_child(child as usize & (arity - 1))));
+    }
+    entries
 }
 
 /// Repeats the last entry up to a multiple of `group_size`. Nothing reads the results of the repetitions.

@@ -78,7 +78,7 @@ impl Evaluator {
                     add_lanes(share, &key.payloads[slot], mask);
                 }
                 if let Some(width) = widths[row] {
-                    let [_, scalars, embedding] = accumulator.locate_fields(row, width);
+                    let [_, scalars, embedding] = layout.locations[row].locate_fields(width);
                     for (field, lanes) in [(embedding, &share[..]), (scalars, &share[EMBEDDING_LANE_COUNT..])] {
                         add_lanes(bytemuck::cast_slice_mut(&mut accumulator.as_bytes_mut()[field]), lanes, -1);
                     }

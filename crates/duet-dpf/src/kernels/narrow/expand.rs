@@ -6,6 +6,7 @@ use crate::kernels::vector::{Vector, unroll};
 use crate::narrow::LEAF_BLOCKS;
 use crate::prg::{ROUND_COUNT, RoundKeys};
 use crate::slots::{Candidates, TABLE_COUNT};
+use crate::tree::Arity;
 
 /// Vectors that are encrypted together: the latency of an AES round times the number of AES units.
 pub(super) const GROUP_VECTORS: usize = 8;
@@ -28,6 +29,12 @@ impl Entry {
         let get_offset = |index: usize| (index * OFFSETS_PER_VECTOR) as u16;
         let words = std::array::from_fn(|table| get_offset(candidates.get_slot(table) * word_blocks));
         Self { state: get_offset(state_index), words }
+    }
+
+    /// Returns the entry whose words start at the correction of child `child`.
+    #[inline]
+    pub(crate) fn select_child(self, child: usize) -> Self {
+        Self { words: self.words.map(|offset| offset.wrapping_add((child * OFFSETS_PER_VECTOR) as u16)), ..self }
     }
 
     /// Returns the first vector of each of the node's words, within those of its level.
@@ -81,8 +88,32 @@ impl<V: Vector> Source<'_, V> {
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
     ) -> [[V; BLOCKS]; NODES] {
+        self.finish_expansion(entries, blocks, self.apply_first_rounds(entries, [blocks; NODES]))
+    }
+
+    /// Returns one child for each of `entries`, which are results of [`Entry::select_child`].
+    #[inline(always)]
+    pub(super) fn expand_selected_children(
+        &self,
+        entries: &[Entry; GROUP_VECTORS],
+        arity: Arity,
+    ) -> [[V; 1]; GROUP_VECTORS] {
+        let mut blocks = [[0]; GROUP_VECTORS];
+        for node in 0..GROUP_VECTORS {
+            blocks[node] = [entries[node].locate_words()[0] & (arity.child_count() - 1)];
+        }
+        self.finish_expansion(entries, [0], self.apply_first_rounds(entries, blocks))
+    }
+
+    /// Applies the rounds after the second to `outputs`, and XORs in `blocks` of the selected words.
+    #[inline(always)]
+    fn finish_expansion<const NODES: usize, const BLOCKS: usize>(
+        &self,
+        entries: &[Entry; NODES],
+        blocks: [usize; BLOCKS],
+        mut outputs: [[V; BLOCKS]; NODES],
+    ) -> [[V; BLOCKS]; NODES] {
         let keys = &self.cipher.round_keys;
-        let mut outputs = self.apply_first_rounds(entries, blocks);
         // The corrections are spread between the rounds, so that they run beside the AES units. They enter through
         // the last round key, like the feed-forward of the state.
         let mut last_keys = [[V::zeroed(); BLOCKS]; NODES];
@@ -98,11 +129,13 @@ impl<V: Vector> Source<'_, V> {
             }
             let mut key = common_key;
             for table in 0..TABLE_COUNT {
-                key = key.xor(read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table])).pin();
+                key =
+                    key.xor(read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table])).pin();
             }
             last_keys[node][block] = key;
             let index = node * BLOCKS + block;
-            let [round, next_round] = [3 + (7 * index).div_ceil(NODES * BLOCKS), 3 + (7 * index + 7).div_ceil(NODES * BLOCKS)];
+            let [round, next_round] =
+                [3 + (7 * index).div_ceil(NODES * BLOCKS), 3 + (7 * index + 7).div_ceil(NODES * BLOCKS)];
             if round < next_round {
                 for_each_output!(node < NODES, block < BLOCKS, {
                     outputs[node][block] = outputs[node][block].apply_round(keys, round);
@@ -110,7 +143,8 @@ impl<V: Vector> Source<'_, V> {
             }
         });
         for_each_output!(node < NODES, block < BLOCKS, {
-            outputs[node][block] = outputs[node][block].apply_last_aes_round(keys[ROUND_COUNT - 1], last_keys[node][block]);
+            outputs[node][block] =
+                outputs[node][block].apply_last_aes_round(keys[ROUND_COUNT - 1], last_keys[node][block]);
         });
         outputs
     }
@@ -123,7 +157,7 @@ impl<V: Vector> Source<'_, V> {
     fn apply_first_rounds<const NODES: usize, const BLOCKS: usize>(
         &self,
         entries: &[Entry; NODES],
-        blocks: [usize; BLOCKS],
+        blocks: [[usize; BLOCKS]; NODES],
     ) -> [[V; BLOCKS]; NODES] {
         let mut outputs = [[V::zeroed(); BLOCKS]; NODES];
         unroll!(round in [1, 2] {
@@ -131,7 +165,7 @@ impl<V: Vector> Source<'_, V> {
                 if block.count_ones() <= 1 {
                     if round == 1 {
                         let state = read_vector(self.states, entries[node].state, 0);
-                        outputs[node][block] = state.xor(self.cipher.input_masks[blocks[block]]);
+                        outputs[node][block] = state.xor(self.cipher.input_masks[blocks[node][block]]);
                     }
                     outputs[node][block] = outputs[node][block].apply_round(&self.cipher.round_keys, round);
                 }

@@ -12,7 +12,12 @@ use crate::prg::BLOCK_BYTES;
 const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
 
 #[inline(always)]
-pub(super) fn add_leaves<V: Vector>(source: &Source<V>, chunk: &Chunk, mut totals: &mut [V], prefetcher: &mut Prefetcher<V>) {
+pub(super) fn add_leaves<V: Vector>(
+    source: &Source<V>,
+    chunk: &Chunk,
+    mut totals: &mut [V],
+    prefetcher: &mut Prefetcher<V>,
+) {
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
         for entries in chunk.leaves[index].as_chunks().0 {
@@ -52,7 +57,10 @@ fn add_embeddings<V: Vector>(
                 prefetcher.prefetch_step();
                 let [planes] = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
                 ends[0][index] = planes[8];
-                add_group_sums::<V, 2, _>(join_integers::<V, 1>(&planes[..4], &planes[4..]), &mut totals[index * step_vectors..]);
+                add_group_sums::<V, 2, _>(
+                    join_integers::<V, 1>(&planes[..4], &planes[4..]),
+                    &mut totals[index * step_vectors..],
+                );
             }
         }
         Width::Bits32 => {

@@ -8,26 +8,33 @@ mod expand;
 mod leaves;
 mod pack;
 mod prefetch;
+mod totals;
 
 pub(crate) use self::expand::Entry;
 use self::expand::{GROUP_VECTORS, Source, WINDOW_VECTORS};
 pub(crate) use self::pack::{GroupFormat, PackKeys};
 use self::prefetch::Prefetcher;
+pub(crate) use self::prefetch::list_word_pairs;
+pub(crate) use self::totals::{Location, ReadTotals};
 use super::{Kernel, Vector};
 use crate::huge_pages::MappedBlocks;
 use crate::prg::Block;
 use crate::tree::Arity;
 use crate::{Sign, Width};
 
-/// The most parents of leaves in a chunk. Its states and its totals stay in the L2 cache while all keys pass by.
-pub(crate) const CHUNK_PARENTS: usize = 512;
+/// The states of a chunk stay in the L2 cache, and an [`Entry`] can address them.
+pub(crate) const MAX_CHUNK_LEAVES: usize = 2048;
+const _: () = assert!(MAX_CHUNK_LEAVES < WINDOW_VECTORS / 2);
 /// Leaves of one width whose totals are interleaved, so that their checksums fill whole vectors.
 pub(crate) const TILE_LEAVES: usize = GROUP_VECTORS;
 
 /// The selected leaves in a range of positions, and their ancestors. Every list is padded to whole groups of vectors.
 pub(crate) struct Chunk {
     pub(crate) first_leaf: usize,
-    /// The nodes to expand, from the top level to the parents of the leaves.
+    /// Whether the leaves are consecutive.
+    pub(crate) is_dense: bool,
+    /// The nodes to expand, from the top level to the parents of the leaves. In a dense chunk an entry yields all
+    /// children of its node, and otherwise the one that it selects.
     pub(crate) levels: Vec<Vec<Entry>>,
     /// The leaves of each of [`Width::ALL`].
     pub(crate) leaves: [Vec<Entry>; 3],
@@ -54,7 +61,7 @@ pub(crate) struct EvaluateChunk<'a> {
     pub(crate) states: &'a mut MappedBlocks,
     /// The chunk's totals, unless only the check is computed.
     pub(crate) totals: Option<(Sign, &'a mut [u8])>,
-    /// The weight of each position, if the check is computed. Then the chunk's leaves must be consecutive.
+    /// The weight of each position, if the check is computed. Then the chunk must be dense.
     pub(crate) weights: Option<&'a [u64]>,
     /// For each key, the unreduced sums of the low and the high halves of the leaves times their weights.
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
@@ -70,7 +77,8 @@ impl Kernel for EvaluateChunk<'_> {
         let (mut parents, mut children) = states.split_at_mut(WINDOW_VECTORS);
         complement_if_subtracting(&mut totals);
         let group_count = self.leaf_sums.len().div_ceil(V::WIDTH);
-        let get_group = |index: usize| bytemuck::cast_slice::<_, V>(&self.groups[index * format.count_group_blocks()..]);
+        let get_group =
+            |index: usize| bytemuck::cast_slice::<_, V>(&self.groups[index * format.count_group_blocks()..]);
         let mut prefetcher = Prefetcher::new(totals.as_ref().map_or(&[], |(_, totals)| totals), group_count);
         for (index, leaf_sums) in self.leaf_sums.chunks_mut(V::WIDTH).enumerate() {
             let group = get_group(index);
@@ -80,6 +88,7 @@ impl Kernel for EvaluateChunk<'_> {
                 let states = if level == 0 { format.get_top_states(group) } else { &*parents };
                 let source = format.create_node_source(group, level, states);
                 match (format.get_arity(level), self.weights) {
+                    (arity, _) if !chunk.is_dense => expand_paths(&source, arity, entries, children),
                     (Arity::Two, _) => expand_level::<V, 4, 2>(&source, [0, 1], entries, children),
                     (Arity::Four, Some(weights)) if level + 1 == chunk.levels.len() => {
                         expand_and_sum_leaves(&source, entries, children, &weights[chunk.first_leaf..], leaf_sums);
@@ -89,7 +98,12 @@ impl Kernel for EvaluateChunk<'_> {
                 std::mem::swap(&mut parents, &mut children);
             }
             if let Some((_, totals)) = &mut totals {
-                leaves::add_leaves(&format.create_leaf_source(group, parents), chunk, bytemuck::cast_slice_mut(totals), &mut prefetcher);
+                leaves::add_leaves(
+                    &format.create_leaf_source(group, parents),
+                    chunk,
+                    bytemuck::cast_slice_mut(totals),
+                    &mut prefetcher,
+                );
             }
         }
         complement_if_subtracting(&mut totals);
@@ -119,6 +133,14 @@ fn expand_level<V: Vector, const NODES: usize, const ARITY: usize>(
     }
 }
 
+/// Writes the child that each of `entries` selects to the start of `children`.
+#[inline(always)]
+fn expand_paths<V: Vector>(source: &Source<V>, arity: Arity, entries: &[Entry], children: &mut [V]) {
+    for (entries, children) in entries.as_chunks().0.iter().zip(children.as_chunks_mut().0.as_chunks_mut().0) {
+        *children = source.expand_selected_children(entries, arity);
+    }
+}
+
 /// Expands the last level, and adds the products of its leaves with `weights` to each key's `leaf_sums`.
 #[inline(always)]
 fn expand_and_sum_leaves<V: Vector>(
@@ -135,7 +157,7 @@ fn expand_and_sum_leaves<V: Vector>(
     {
         let states = source.expand_entries(entries, [0, 1, 2, 3]);
         *leaves = states;
-        V::prefetch(weights.as_ptr().wrapping_add(4 * CHUNK_PARENTS));
+        V::prefetch(weights.as_ptr().wrapping_add(MAX_CHUNK_LEAVES));
         for index in 0..GROUP_VECTORS {
             let [low, high] = states[index / 4][index % 4].multiply_halves(V::splat_half(weights[index]));
             sums = [sums[0].xor(low), sums[1].xor(high)];

@@ -1,11 +1,10 @@
 //! Interleaves the wire encodings of a group of keys, block by block.
 
-use super::expand::{Entry, GroupCipher, Source, WINDOW_VECTORS};
-use super::Chunk;
-use crate::{Backend, Width};
+use super::expand::{GroupCipher, Source, WINDOW_VECTORS};
+use crate::Backend;
 use crate::kernels::vector::MAX_WIDTH;
 use crate::kernels::{Kernel, Vector};
-use crate::narrow::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
+use crate::narrow::{LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
 use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, context, derive_round_keys, get_counter};
 use crate::slots::SLOT_COUNT;
 use crate::tree::{Arity, Shape, decode_top_states, decode_word};
@@ -35,24 +34,13 @@ impl<'a> GroupFormat<'a> {
         Self { shape, key_count: backend.run_kernel(GetWidth), word_offsets, vector_count }
     }
 
-    /// Lists the pairs of vectors that hold the words of `chunk`.
-    pub(crate) fn list_word_pairs(&self, chunk: &Chunk) -> Vec<u16> {
-        let mut is_used = vec![false; self.vector_count / 2];
-        let mut mark_words = |level: usize, entries: &[Entry], pairs: &[usize]| {
-            let mut is_first = [false; SLOT_COUNT * LEAF_BLOCKS / 2];
-            entries.iter().flat_map(Entry::locate_words).for_each(|vector| is_first[vector / 2] = true);
-            for first in (0..is_first.len()).filter(|&pair| is_first[pair]) {
-                pairs.iter().for_each(|pair| is_used[self.word_offsets[level] / 2 + first + pair] = true);
-            }
-        };
-        for (level, entries) in chunk.levels.iter().enumerate() {
-            mark_words(level, entries, &[0, 1][..self.get_arity(level).child_count() / 2]);
-        }
-        for (width, entries) in Width::ALL.into_iter().zip(&chunk.leaves) {
-            mark_words(chunk.levels.len(), entries, &[HEAD_BLOCK / 2, 0, 1, 2, 3, 4, 5, 6, 7][..1 + 2 * width as usize]);
-        }
-        is_used[..CIPHER_VECTORS / 2].fill(true);
-        (0..is_used.len()).filter(|&pair| is_used[pair]).map(|pair| pair as u16).collect()
+    pub(super) fn count_group_vectors(&self) -> usize {
+        self.vector_count
+    }
+
+    /// Returns the first vector of the words that the nodes or the leaves of `level` apply.
+    pub(super) fn locate_words(&self, level: usize) -> usize {
+        self.word_offsets[level]
     }
 
     /// Returns the number of keys in a full group.

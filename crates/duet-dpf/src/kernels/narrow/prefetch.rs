@@ -1,12 +1,15 @@
-//! Loads what the next group of keys and the next chunk need into the L2 cache, a little during each expansion.
+//! Loads what the next group of keys and the next chunk need, a little during each expansion of leaves.
 
-use super::Chunk;
 use super::expand::GROUP_VECTORS;
+use super::{Chunk, GroupFormat};
+use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::Vector;
+use crate::narrow::{HEAD_BLOCK, PLANE_BLOCKS};
+use crate::prg::BLOCK_BYTES;
 
 pub(super) struct Prefetcher<'a, V> {
-    next_group: *const V,
+    next_group: *const [V; 2],
     /// The pairs of vectors of `next_group` that remain.
     word_pairs: std::slice::Iter<'a, u16>,
     /// Within the next chunk's totals, which follow this chunk's and have about the same size.
@@ -15,31 +18,54 @@ pub(super) struct Prefetcher<'a, V> {
 }
 
 impl<'a, V: Vector> Prefetcher<'a, V> {
-    /// Spreads the next chunk's totals evenly over `group_count` passes, which keeps main memory from stalling the first.
+    /// Spreads the next chunk's totals over `group_count` passes, so that main memory does not stall its first pass.
     #[inline(always)]
     pub(super) fn new(totals: &[u8], group_count: usize) -> Self {
-        Self {
-            next_group: std::ptr::null(),
-            word_pairs: [].iter(),
-            next_totals: totals.as_ptr_range().end,
-            step_bytes: (GROUP_VECTORS * size_of::<u128>()).div_ceil(group_count).min(CACHE_LINE_BYTES),
-        }
+        // A step adds 9 or 10 blocks to the totals.
+        let step_bytes = ((GROUP_VECTORS + 2) * BLOCK_BYTES).div_ceil(group_count);
+        Self { next_group: std::ptr::null(), word_pairs: [].iter(), next_totals: totals.as_ptr_range().end, step_bytes }
     }
 
+    /// Makes the following steps prefetch the words that `group` needs for `chunk`.
     #[inline(always)]
     pub(super) fn select_words(&mut self, group: &[V], chunk: &'a Chunk) {
-        (self.next_group, self.word_pairs) = (group.as_ptr(), chunk.word_pairs.iter());
+        (self.next_group, self.word_pairs) = (group.as_ptr().cast(), chunk.word_pairs.iter());
     }
 
-    /// Called once for every [`GROUP_VECTORS`] blocks of totals.
     #[inline(always)]
     pub(super) fn prefetch_step(&mut self) {
         V::prefetch(self.next_totals);
         self.next_totals = self.next_totals.wrapping_add(self.step_bytes);
         if let Some(&pair) = self.word_pairs.next() {
             for offset in (0..2 * size_of::<V>()).step_by(CACHE_LINE_BYTES) {
-                V::prefetch(self.next_group.wrapping_add(2 * usize::from(pair)).cast::<u8>().wrapping_add(offset));
+                V::prefetch(self.next_group.wrapping_add(pair.into()).wrapping_byte_add(offset));
             }
         }
     }
+}
+
+/// Lists the pairs of vectors of a packed group that hold the words of `chunk`, in the order of their levels.
+pub(crate) fn list_word_pairs(format: &GroupFormat, chunk: &Chunk) -> Vec<u16> {
+    let mask_blocks = |block_count: usize| (1_u16 << (block_count / 2)) - 1;
+    let mask_leaf = |width: Width| mask_blocks(width as usize * PLANE_BLOCKS) | 1 << (HEAD_BLOCK / 2);
+    let leaf_level = chunk.levels.len();
+    let mask_node = |level| if chunk.is_dense { mask_blocks(format.get_arity(level).child_count()) } else { 1 };
+    let nodes = (0..).zip(&chunk.levels).map(|(level, nodes)| (level, nodes, mask_node(level)));
+    let leaves =
+        Width::ALL.into_iter().zip(&chunk.leaves).map(|(width, leaves)| (leaf_level, leaves, mask_leaf(width)));
+
+    // At the first pair of each word, a bit for each of its pairs that is used.
+    let mut masks = vec![0_u16; format.count_group_vectors() / 2];
+    for (level, entries, mask) in nodes.chain(leaves) {
+        let masks = &mut masks[format.locate_words(level) / 2..];
+        for entry in entries {
+            entry.locate_words().into_iter().for_each(|vector| masks[vector / 2] |= mask);
+        }
+    }
+    let mut pairs = Vec::new();
+    for (first_pair, mask) in (0..).zip(masks).filter(|&(_, mask)| mask != 0) {
+        pairs.extend((0..=mask.ilog2() as u16).filter(|pair| mask >> pair & 1 == 1).map(|pair| first_pair + pair));
+    }
+    pairs.shrink_to_fit();
+    pairs
 }
