@@ -1,8 +1,9 @@
 //! The order of the leaves of an update key, and slots that follow that order.
 //!
-//! With independent slots, every few nodes read all words of a level, which do not fit in the L1 cache. Here
-//! consecutive nodes share a cell of 11 slots in each table. A public permutation sends any set of rows to random
-//! leaves, so their slots are still uniform. `docs/keys.md` derives the failure bound.
+//! With independent slots, a few hundred nodes read all words of a level, which do not fit in the L1 cache. Here the
+//! nodes of a level follow a Z-order curve through the 4 tables, so that neighbors have nearby slots. A public
+//! permutation sends any set of rows to random leaves, so their slots are still uniform. `docs/keys.md` derives the
+//! failure bound.
 
 use crate::prg::{Block, Cipher, context};
 use crate::slots::{Candidates, SlotHash, TABLE_COUNT, TABLE_SIZE};
@@ -10,11 +11,10 @@ use crate::slots::{Candidates, SlotHash, TABLE_COUNT, TABLE_SIZE};
 /// The smallest catalog with permuted rows and stratified slots. Here 300 independent positions are distinct with
 /// probability above 1/2, which is the factor that the failure bound loses.
 const MIN_STRATIFIED_ROWS: u32 = 1 << 16;
-/// Bits of a cell's index that belong to one table.
-const BITS_PER_TABLE: usize = 3;
-/// Slots of one table in a cell.
-const CELL_SLOTS: usize = TABLE_SIZE >> BITS_PER_TABLE;
-const _: () = assert!(CELL_SLOTS << BITS_PER_TABLE == TABLE_SIZE);
+/// Bits of a table's coordinate that come from the node's point. Together they resolve 2^24 parts of the catalog.
+const POINT_BITS: usize = 6;
+/// The lower bits of a coordinate, which come from the node's hash.
+const HASH_BITS: usize = 24;
 /// As in FF1 (NIST SP 800-38G).
 const FEISTEL_ROUND_COUNT: usize = 10;
 
@@ -55,14 +55,12 @@ impl LeafOrder {
             let first_leaf = u64::from(node) * leaves_per_node;
             let leaf_count = leaves_per_node.min(row_count - first_leaf);
             let point = ((first_leaf << 32) + leaf_count * u64::from(hash as u32)) / row_count;
-            let cell = point as usize >> (32 - BITS_PER_TABLE * TABLE_COUNT);
-            let mut fraction = (hash >> 64) as u64;
             Candidates::from_positions(std::array::from_fn(|table| {
-                let range: usize =
-                    (0..BITS_PER_TABLE).map(|bit| (cell >> (TABLE_COUNT * bit + table) & 1) << bit).sum();
-                let product = u128::from(fraction) * CELL_SLOTS as u128;
-                fraction = product as u64;
-                range * CELL_SLOTS + (product >> 64) as usize
+                let get_bit = |bit: usize| (point >> (32 - TABLE_COUNT * (POINT_BITS - bit) + table) & 1) << bit;
+                let high_bits: u64 = (0..POINT_BITS).map(get_bit).sum();
+                let coordinate =
+                    (high_bits << HASH_BITS) + (hash >> (32 + HASH_BITS * table)) as u64 % (1 << HASH_BITS);
+                ((coordinate * TABLE_SIZE as u64) >> (POINT_BITS + HASH_BITS)) as usize
             }))
         };
         nodes.iter().zip(self.slot_hash.encrypt_indices(nodes.iter().copied())).map(select_slots).collect()
