@@ -163,3 +163,21 @@ A first session that takes rows by their estimated chance of being alone gave RM
 
 ML now holds both limits in rounds of 95, but FT links 1.14% in rounds of 200, and 1.18% from ratings in rounds of 500.
 The minimum stays at 1,000.
+
+## The length of a singleton update
+
+A rare row's noise has a fixed norm, and up to 0.2.2 its step was divided by `1 + 0.1 repeats`. So the length of a singleton update
+gave its sender's session count, and the lists give that count for every device. No method compared the two. The step on a rare
+row is now constant, and `duet leakage` has the method. Its advantage over chance, with seed 0:
+
+| Data set | Round size | Epochs | Decaying step, unit 64 | Constant step, unit 8 | RMSE before | RMSE after |
+|---|---|---|---|---|---|---|
+| 10,000 x 10,000, churn | 1,000 | 10 | 3.35 | 1.02 | 0.7683 | 0.7680 |
+| goodbooks, churn | 1,000 | 30 | 4.51 | 1.31 | 0.8391 | 0.8392 |
+| goodbooks | 268 | 100 | 1.09 | 1.00 | 0.8316 | 0.8319 |
+
+The unit has almost no part in this: a constant step at unit 64 gave 1.00 in the first and last lines. The last line was a wrong
+choice of experiment. Without churn every listed device has had the same number of sessions, so there is nothing to match.
+
+With a constant step the method names the newest devices. They do have more rare rows left, which is the advantage that remains,
+and 1.6 on Amazon with churn. The step on a frequent row still decays with the phone's repeats. Such a row is alone only just after it loses its raters.
