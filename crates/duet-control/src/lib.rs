@@ -5,7 +5,9 @@
 //! not do their work, and each worker's [`RouteSelector`] avoids broken links. [`TIMING`] holds their durations.
 //!
 //! [`Cosigner`] follows the other operator's primary, and [`Leadership`] decides when a primary gives way to a follower.
+//! [`aggregation`] has the decisions of a worker while it sums a round.
 
+pub mod aggregation;
 mod clock;
 mod cosigning;
 mod directory;
@@ -21,8 +23,7 @@ pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerState};
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{
-    AccumulatorReport, Admission, Assignment, Event, ModelLocations, ReducePlan, Registration, RoundStatus, Session,
-    Task, WorkerCommand, WorkerLoad,
+    Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerLoad,
 };
 pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, UnknownSession, WorkerStatus};
 pub use timing::{TIMING, Timing};

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{BlobId, Manifest, MultisetHash, SegmentId};
+use duet_ledger::{BlobId, Manifest};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
 
+use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
 use crate::{Fault, WorkerDirectory, WorkerId, WorkerInfo};
 
 /// A worker's whole state.
@@ -40,17 +41,6 @@ pub struct Session {
     pub worker: WorkerId,
     /// Distinguishes this registration from the worker's others.
     pub nonce: u64,
-}
-
-/// The batches, by their index in the round, that one worker's accumulator holds or will hold.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct AccumulatorReport {
-    /// The round that the accumulator sums.
-    pub round: Round,
-    /// The batches that have been added.
-    pub evaluated: Vec<u32>,
-    /// The batches that are queued or being added.
-    pub pending: Vec<u32>,
 }
 
 /// The scheduler's answer to a [`Registration`].
@@ -84,10 +74,8 @@ pub enum Event {
     Stored(BlobId),
     /// The worker's copy was corrupt or missing.
     Lost(BlobId),
-    /// The batch with this index is in the worker's accumulator.
-    Evaluated(Round, u32),
-    /// The worker could not obtain the batch with this index, and has dropped the assignment.
-    EvaluationFailed(Round, u32),
+    /// The worker's accumulators or builds have changed.
+    Aggregation(AggregationEvent),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
     /// The worker has observed a fault in this worker of its operator, which may be itself.
@@ -109,17 +97,16 @@ pub enum WorkerCommand {
     SetPlan(Arc<ReducePlan>),
     /// Loads a published version into memory.
     LoadModel(Arc<ModelLocations>),
-    /// Adds a batch to the round's accumulator.
-    Evaluate(Assignment),
+    /// Replaces the further passes of the oldest sealed round.
+    SetPasses(Arc<Vec<Arc<FurtherPass>>>),
+    /// Changes or tests an accumulator.
+    Aggregate(AggregationCommand),
     /// Produces a blob.
     Run(Task),
     /// Drops all accumulators and tasks, because the worker is no longer active and they have gone to others.
     DiscardWork,
     /// Deletes a blob that will never be needed.
     Delete(BlobId),
-    /// States what the round's accumulator must hold. If it does not, no total could ever match the list, so the worker
-    /// discards it and registers again.
-    VerifyAccumulator(Round, MultisetHash),
 }
 
 /// What workers know of the ledger and of the other operator.
@@ -129,6 +116,10 @@ pub struct RoundStatus {
     pub epoch: u64,
     /// The round that takes uploads.
     pub open_round: Round,
+    /// Leader: the round into which new uploads are evaluated on arrival, if their round can be predicted.
+    pub arrival_round: Option<Round>,
+    /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.
+    pub first_unassigned_round: Round,
     /// The first version that is not published.
     pub next_version: Version,
     /// The newest version that nearly all workers of both operators have in memory.
@@ -151,17 +142,6 @@ impl RoundStatus {
     }
 }
 
-/// Names the accumulators that together hold each upload of a sealed round exactly once.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReducePlan {
-    /// The sealed round.
-    pub round: Round,
-    /// What each total must carry. It comes from the co-signed list.
-    pub multiset_hash: MultisetHash,
-    /// The workers that hold the accumulators, ordered by ID.
-    pub members: Vec<WorkerId>,
-}
-
 /// A published version and where its shards are.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ModelLocations {
@@ -173,17 +153,13 @@ pub struct ModelLocations {
     pub holders: Vec<Vec<WorkerId>>,
 }
 
-/// One batch to evaluate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Assignment {
-    /// The round that holds the batch.
-    pub round: Round,
-    /// The batch's index in the round.
-    pub batch_index: u32,
-    /// See [`Batch::segment`](duet_ledger::Batch::segment).
-    pub segment: SegmentId,
-    /// See [`Batch::mask`](duet_ledger::Batch::mask).
-    pub mask: u64,
+/// The hashes of one shard of the version that the next is built on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BaseShard {
+    /// The hash of the exact rows.
+    pub hash: Digest,
+    /// The hash of the serving rows, if the version has them.
+    pub serving_hash: Option<Digest>,
 }
 
 /// Work whose result is a blob on the worker's disk.
@@ -195,8 +171,8 @@ pub enum Task {
         version: Version,
         /// The shard's index.
         index: u32,
-        /// The hash of the same shard in the preceding version, or `None` for version 0.
-        base_hash: Option<Digest>,
+        /// The same shard in the preceding version, or `None` for version 0.
+        base: Option<BaseShard>,
     },
     /// Copies a blob from another worker of either operator, or a recent list from the primary.
     Restore(BlobId),

@@ -109,6 +109,15 @@ impl RowTotal {
         }
     }
 
+    /// Returns whether the lanes equal those of `other` in the bits that `width` evaluates.
+    pub fn is_congruent(&self, other: &Self, width: Width) -> bool {
+        self.lanes.iter().zip(&other.lanes).enumerate().all(|(lane, (left, right))| {
+            let lane_bytes =
+                if lane < EMBEDDING_LANE_COUNT { width.get_lane_bytes() } else { width.get_scalar_bytes() };
+            (left ^ right).trailing_zeros() as usize >= 8 * lane_bytes
+        })
+    }
+
     /// Returns the difference of the checksum and the checksum of the lanes. It is zero unless a lane wrapped, a
     /// machine erred or an upload had a false checksum. A lane that wrapped at 32 bits leaves the low 32 bits zero.
     pub fn compute_residual(&self) -> u64 {

@@ -1,7 +1,5 @@
 //! The entries of the ledger, and the results of executing them.
 
-use std::ops::AddAssign;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
     BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Round, Signable, Signed, UploadId,
@@ -151,29 +149,6 @@ pub struct Batch {
     pub mask: u64,
     /// The uploads and their devices, in order.
     pub uploads: Vec<(UploadId, DeviceId)>,
-}
-
-/// A multiset hash of uploads. Every partial sum carries one, so that a missing or repeated upload is detected.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct MultisetHash {
-    /// The number of uploads.
-    pub upload_count: u64,
-    id_sum: u128,
-}
-
-impl FromIterator<UploadId> for MultisetHash {
-    fn from_iter<I: IntoIterator<Item = UploadId>>(ids: I) -> Self {
-        let mut multiset_hash = Self::default();
-        ids.into_iter().for_each(|id| multiset_hash += Self { upload_count: 1, id_sum: u128::from_le_bytes(id.0) });
-        multiset_hash
-    }
-}
-
-impl AddAssign for MultisetHash {
-    fn add_assign(&mut self, other: Self) {
-        self.upload_count += other.upload_count;
-        self.id_sum = self.id_sum.wrapping_add(other.id_sum);
-    }
 }
 
 /// An executed block that has not been applied to its chain.

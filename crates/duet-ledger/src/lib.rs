@@ -18,8 +18,8 @@ mod time;
 
 pub use blob::{BlobId, Manifest, SegmentId};
 pub use block::{
-    Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, MultisetHash,
-    Publication, Receipt, Submission, SubmissionResult, Verdict,
+    Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Publication,
+    Receipt, Submission, SubmissionResult, Verdict,
 };
 pub use chain::{Chain, Checkpoint, RetainedModel, SealedRound, compute_min_round_size};
 pub use command::{Change, Command, CosignReply, Proposal, Settings};

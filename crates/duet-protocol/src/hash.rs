@@ -35,6 +35,7 @@ pub enum Domain {
     NoiseSeed = 24,
     NoiseCommitment = 25,
     NoiseContribution = 26,
+    SumElement = 27,
     VersionedBlockBody = 64,
     VersionedLedgerState = 65,
     LedgerHour = 66,

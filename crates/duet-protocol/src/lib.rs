@@ -30,6 +30,6 @@ pub use hash::{Domain, hash_bytes, hash_value};
 pub use ids::{DeviceId, Digest, Round, SealingKeyId, Secret, UploadId, Version};
 pub use operator::{OperatorSecret, WorkerSecrets};
 pub use record::{BlockHeader, CosignedHeader, ListSummary, SignedVersion, VersionRecord, decode_list, encode_list};
-pub use request::{Request, RequestHeader, RequestKind};
+pub use request::{LegacyUpload, Request, RequestHeader, RequestKind};
 pub use sealing::{OpeningKey, SealingKey, SealingKeys};
 pub use signing::{PublicKey, Signable, Signature, Signed, SigningKey};

@@ -5,7 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use duet_dpf::{Catalog, FetchKey, KeyShares, UpdateKey};
+use duet_dpf::narrow::UpdateKey;
+use duet_dpf::{Catalog, FetchKey, KeyShares, LegacyUpdateKey};
 
 use crate::codec::{check_length, read_wire_version};
 use crate::sealing::SEALING_OVERHEAD_BYTES;
@@ -103,16 +104,9 @@ impl Request {
     /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
         Self::check_deployment(deployment, &bytes)?;
-        let layout = Layout::new(deployment.get_catalog(), kind);
-        let mut reader = &bytes[..];
-        read_wire_version(&mut reader)?;
-        check_length("the request", layout.helper_share_end + SIGNATURE_BYTES, bytes.len())?;
-        let header = RequestHeader::deserialize(&mut reader)?;
-        if header.kind != kind {
-            return Err(Error::WrongKind);
-        }
-        let message_id = compute_message_id(&bytes[..layout.public_share_end]);
-        Ok(Self { bytes, header, layout, message_id })
+        read_wire_version(&mut &bytes[..])?;
+        let request = Self::parse(Layout::new(deployment.get_catalog(), kind), bytes)?;
+        if request.header.kind == kind { Ok(request) } else { Err(Error::WrongKind) }
     }
 
     /// Returns the encoding.
@@ -166,6 +160,13 @@ impl Request {
         Ok((FetchKey::decode(catalog, party, self.get_public_share(), share)?, mask_secret))
     }
 
+    fn parse(layout: Layout, bytes: Bytes) -> Result<Self, Error> {
+        check_length("the request", layout.helper_share_end + SIGNATURE_BYTES, bytes.len())?;
+        let header = RequestHeader::deserialize(&mut &bytes[1..])?;
+        let message_id = compute_message_id(&bytes[..layout.public_share_end]);
+        Ok(Self { bytes, header, layout, message_id })
+    }
+
     fn seal(
         deployment: &Deployment,
         keys: &SealingKeys,
@@ -191,7 +192,7 @@ impl Request {
         for (party, key, share) in
             [(Party::Leader, &keys.leader, &shares.leader_share), (Party::Helper, &keys.helper, &shares.helper_share)]
         {
-            let sealed = key.value.seal(share, &get_associated_data(party, message_id), rng);
+            let sealed = key.value.seal(share, &get_associated_data(bytes[0], party, message_id), rng);
             bytes.extend(sealed.map_err(|_| Error::Sealing(party))?);
         }
         check_length("the request", length, bytes.len() + SIGNATURE_BYTES)?;
@@ -210,7 +211,33 @@ impl Request {
             Party::Leader => self.layout.public_share_end..self.layout.leader_share_end,
             Party::Helper => self.layout.leader_share_end..self.layout.helper_share_end,
         };
-        key.open(&self.bytes[range], &get_associated_data(party, self.message_id)).map_err(|_| Error::Sealing(party))
+        key.open(&self.bytes[range], &get_associated_data(self.bytes[0], party, self.message_id))
+            .map_err(|_| Error::Sealing(party))
+    }
+}
+
+/// An upload of wire version 1, which 0.2.2 or an earlier release checked, stored and listed. It is only ever evaluated.
+pub struct LegacyUpload(Request);
+
+impl LegacyUpload {
+    /// Returns the length of every such upload.
+    pub fn get_length(catalog: &Catalog) -> usize {
+        Layout::new_legacy(catalog).helper_share_end + SIGNATURE_BYTES
+    }
+
+    /// Checks the length.
+    pub fn decode(catalog: &Catalog, bytes: Bytes) -> Result<Self, Error> {
+        Request::parse(Layout::new_legacy(catalog), bytes).map(Self)
+    }
+
+    /// See [`Request::get_key_id`].
+    pub fn get_key_id(&self, party: Party) -> SealingKeyId {
+        self.0.get_key_id(party)
+    }
+
+    /// Returns the update key of `party`.
+    pub fn open_update(&self, catalog: &Catalog, party: Party, key: &OpeningKey) -> Result<LegacyUpdateKey, Error> {
+        Ok(LegacyUpdateKey::decode(catalog, party, self.0.get_public_share(), &self.0.open_share(party, key)?)?)
     }
 }
 
@@ -231,11 +258,21 @@ impl Layout {
                 catalog.fetch_secret_bytes() + size_of::<Secret>(),
             ),
             RequestKind::Upload => (
-                catalog.update_public_bytes(),
+                catalog.narrow_public_bytes(),
                 catalog.update_secret_bytes(Party::Leader),
                 catalog.update_secret_bytes(Party::Helper),
             ),
         };
+        Self::from_lengths(public_bytes, leader_bytes, helper_bytes)
+    }
+
+    fn new_legacy(catalog: &Catalog) -> Self {
+        let [leader_bytes, helper_bytes] =
+            [Party::Leader, Party::Helper].map(|party| catalog.update_secret_bytes(party));
+        Self::from_lengths(LegacyUpdateKey::count_public_bytes(catalog), leader_bytes, helper_bytes)
+    }
+
+    fn from_lengths(public_bytes: usize, leader_bytes: usize, helper_bytes: usize) -> Self {
         let public_share_end = PREFIX_BYTES + public_bytes;
         let leader_share_end = public_share_end + leader_bytes + SEALING_OVERHEAD_BYTES;
         Self {
@@ -263,6 +300,6 @@ fn compute_message_id(prefix: &[u8]) -> Digest {
 }
 
 /// The message ID covers the header, so this binds a share to the deployment, the kind, the device and the role.
-fn get_associated_data(party: Party, message_id: Digest) -> Vec<u8> {
-    encode(&(party == Party::Helper, message_id))
+fn get_associated_data(wire_version: u8, party: Party, message_id: Digest) -> Vec<u8> {
+    [&[wire_version, (party == Party::Helper).into()][..], &message_id.0].concat()
 }

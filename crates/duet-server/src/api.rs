@@ -7,23 +7,24 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery};
 use duet_control::{
     AddressInUse, Admission, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session, WorkerCommand,
     WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
 use duet_ledger::{
-    BlobId, Change, Checkpoint, CosignReply, Manifest, MultisetHash, Proposal, Receipt, RetainedModel, Submission,
+    BlobId, Change, CheckShare, SegmentId, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, Submission,
     SubmissionResult,
 };
 use duet_protocol::{
     Digest, InclusionProof, MaskedAnswer, Payload, Round, SealingKeyId, Secret, Signed, SignedVersion, UploadId,
-    Version, WorkerSecrets,
+    Version, WorkerSecrets, hash_bytes,
 };
 use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
 
-use crate::Failure;
 pub use crate::gateway::{Call, Replies, Reply};
+use crate::{Failure, MemoryFault};
 
 const WORKER: (Side, Role) = (Side::Own, Role::Worker);
 const COORDINATOR: (Side, Role) = (Side::Own, Role::Coordinator);
@@ -133,17 +134,27 @@ define_methods! {
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
         -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
-    /// Helper: checks and durably stores a segment. `tokens` and `openings` have one element for each upload.
-    Worker RelaySegment { segment: Payload, tokens: Vec<String>, openings: Vec<CheckOpening> }
-        -> Result<RelayReply, Failure>, callers: [PEER_WORKER], bulk: true;
+    /// Helper: durably stores a segment, evaluates it into `round` and returns its opening of each upload's sparsity check.
+    Worker RelaySegment { segment: Payload, tokens: Vec<String>, round: Option<Round> }
+        -> Result<Vec<Result<CheckOpening, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
+    /// Helper: finishes the checks of a relayed segment with the leader's opening and output for each upload.
+    Worker FinishRelay { segment: SegmentId, leader_messages: Vec<(CheckOpening, CheckShare)> }
+        -> Result<Signed<Receipt>, Failure>, callers: [PEER_WORKER];
+    /// Repeats this operator's half of the check of an upload that another of its workers is about to reject.
+    Worker RepeatCheck { upload: Payload, peer_opening: CheckOpening } -> CheckResult, callers: [WORKER], bulk: true;
     /// Helper: answers fetches, each with its token, from one version.
     Worker RelayFetches { version: Version, fetches: Vec<(Payload, String)> }
         -> Result<Vec<Result<MaskedAnswer, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
-    /// Returns this operator's total over a co-signed list for one shard, or `None` if it is not ready.
-    Worker GetTotal { round: Round, shard_index: u32 } -> Option<Payload>, callers: [PEER_WORKER], bulk: true;
-    /// Returns one shard of the sum of the accumulators of `members`. Such a sum never leaves the operator.
-    Worker SumAccumulators { round: Round, shard_index: u32, members: Vec<WorkerId> } -> PartialSum,
+    /// Returns this operator's total over a co-signed list. It is the only call that releases a sum to the other operator.
+    Worker GetTotal { query: TotalQuery } -> Result<Total, SumError>, callers: [PEER_WORKER], bulk: true;
+    /// Computes this operator's total from `inputs`, for a worker that compares it with another's.
+    Worker ComputeTotal { query: TotalQuery, inputs: Vec<SumNode> } -> Result<Total, SumError>, callers: [WORKER], bulk: true;
+    /// Returns one shard of the sum of the accumulators `sources`. Such a sum never leaves the operator.
+    Worker SumAccumulators { query: TotalQuery, sources: Vec<Source> } -> Result<PartialSum, SumError>,
         callers: [WORKER], bulk: true;
+    /// Replaces the simulated memory error, and returns how many bits have been flipped. Only a worker that was started for
+    /// such tests has this method.
+    Worker SetMemoryFault { fault: Option<MemoryFault> } -> u64, callers: [ADMIN];
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.
@@ -157,22 +168,54 @@ define_methods! {
 /// One operator's masked inputs to the multiplication of the sparsity check.
 pub type CheckOpening = [u8; 16];
 
-/// The helper's answer to [`RelaySegment`].
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct RelayReply {
-    /// Says that the helper has stored the segment.
-    pub receipt: Signed<Receipt>,
-    /// The helper's opening for each upload, or why it has none.
-    pub openings: Vec<Result<CheckOpening, Failure>>,
-}
+/// One operator's opening and output in the sparsity check of an upload, or why the upload's share does not open.
+pub type CheckResult = Result<(CheckOpening, CheckShare), Failure>;
 
 /// One shard of a sum of update shares.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PartialSum {
     /// The uploads in the sum.
     pub multiset_hash: MultisetHash,
-    /// The rows, as little-endian `i32`.
-    pub rows: Payload,
+    /// The rows of the query, in the encoding of [`duet_dpf::RowTotal`].
+    pub totals: Payload,
+    /// In a replicated pass, the hash of `totals`.
+    pub hash: Option<Digest>,
+}
+
+/// One operator's total of one shard, with its noise.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Total {
+    /// The rows of the query, in the encoding of [`duet_dpf::RowTotal`].
+    pub totals: Payload,
+    /// In a replicated pass, the hash of `totals`.
+    pub hash: Option<Digest>,
+    /// In the answer to [`ComputeTotal`], the hash of each input. They show which adder made two totals differ.
+    pub input_hashes: Vec<Option<Digest>>,
+}
+
+impl Total {
+    /// Returns whether the total has no hash or still matches it.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.hash.is_none_or(|hash| hash == hash_bytes(&self.totals))
+    }
+}
+
+/// Why a worker has returned no sum.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum SumError {
+    #[error("the pass has not ended")]
+    Pending,
+    #[error("an accumulator has other widths than the query")]
+    OtherWidths,
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<anyhow::Error> for SumError {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Failed(format!("{error:#}"))
+    }
 }
 
 /// The state of one operator, as its primary sees it.

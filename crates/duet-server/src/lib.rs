@@ -30,4 +30,4 @@ pub use monitor::Monitor;
 pub use options::{NodeOptions, WorkerOptions};
 pub use primary::PrimaryClient;
 pub use segment::Segment;
-pub use worker::{EventQueue, run_worker};
+pub use worker::{EventQueue, MemoryFault, MemoryFaults, MemoryRegion, run_worker};

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use duet_control::WorkerStatus;
+use duet_control::aggregation::PassKind;
+use duet_dpf::Width;
 use duet_protocol::http::ErrorCode;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -133,6 +135,8 @@ pub(crate) struct WorkerMetrics {
     request_duration: Family<Labels<1>, Histogram>,
     batch_size: Family<Labels<1>, Histogram>,
     pub(crate) evaluated_uploads: Counter,
+    evaluated_rows: Family<Labels<2>, Counter>,
+    pub(crate) undecided_votes: Counter,
     pub(crate) hedged_calls: Counter,
     pub(crate) loaded_version: Gauge,
     pub(crate) stored_bytes: Gauge,
@@ -170,6 +174,16 @@ impl WorkerMetrics {
                 "The uploads added to accumulators",
                 Counter::default(),
             ),
+            evaluated_rows: monitor.register_metric(
+                "evaluated_rows",
+                "The rows of the totals that this worker has opened, by pass and width",
+                Family::default(),
+            ),
+            undecided_votes: monitor.register_metric(
+                "undecided_votes",
+                "The repeated computations on which no two workers agreed",
+                Counter::default(),
+            ),
             hedged_calls: monitor.register_metric(
                 "hedged_calls",
                 "The calls repeated to another worker",
@@ -201,6 +215,14 @@ impl WorkerMetrics {
                 "The stored blobs that failed verification",
                 Counter::default(),
             ),
+        }
+    }
+
+    pub(crate) fn record_rows(&self, kind: PassKind, widths: &[Option<Width>]) {
+        for width in Width::ALL {
+            let labels = [("pass", format!("{kind:?}").to_lowercase()), ("bits", (8 * width as u8).to_string())];
+            let row_count = widths.iter().filter(|other| **other == Some(width)).count();
+            self.evaluated_rows.get_or_create(&labels).inc_by(row_count as u64);
         }
     }
 

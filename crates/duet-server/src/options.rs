@@ -36,4 +36,6 @@ pub struct WorkerOptions {
     pub thread_count: usize,
     /// Uploads are refused while the worker stores more than this.
     pub max_disk_bytes: Option<u64>,
+    /// Whether an administrator may flip bits in the worker's memory, for tests.
+    pub allows_memory_faults: bool,
 }

@@ -1,11 +1,15 @@
 //! The file in which uploads are relayed and stored: the version byte, the epoch, a nonce, and whole upload requests.
 
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use duet_ledger::{MAX_SEGMENT_UPLOADS, SegmentId};
-use duet_protocol::{Deployment, Error, Payload, Request, RequestKind, decode, encode, hash_bytes};
+use duet_protocol::{Deployment, LegacyUpload, Party, Payload, Request, RequestKind, SealingKeyId, hash_bytes};
 
-type Prefix = (u64, [u8; 16]);
-const PREFIX_BYTES: usize = 1 + size_of::<Prefix>();
+const FORMAT_VERSION: u8 = 2;
+/// The same layout, with uploads of version 1.
+const LEGACY_FORMAT_VERSION: u8 = 1;
+/// The version byte, the epoch and the nonce.
+const PREFIX_BYTES: usize = 1 + 8 + 16;
 
 /// Uploads that are checked, stored and submitted together.
 #[derive(Clone, Debug)]
@@ -16,34 +20,66 @@ pub struct Segment {
     pub bytes: Payload,
 }
 
+/// An upload in a stored segment of either version.
+pub(crate) enum StoredUpload {
+    Current(Request),
+    Legacy(LegacyUpload),
+}
+
 impl Segment {
     /// Concatenates `uploads`. The nonce makes each attempt a new segment, because only a segment's first submission
     /// counts.
     pub fn new<'a>(epoch: u64, uploads: impl IntoIterator<Item = &'a Request>) -> Self {
-        let prefix: Prefix = (epoch, rand::random());
-        let prefix = encode(&prefix);
+        let (epoch_bytes, nonce) = (epoch.to_le_bytes(), rand::random::<[u8; 16]>());
+        let prefix = [&[FORMAT_VERSION][..], &epoch_bytes, &nonce];
         let parts: Vec<&[u8]> =
-            std::iter::once(&prefix[..]).chain(uploads.into_iter().map(|upload| &upload.as_bytes()[..])).collect();
+            prefix.into_iter().chain(uploads.into_iter().map(|upload| &upload.as_bytes()[..])).collect();
         let bytes = parts.concat();
         Self { id: SegmentId { epoch, hash: hash_bytes(&bytes) }, bytes: bytes.into() }
     }
 
-    /// Reads the epoch from `bytes` and hashes them.
-    pub fn from_bytes(bytes: Payload) -> Result<Self, Error> {
-        let (epoch, _) = decode::<Prefix>(&bytes[..bytes.len().min(PREFIX_BYTES)])?;
+    /// Reads the epoch from a new segment's `bytes` and hashes them.
+    pub fn from_bytes(bytes: Payload) -> Result<Self> {
+        let (version, epoch, _): (u8, u64, [u8; 16]) =
+            borsh::from_slice(bytes.get(..PREFIX_BYTES).context("the segment is shorter than its prefix")?)?;
+        ensure!(version == FORMAT_VERSION, "the segment has format version {version}, expected {FORMAT_VERSION}");
         Ok(Self { id: SegmentId { epoch, hash: hash_bytes(&bytes) }, bytes })
     }
 
     /// Returns the encoding of each upload.
-    pub fn split_uploads(&self, deployment: &Deployment) -> anyhow::Result<Vec<Bytes>> {
-        let upload_bytes = Request::get_length(deployment.get_catalog(), RequestKind::Upload);
+    pub fn split_uploads(&self, deployment: &Deployment) -> Result<Vec<Bytes>> {
+        let upload_bytes = match self.is_legacy() {
+            true => LegacyUpload::get_length(deployment.get_catalog()),
+            false => Request::get_length(deployment.get_catalog(), RequestKind::Upload),
+        };
         let body = self.bytes.get(PREFIX_BYTES..).unwrap_or_default();
-        anyhow::ensure!(
+        ensure!(
             body.len().is_multiple_of(upload_bytes) && body.len() / upload_bytes <= MAX_SEGMENT_UPLOADS,
             "the segment's body has {} bytes, expected at most {MAX_SEGMENT_UPLOADS} uploads of {upload_bytes} bytes",
             body.len()
         );
         Ok(body.chunks(upload_bytes).map(|upload| self.bytes.0.slice_ref(upload)).collect())
+    }
+
+    /// Decodes one element of [`Self::split_uploads`].
+    pub(crate) fn decode_upload(&self, deployment: &Deployment, bytes: Bytes) -> Result<StoredUpload> {
+        Ok(match self.is_legacy() {
+            true => StoredUpload::Legacy(LegacyUpload::decode(deployment.get_catalog(), bytes)?),
+            false => StoredUpload::Current(Request::decode(deployment, RequestKind::Upload, bytes)?),
+        })
+    }
+
+    fn is_legacy(&self) -> bool {
+        self.bytes.first() == Some(&LEGACY_FORMAT_VERSION)
+    }
+}
+
+impl StoredUpload {
+    pub(crate) fn get_key_id(&self, party: Party) -> SealingKeyId {
+        match self {
+            Self::Current(request) => request.get_key_id(party),
+            Self::Legacy(upload) => upload.get_key_id(party),
+        }
     }
 }
 

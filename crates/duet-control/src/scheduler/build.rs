@@ -1,4 +1,7 @@
 //! Has the workers compute the shards of the next version, and tells when all are stored.
+//!
+//! Both operators build each shard from the same verified totals, so their results differ only after a hardware error in a
+//! builder. Both then build that shard again on other workers, until they have a result in common.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,75 +9,161 @@ use std::time::Duration;
 use duet_ledger::{BlobId, Chain, Manifest};
 use duet_protocol::{Digest, Version};
 
+use super::deadline::PeerDeadline;
 use super::membership::Membership;
 use super::storage::Storage;
-use crate::Task;
+use crate::{BaseShard, Task, WorkerId};
 
 /// The least time between two attempts at one shard.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A shard on which the operators disagree is built again this often, which leaves time for the other's result to arrive.
+const DISAGREEMENT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// The builds of one version.
 pub(super) struct Build {
     version: Version,
     /// The number of attempts at each shard, and the time of the last.
     attempts: BTreeMap<u32, (u32, Duration)>,
+    /// When each unbuilt shard's last attempt started, or last waited for a pass.
+    start_times: BTreeMap<u32, Duration>,
+    deadline: PeerDeadline,
+    builders: BTreeSet<(BlobId, WorkerId)>,
+    /// The other operator's blobs of this version. It sends them only after it has attested to another result.
+    peer_blobs: BTreeSet<BlobId>,
 }
 
 impl Build {
-    /// Orders every shard that is neither stored nor in progress. A shard is the same whichever plan or worker produced
-    /// it, so a failure never invalidates a finished one.
-    pub(super) fn start_tasks(&mut self, now: Duration, chain: &Chain, storage: &Storage, membership: &mut Membership) {
-        let version = chain.get_next_version();
-        if self.version != version {
-            *self = Self { version, attempts: BTreeMap::new() };
+    pub(super) fn new(version: Version) -> Self {
+        Self {
+            version,
+            attempts: BTreeMap::new(),
+            start_times: BTreeMap::new(),
+            deadline: PeerDeadline::default(),
+            builders: BTreeSet::new(),
+            peer_blobs: BTreeSet::new(),
         }
-        let get_index = |blob| if let BlobId::Shard { index, .. } = blob { Some(index) } else { None };
-        let stored: BTreeSet<u32> = storage.list_shards(version).filter_map(get_index).collect();
+    }
+
+    pub(super) fn get_version(&self) -> Version {
+        self.version
+    }
+
+    pub(super) fn record_builder(&mut self, blob: BlobId, worker: WorkerId) {
+        self.builders.insert((blob, worker));
+    }
+
+    pub(super) fn set_peer_blobs(&mut self, blobs: &[BlobId]) {
+        if blobs.iter().any(|blob| get_position(blob).is_some_and(|(version, _)| version == self.version)) {
+            self.peer_blobs = blobs.iter().copied().collect();
+        }
+    }
+
+    /// Returns whether the other operator has computed another result.
+    pub(super) fn is_disputed(&self) -> bool {
+        !self.peer_blobs.is_empty()
+    }
+
+    /// Returns the workers that built a blob which the version, now published, does not have.
+    pub(super) fn list_wrong_builders(&self, chain: &Chain) -> BTreeSet<WorkerId> {
+        let is_wrong = |blob: &BlobId| {
+            get_position(blob).is_some_and(|(version, _)| version == self.version) && chain.is_garbage(blob)
+        };
+        let is_retained = chain.get_latest_version().is_some_and(|latest| latest.record.version == self.version);
+        self.builders.iter().filter(|(blob, _)| is_retained && is_wrong(blob)).map(|(_, worker)| *worker).collect()
+    }
+
+    /// Returns the shards that lack a blob which could be published.
+    pub(super) fn list_unbuilt_shards(&self, chain: &Chain, storage: &Storage) -> BTreeSet<u32> {
+        let [shards, serving_shards] = self.choose_blobs(storage, |_| true);
+        let is_built = |index: &u32| {
+            shards.contains_key(index) && (serving_shards.contains_key(index) || self.version == Version(0))
+        };
+        (0..chain.get_deployment().get_parameters().get_shard_count()).filter(|index| !is_built(index)).collect()
+    }
+
+    /// Starts each of `unbuilt_shards` unless it is in progress and not late. `waiting_shards` wait for a pass, so they are
+    /// not late.
+    pub(super) fn start_tasks(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        (unbuilt_shards, waiting_shards): (&BTreeSet<u32>, &BTreeSet<u32>),
+        membership: &mut Membership,
+    ) {
+        for (_, start_time) in self.start_times.extract_if(.., |index, _| !unbuilt_shards.contains(index)) {
+            self.deadline.record_duration(now - start_time);
+        }
+        self.start_times.extend(waiting_shards.intersection(unbuilt_shards).map(|index| (*index, now)));
+        let shard_count = chain.get_deployment().get_parameters().get_shard_count();
+        let time_limit = self.deadline.get_time_limit(shard_count as usize);
+        let retry_delay = if self.is_disputed() { DISAGREEMENT_RETRY_DELAY } else { RETRY_DELAY };
         let in_progress = membership.list_tasks();
         let base_manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
-        for index in 0..chain.get_deployment().get_parameters().get_shard_count() {
-            let task = Task::Build {
-                version,
-                index,
-                base_hash: base_manifest.map(|manifest| manifest.shards[index as usize]),
-            };
-            let previous = self.attempts.get(&index).copied();
-            if stored.contains(&index)
-                || in_progress.contains(&task)
-                || previous.is_some_and(|(_, time)| now < time + RETRY_DELAY)
-            {
+        for &index in unbuilt_shards {
+            let base = base_manifest.map(|manifest| BaseShard {
+                hash: manifest.shards[index as usize],
+                serving_hash: manifest.serving_shards.get(index as usize).copied(),
+            });
+            let task = Task::Build { version: self.version, index, base };
+            let (attempt, previous_time) =
+                self.attempts.get(&index).map_or((0, None), |&(count, time)| (count, Some(time)));
+            let is_late = self.start_times.get(&index).is_some_and(|time| now - *time >= time_limit);
+            if in_progress.contains(&task) && !is_late || previous_time.is_some_and(|time| now < time + retry_delay) {
                 continue;
             }
-            let attempt = previous.map_or(0, |(attempt_count, _)| attempt_count);
             let Some(owner) = membership.directory.get_shard_owner(index, attempt).map(|member| member.id) else {
                 return;
             };
             self.attempts.insert(index, (attempt + 1, now));
-            membership.workers.entry(owner).and_modify(|worker| worker.start_task(task));
+            self.start_times.insert(index, now);
+            if let Some(worker) = membership.workers.get_mut(&owner).filter(|worker| !worker.tasks.contains(&task)) {
+                worker.start_task(task);
+            }
         }
+    }
+
+    /// Returns the manifest of the version if its blobs and its list all have `copy_count` copies.
+    pub(super) fn find_stored_manifest(
+        &self,
+        chain: &Chain,
+        storage: &Storage,
+        membership: &Membership,
+        copy_count: usize,
+    ) -> Option<Manifest> {
+        let is_stored = |blob: &BlobId| storage.count_copies(blob, membership) >= copy_count;
+        if self.version != chain.get_next_version() {
+            return None;
+        }
+        let shard_count = chain.get_deployment().get_parameters().get_shard_count() as usize;
+        let mut serving_shard_count = 0;
+        if let Some(round) = self.version.get_source_round() {
+            is_stored(&BlobId::List { round, hash: chain.get_sealed_round(round)?.summary.hash }).then_some(())?;
+            serving_shard_count = shard_count;
+        }
+        let [shards, serving_shards] =
+            self.choose_blobs(storage, is_stored).map(|hashes| Vec::from_iter(hashes.into_values()));
+        ((shards.len(), serving_shards.len()) == (shard_count, serving_shard_count))
+            .then_some(Manifest { shards, serving_shards })
+    }
+
+    /// Returns a hash for each index of a shard, and for each of a serving shard. Of several blobs that satisfy `filter`
+    /// it takes the last that the other operator may have too, so both choose the same.
+    fn choose_blobs(&self, storage: &Storage, filter: impl Fn(&BlobId) -> bool) -> [BTreeMap<u32, Digest>; 2] {
+        let mut hashes = [BTreeMap::new(), BTreeMap::new()];
+        let is_common = |blob: &BlobId| !self.is_disputed() || self.peer_blobs.contains(blob);
+        for blob in storage.list_version_blobs(self.version).filter(|blob| is_common(blob) && filter(blob)) {
+            if let Some((_, index)) = get_position(&blob) {
+                hashes[usize::from(matches!(blob, BlobId::ServingShard { .. }))].insert(index, blob.get_hash());
+            }
+        }
+        hashes
     }
 }
 
-/// Returns the manifest of the next version if its shards and its list all have `copy_count` copies. Two different
-/// results for one shard yield `None`: the operator stops rather than publish a doubtful model.
-pub(super) fn find_stored_manifest(
-    chain: &Chain,
-    storage: &Storage,
-    membership: &Membership,
-    copy_count: usize,
-) -> Option<Manifest> {
-    let version = chain.get_next_version();
-    let is_stored = |blob: &BlobId| storage.count_copies(blob, membership) >= copy_count;
-    if let Some(round) = version.get_source_round()
-        && !is_stored(&BlobId::List { round, hash: chain.get_sealed_round(round)?.summary.hash })
-    {
-        return None;
+/// Returns the version and the index of a shard or a serving shard.
+fn get_position(blob: &BlobId) -> Option<(Version, u32)> {
+    match *blob {
+        BlobId::Shard { version, index, .. } | BlobId::ServingShard { version, index, .. } => Some((version, index)),
+        BlobId::Segment(_) | BlobId::List { .. } => None,
     }
-    let get_hash = |(expected_index, blob): (u32, BlobId)| match blob {
-        BlobId::Shard { index, hash, .. } if index == expected_index && is_stored(&blob) => Some(hash),
-        _ => None,
-    };
-    let shards: Vec<Digest> = (0..).zip(storage.list_shards(version)).map(get_hash).collect::<Option<_>>()?;
-    (shards.len() == chain.get_deployment().get_parameters().get_shard_count() as usize)
-        .then(|| Manifest::from_shards(shards))
 }

@@ -1,27 +1,26 @@
-//! Assigns each co-signed batch to exactly one worker's accumulator.
+//! Assigns each co-signed batch to exactly one worker's accumulator, for the first pass of its round.
 //!
-//! A batch is bound to a worker only when that worker's queue is short, so fast workers take more of them. It goes to a
-//! worker that stores its segment or, if those stay busy, to any worker, which then downloads the segment.
+//! A batch goes to the worker that has claimed its segment, which has usually evaluated it already. One that has lost its
+//! worker goes to another with a short queue: one that stores its segment if possible, and otherwise any.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use duet_ledger::{BlobId, Chain, MultisetHash};
+use duet_dpf::UPDATE_BATCH_SIZE;
+use duet_ledger::{BlobId, Chain};
 use duet_protocol::Round;
 
-use super::membership::{Membership, Worker};
+use super::claims::Claims;
+use super::membership::Membership;
 use super::storage::Storage;
-use crate::{AccumulatorReport, Assignment, WorkerCommand, WorkerId};
+use crate::aggregation::{AccumulatorReport, AggregationCommand, Assignment, MultisetHash, UploadSet};
+use crate::{WorkerCommand, WorkerId};
 
-/// One full pass over the accumulator. A worker with less than this of an open round is idle, so it must have room to
-/// steal: otherwise a sealed batch without a holder could wait indefinitely.
-const PASS_UPLOADS: u32 = duet_dpf::UPDATE_BATCH_SIZE as u32;
-/// A queue also covers this much work beyond the round trip of a report and a command.
-const QUEUE_SLACK: Duration = Duration::from_millis(50);
-/// In an open round, a batch waits this long for a worker that stores it.
-const STEAL_DELAY: Duration = Duration::from_secs(2);
-/// A batch waits this long for the report of a first copy, and after a failed evaluation.
+/// A queue has one pass in progress and one waiting, so that fast workers take more batches.
+const QUEUE_UPLOADS: u32 = 2 * UPDATE_BATCH_SIZE as u32;
+/// A new batch waits this long, and for two reports, for its segment to be claimed.
+const CLAIM_DELAY: Duration = Duration::from_millis(500);
+/// A batch waits this long after a failed evaluation.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -33,11 +32,6 @@ pub(super) struct Evaluation {
 struct RoundWork {
     batches: Vec<BatchWork>,
     unassigned: BTreeSet<u32>,
-    /// The unassigned batches that await their start time or the reports of further copies.
-    unindexed: BTreeSet<u32>,
-    /// The unassigned batches that each worker stores, so that a step does not scan the backlog. An element may be
-    /// stale, and is checked when it is taken.
-    local_batches: BTreeMap<WorkerId, BTreeSet<u32>>,
     evaluated_count: usize,
     /// The result of [`Evaluation::list_members`], until a batch changes state.
     members: Option<BTreeMap<WorkerId, MultisetHash>>,
@@ -51,27 +45,26 @@ struct BatchWork {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BatchState {
-    /// The batch may be assigned from this time on.
+    /// The batch waits for a claim until this time.
     Unassigned(Duration),
     Assigned(WorkerId),
     Evaluated(WorkerId),
 }
 
 impl Evaluation {
-    /// Adds the chain's new batches and drops its published rounds.
+    /// Adds the chain's new batches and drops its published rounds. A round with legacy uploads has no first pass.
     pub(super) fn synchronize_rounds(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) {
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
-            (0..work.batches.len() as u32)
-                .for_each(|index| work.set_state(index, BatchState::Unassigned(now), membership));
+            work.free_batches(now, membership, |_| true);
         }
-        for (&round, batches) in chain.get_batches() {
+        let state = BatchState::Unassigned(now + CLAIM_DELAY + 2 * membership.get_batch_interval());
+        for (&round, batches) in chain.get_batches().iter().filter(|(round, _)| !chain.holds_legacy_uploads(**round)) {
             let work = self.rounds.entry(round).or_default();
             for (batch_index, batch) in (0..).zip(batches).skip(work.batches.len()) {
-                let assignment = Assignment { round, batch_index, segment: batch.segment, mask: batch.mask };
-                let multiset_hash = batch.uploads.iter().map(|(id, _)| *id).collect();
-                work.batches.push(BatchWork { assignment, multiset_hash, state: BatchState::Unassigned(now) });
+                let uploads = UploadSet::from(&**batch);
+                let assignment = Assignment { round, batch_index, uploads };
+                work.batches.push(BatchWork { assignment, multiset_hash: [uploads].into_iter().collect(), state });
                 work.unassigned.insert(batch_index);
-                work.unindexed.insert(batch_index);
             }
         }
     }
@@ -93,29 +86,34 @@ impl Evaluation {
         true
     }
 
-    pub(super) fn handle_success(&mut self, worker: WorkerId, round: Round, index: u32, membership: &mut Membership) {
-        self.end_assignment(worker, round, index, BatchState::Evaluated(worker), membership);
-    }
-
-    pub(super) fn handle_failure(
+    /// Records that `worker` has added the batch `index` of `round`, or has dropped it.
+    pub(super) fn end_assignment(
         &mut self,
         now: Duration,
         worker: WorkerId,
-        round: Round,
-        index: u32,
+        (round, index): (Round, u32),
+        is_evaluated: bool,
         membership: &mut Membership,
     ) {
-        self.end_assignment(worker, round, index, BatchState::Unassigned(now + RETRY_DELAY), membership);
+        if let Some(work) = self.rounds.get_mut(&round)
+            && work.batches.get(index as usize).is_some_and(|batch| batch.state == BatchState::Assigned(worker))
+        {
+            let state =
+                if is_evaluated { BatchState::Evaluated(worker) } else { BatchState::Unassigned(now + RETRY_DELAY) };
+            work.set_state(index, state, membership);
+        }
     }
 
-    /// Frees every batch in the accumulators of `worker`.
-    pub(super) fn remove_worker(&mut self, now: Duration, worker: WorkerId, membership: &mut Membership) {
-        for work in self.rounds.values_mut() {
-            for index in 0..work.batches.len() {
-                if work.batches[index].get_worker() == Some(worker) {
-                    work.set_state(index as u32, BatchState::Unassigned(now), membership);
-                }
-            }
+    /// Frees every batch that `worker` has in one of `rounds`.
+    pub(super) fn remove_accumulators(
+        &mut self,
+        now: Duration,
+        worker: WorkerId,
+        rounds: impl std::ops::RangeBounds<Round>,
+        membership: &mut Membership,
+    ) {
+        for (_, work) in self.rounds.range_mut(rounds) {
+            work.free_batches(now, membership, |other| other == worker);
         }
     }
 
@@ -132,127 +130,113 @@ impl Evaluation {
         work.members.as_ref()
     }
 
-    pub(super) fn is_needed(&self, worker: WorkerId) -> bool {
-        self.rounds.values().flat_map(|work| &work.batches).any(|batch| batch.get_worker() == Some(worker))
+    /// Returns the worker that has the batch `index` of `round`.
+    pub(super) fn find_worker(&self, round: Round, index: usize) -> Option<WorkerId> {
+        self.rounds.get(&round)?.batches.get(index)?.get_worker()
+    }
+
+    /// Returns the first round that is open or has an unassigned batch.
+    pub(super) fn find_first_unassigned_round(&self, chain: &Chain) -> Round {
+        let unassigned = self.rounds.iter().find(|(_, work)| !work.unassigned.is_empty());
+        unassigned.map_or(chain.get_open_round(), |(round, _)| *round)
     }
 
     /// Returns the number of co-signed uploads that are not yet evaluated.
     pub(super) fn count_backlog(&self) -> u64 {
         let batches = self.rounds.values().flat_map(|work| &work.batches);
         let waiting = batches.filter(|batch| !matches!(batch.state, BatchState::Evaluated(_)));
-        waiting.map(|batch| u64::from(batch.assignment.mask.count_ones())).sum()
+        waiting.map(|batch| batch.assignment.uploads.count_uploads() as u64).sum()
     }
 
-    /// Fills the workers' queues, oldest round first.
+    /// Assigns the batches that are claimed or have waited for a claim, oldest round first.
     pub(super) fn assign_batches(
         &mut self,
         now: Duration,
         chain: &Chain,
+        claims: &mut Claims,
         storage: &Storage,
         membership: &mut Membership,
-        copy_count: usize,
     ) {
-        let queues =
-            Queues { median_rate: membership.get_median_rate(), round_trip: 2 * membership.get_batch_interval() };
+        let workers = membership.list_active_ids();
+        let is_available = |worker: &WorkerId| workers.binary_search(worker).is_ok();
+        let mut assigned_segments = Vec::new();
         for (&round, work) in self.rounds.iter_mut().filter(|(_, work)| !work.unassigned.is_empty()) {
             let is_sealed = round < chain.get_open_round();
-            work.index_batches(now, storage, copy_count);
-            // Every holder is served before any batch is stolen.
-            queues.fill_queues(work, membership, is_sealed, false, |work, worker| {
-                work.take_local_batch(now, worker, storage)
+            work.assign_batches(membership, is_sealed, |batch, _| {
+                let segment = batch.assignment.uploads.segment;
+                claims.find_claimant(&segment).filter(is_available).inspect(|_| assigned_segments.push(segment))
             });
-            let get_steal_delay = |batch: &BatchWork| match is_sealed {
-                false => STEAL_DELAY + queues.round_trip,
-                true if batch.get_holders(storage).is_empty() => RETRY_DELAY + queues.round_trip,
-                true => Duration::ZERO,
-            };
-            let mut first_index = 0;
-            queues.fill_queues(work, membership, is_sealed, true, |work, _| {
-                let index = work.unassigned.range(first_index..).copied().find(|&index| {
-                    let batch = &work.batches[index as usize];
-                    batch.has_waited(now, get_steal_delay(batch))
-                });
-                first_index = index.unwrap_or(u32::MAX);
-                index
+            // Every holder is served before a batch goes to a worker that must download it.
+            work.assign_batches(membership, is_sealed, |batch, membership| {
+                let holders = storage.get_holders(&BlobId::Segment(batch.assignment.uploads.segment));
+                batch
+                    .is_due(now)
+                    .then(|| find_shortest_queue(holders.iter().copied().filter(is_available), membership))?
+            });
+            let mut has_capacity = true;
+            work.assign_batches(membership, is_sealed, |batch, membership| {
+                let worker = (has_capacity && batch.is_due(now))
+                    .then(|| find_shortest_queue(workers.iter().copied(), membership))?;
+                has_capacity = worker.is_some();
+                worker
             });
         }
-    }
-
-    fn end_assignment(
-        &mut self,
-        worker: WorkerId,
-        round: Round,
-        index: u32,
-        state: BatchState,
-        membership: &mut Membership,
-    ) {
-        if let Some(work) = self.rounds.get_mut(&round)
-            && work.batches.get(index as usize).is_some_and(|batch| batch.state == BatchState::Assigned(worker))
-        {
-            work.set_state(index, state, membership);
-        }
+        claims.remove_claims(now, &assigned_segments);
     }
 }
 
 impl RoundWork {
-    /// Adds the batches that have become assignable to their holders' `local_batches`.
-    fn index_batches(&mut self, now: Duration, storage: &Storage, copy_count: usize) {
-        self.unindexed.retain(|&index| {
+    /// Gives each unassigned batch to the worker that `choose_worker` returns, if any.
+    fn assign_batches(
+        &mut self,
+        membership: &mut Membership,
+        is_sealed: bool,
+        mut choose_worker: impl FnMut(&BatchWork, &Membership) -> Option<WorkerId>,
+    ) {
+        for index in self.unassigned.clone() {
             let batch = &self.batches[index as usize];
-            if !batch.has_waited(now, Duration::ZERO) {
-                return true;
-            }
-            let holders = batch.get_holders(storage);
-            holders.iter().for_each(|holder| _ = self.local_batches.entry(*holder).or_default().insert(index));
-            holders.len() < copy_count
-        });
+            let Some(id) = choose_worker(batch, membership) else { continue };
+            let command = WorkerCommand::Aggregate(AggregationCommand::Evaluate(batch.assignment));
+            self.set_state(index, BatchState::Assigned(id), membership);
+            let worker = membership.workers.get_mut(&id).expect("an available worker is registered");
+            if is_sealed { worker.send_now(command) } else { worker.send_later(command) }
+        }
     }
 
-    /// Removes and returns the oldest assignable batch whose segment `worker` stores.
-    fn take_local_batch(&mut self, now: Duration, worker: WorkerId, storage: &Storage) -> Option<u32> {
-        let indices = self.local_batches.get_mut(&worker)?;
-        std::iter::from_fn(|| indices.pop_first()).find(|&index| {
-            let batch = &self.batches[index as usize];
-            batch.has_waited(now, Duration::ZERO) && batch.get_holders(storage).contains(&worker)
-        })
+    /// Frees the batches whose worker satisfies `predicate`.
+    fn free_batches(&mut self, now: Duration, membership: &mut Membership, predicate: impl Fn(WorkerId) -> bool) {
+        for index in 0..self.batches.len() {
+            if self.batches[index].get_worker().is_some_and(&predicate) {
+                self.set_state(index as u32, BatchState::Unassigned(now), membership);
+            }
+        }
     }
 
     /// The only function that changes a batch's state, which keeps the counters and the workers' queue lengths exact.
     fn set_state(&mut self, index: u32, state: BatchState, membership: &mut Membership) {
         self.members = None;
         let batch = &mut self.batches[index as usize];
-        let upload_count = batch.assignment.mask.count_ones();
-        match std::mem::replace(&mut batch.state, state) {
-            BatchState::Unassigned(_) => {
-                self.unassigned.remove(&index);
-                self.unindexed.remove(&index);
+        let upload_count = batch.assignment.uploads.count_uploads() as i32;
+        for (state, sign) in [(std::mem::replace(&mut batch.state, state), -1), (state, 1)] {
+            match state {
+                BatchState::Unassigned(_) if sign < 0 => _ = self.unassigned.remove(&index),
+                BatchState::Unassigned(_) => _ = self.unassigned.insert(index),
+                BatchState::Assigned(id) => {
+                    if let Some(worker) = membership.workers.get_mut(&id) {
+                        worker.queued_upload_count = worker.queued_upload_count.strict_add_signed(sign * upload_count);
+                    }
+                }
+                BatchState::Evaluated(_) => {
+                    self.evaluated_count = self.evaluated_count.strict_add_signed(sign as isize)
+                }
             }
-            BatchState::Assigned(id) => {
-                _ = membership.workers.entry(id).and_modify(|worker| worker.queued_upload_count -= upload_count)
-            }
-            BatchState::Evaluated(_) => self.evaluated_count -= 1,
-        }
-        match state {
-            BatchState::Unassigned(_) => {
-                self.unassigned.insert(index);
-                self.unindexed.insert(index);
-            }
-            BatchState::Assigned(id) => {
-                _ = membership.workers.entry(id).and_modify(|worker| worker.queued_upload_count += upload_count)
-            }
-            BatchState::Evaluated(_) => self.evaluated_count += 1,
         }
     }
 }
 
 impl BatchWork {
-    /// Returns whether the batch is unassigned, and has been assignable for `delay`.
-    fn has_waited(&self, now: Duration, delay: Duration) -> bool {
-        matches!(self.state, BatchState::Unassigned(start_time) if now >= start_time + delay)
-    }
-
-    fn get_holders<'a>(&self, storage: &'a Storage) -> &'a [WorkerId] {
-        storage.get_holders(&BlobId::Segment(self.assignment.segment))
+    fn is_due(&self, now: Duration) -> bool {
+        matches!(self.state, BatchState::Unassigned(time) if now >= time)
     }
 
     fn get_worker(&self) -> Option<WorkerId> {
@@ -263,56 +247,8 @@ impl BatchWork {
     }
 }
 
-/// Sizes the workers' queues by their speed.
-struct Queues {
-    median_rate: u32,
-    round_trip: Duration,
-}
-
-impl Queues {
-    /// Gives the batch that `find_batch` returns to the worker that will finish its queue first, until every worker is
-    /// full or has no batch.
-    fn fill_queues(
-        &self,
-        work: &mut RoundWork,
-        membership: &mut Membership,
-        is_sealed: bool,
-        is_stealing: bool,
-        mut find_batch: impl FnMut(&mut RoundWork, WorkerId) -> Option<u32>,
-    ) {
-        let get_key = |id: WorkerId, worker: &Worker| {
-            let finish_microseconds = (f64::from(worker.queued_upload_count + 1) / self.get_rate(worker) * 1e6) as u64;
-            self.has_capacity(worker, is_stealing).then_some(Reverse((finish_microseconds, id)))
-        };
-        let workers = membership.workers.iter().filter(|(id, _)| !membership.directory.is_inactive(**id));
-        let mut available: BinaryHeap<_> = workers.filter_map(|(id, worker)| get_key(*id, worker)).collect();
-        while !work.unassigned.is_empty()
-            && let Some(Reverse((_, id))) = available.pop()
-        {
-            let Some(index) = find_batch(work, id) else { continue };
-            work.set_state(index, BatchState::Assigned(id), membership);
-            let command = WorkerCommand::Evaluate(work.batches[index as usize].assignment);
-            let worker = membership.workers.get_mut(&id).expect("an available worker is registered");
-            if is_sealed {
-                worker.send_now(command);
-            } else {
-                worker.send_later(command);
-            }
-            available.extend(get_key(id, worker));
-        }
-    }
-
-    /// A queue has one pass in progress and one waiting. A slow worker's is shorter, because a publication waits for it to
-    /// empty. Stealing costs a download, so it only tops up a queue that is about to run empty.
-    fn has_capacity(&self, worker: &Worker, is_stealing: bool) -> bool {
-        let rate = self.get_rate(worker);
-        let waiting_count = f64::from(PASS_UPLOADS) * (rate / f64::from(self.median_rate)).min(1.0).powi(2);
-        let length = PASS_UPLOADS + (waiting_count + rate * (self.round_trip + QUEUE_SLACK).as_secs_f64()) as u32;
-        !worker.is_draining
-            && worker.queued_upload_count < if is_stealing { PASS_UPLOADS.max(length / 2) } else { length }
-    }
-
-    fn get_rate(&self, worker: &Worker) -> f64 {
-        f64::from(if worker.load.uploads_per_second > 0 { worker.load.uploads_per_second } else { self.median_rate })
-    }
+/// Returns the one of `workers` with the shortest queue, unless that is full.
+fn find_shortest_queue(workers: impl Iterator<Item = WorkerId>, membership: &Membership) -> Option<WorkerId> {
+    let (upload_count, worker) = workers.map(|id| (membership.workers[&id].queued_upload_count, id)).min()?;
+    (upload_count < QUEUE_UPLOADS).then_some(worker)
 }

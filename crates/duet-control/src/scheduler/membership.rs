@@ -1,6 +1,7 @@
 //! The workers that are registered with this primary, and the commands that await each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +93,8 @@ impl Worker {
 pub(super) struct Membership {
     pub(super) workers: BTreeMap<WorkerId, Worker>,
     pub(super) directory: Arc<WorkerDirectory>,
+    /// The latest command of each kind that goes to every worker, for those that register later.
+    pub(super) broadcasts: Vec<WorkerCommand>,
     directory_time: Duration,
     weight_time: Duration,
 }
@@ -107,6 +110,25 @@ impl Membership {
 
     pub(super) fn list_active(&self) -> impl Iterator<Item = &Worker> {
         self.workers.values().filter(|worker| worker.is_active())
+    }
+
+    /// Returns the IDs of the active workers, in order.
+    pub(super) fn list_active_ids(&self) -> Vec<WorkerId> {
+        self.workers.iter().filter(|(_, worker)| worker.is_active()).map(|(id, _)| *id).collect()
+    }
+
+    /// Queues `command` for the worker `id`, as one that a publication may be waiting for.
+    pub(super) fn send_now(&mut self, id: WorkerId, command: WorkerCommand) {
+        if let Some(worker) = self.workers.get_mut(&id) {
+            worker.send_now(command);
+        }
+    }
+
+    /// Sends `command` to every worker, and keeps it for those that register later.
+    pub(super) fn broadcast_command(&mut self, command: WorkerCommand) {
+        self.workers.values_mut().for_each(|worker| worker.send_now(command.clone()));
+        self.broadcasts.retain(|earlier| discriminant(earlier) != discriminant(&command));
+        self.broadcasts.push(command);
     }
 
     /// Returns the tasks that are in progress on any worker.

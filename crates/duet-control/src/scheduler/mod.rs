@@ -3,11 +3,15 @@
 //! The caller passes in workers' messages with the `handle_*` methods, calls [`Scheduler::step`] every few
 //! milliseconds, and delivers the results of [`Scheduler::poll_commands`].
 
+mod aggregation;
 mod archive;
 mod broadcast;
 mod build;
+mod claims;
+mod deadline;
 mod evaluation;
 mod membership;
+mod passes;
 mod progress;
 mod states;
 mod storage;
@@ -16,18 +20,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use build::{Build, find_stored_manifest};
+use aggregation::Aggregation;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Round, SealingKeys, Version};
-use evaluation::Evaluation;
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
 pub use states::Notice;
 use storage::Storage;
 
+use crate::aggregation::ReducePlan;
 use crate::{
-    Admission, Event, FailureDetector, ReducePlan, Registration, RoundStatus, Session, TIMING, WorkerCommand,
-    WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
+    Admission, Event, FailureDetector, Registration, RoundStatus, Session, TIMING, WorkerCommand, WorkerDirectory,
+    WorkerId, WorkerInfo, WorkerLoad, WorkerState,
 };
 
 /// The least time between two scans of all blobs.
@@ -46,6 +50,8 @@ pub struct Conditions {
     pub peer_directory: Option<Arc<WorkerDirectory>>,
     /// The newest version that nearly all of the other operator's workers have in memory.
     pub peer_loaded_version: Option<Version>,
+    /// The other operator's [`Scheduler::list_next_blobs`], if it has sent them.
+    pub peer_blobs: Arc<Vec<BlobId>>,
     /// The addresses of the workers to drain.
     pub draining_addresses: BTreeSet<String>,
 }
@@ -71,13 +77,9 @@ pub struct Scheduler {
     /// The result of the next step: each notice with its worker's address.
     notices: Vec<(String, Notice)>,
     storage: Storage,
-    evaluation: Evaluation,
-    build: Build,
-    /// The latest command of each kind that goes to every worker, for those that register later.
-    broadcasts: Vec<WorkerCommand>,
+    aggregation: Aggregation,
     status: Option<Arc<RoundStatus>>,
     peer_directory: Option<Arc<WorkerDirectory>>,
-    plan: Option<Arc<ReducePlan>>,
     distributed_version: Option<Version>,
     /// The time of the last scan, and the chain's open round and next version then.
     last_scan: Option<(Duration, (Round, Version))>,
@@ -94,12 +96,9 @@ impl Scheduler {
             health: FailureDetector::default(),
             notices: Vec::new(),
             storage: Storage::default(),
-            evaluation: Evaluation::default(),
-            build: Build::default(),
-            broadcasts: Vec::new(),
+            aggregation: Aggregation::default(),
             status: None,
             peer_directory: None,
-            plan: None,
             distributed_version: None,
             last_scan: None,
         }
@@ -121,8 +120,8 @@ impl Scheduler {
         }) {
             return Err(AddressInUse(registration.info.address));
         }
-        self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
-        let mut worker = Worker::new(now, &registration, self.broadcasts.clone());
+        self.synchronize(now, chain);
+        let mut worker = Worker::new(now, &registration, self.membership.broadcasts.clone());
         if let Some(earlier) = self.remove_worker(now, id) {
             (worker.is_draining, worker.state) = (earlier.is_draining, earlier.state);
             worker.deferred_fault = earlier.deferred_fault;
@@ -137,8 +136,9 @@ impl Scheduler {
         self.membership.workers.insert(id, worker);
         self.health.record_load(now, id, &registration.load);
         registration.blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
-        let discarded = (registration.accumulators.iter())
-            .filter(|report| !(is_active && self.evaluation.adopt_accumulator(id, report, &mut self.membership)));
+        let discarded = (registration.accumulators.iter()).filter(|report| {
+            !(is_active && self.aggregation.evaluation.adopt_accumulator(id, report, &mut self.membership))
+        });
         Ok(Admission { discarded_rounds: discarded.map(|report| report.round).collect() })
     }
 
@@ -158,11 +158,9 @@ impl Scheduler {
             match event {
                 Event::Stored(blob) => self.storage.add_copy(blob, id),
                 Event::Lost(blob) => self.storage.remove_copy(blob, id),
-                Event::Evaluated(round, index) => {
-                    self.evaluation.handle_success(id, round, index, &mut self.membership)
-                }
-                Event::EvaluationFailed(round, index) => {
-                    self.evaluation.handle_failure(now, id, round, index, &mut self.membership);
+                Event::Aggregation(event) => {
+                    let wrong_workers = self.aggregation.handle_event(now, id, event, &mut self.membership);
+                    self.record_wrong_results(now, wrong_workers);
                 }
                 Event::TaskEnded(task) => {
                     if let Some(worker) = self.membership.workers.get_mut(&id) {
@@ -186,7 +184,7 @@ impl Scheduler {
 
     /// Makes the decisions that are due, and returns what has happened to workers, each with its address.
     pub fn step(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) -> Vec<(String, Notice)> {
-        self.evaluation.synchronize_rounds(now, chain, &mut self.membership);
+        self.synchronize(now, chain);
         self.remove_silent_workers(now);
         self.mark_draining_workers(conditions);
         let is_registration_complete = chain.get_latest_version().is_none()
@@ -200,10 +198,13 @@ impl Scheduler {
         self.broadcast_conditions(chain, conditions);
         if is_registration_complete {
             self.distribute_model(chain);
-            self.evaluation.assign_batches(now, chain, &self.storage, &mut self.membership, self.policy.copy_count);
             self.scan_blobs(now, chain);
-            if self.prepare_build(now, chain) {
-                self.build.start_tasks(now, chain, &self.storage, &mut self.membership);
+            self.aggregation.build.set_peer_blobs(&conditions.peer_blobs);
+            // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
+            let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
+                && self.membership.directory.list_active().len() >= self.policy.copy_count;
+            if has_workers || chain.get_latest_version().is_some() {
+                self.aggregation.step(now, (chain, &self.storage), &mut self.membership, self.policy.copy_count);
             }
         }
         std::mem::take(&mut self.notices)
@@ -228,7 +229,18 @@ impl Scheduler {
 
     /// Returns the manifest of the next version once this operator has stored it durably.
     pub fn find_stored_manifest(&self, chain: &Chain) -> Option<Manifest> {
-        find_stored_manifest(chain, &self.storage, &self.membership, self.policy.copy_count)
+        self.aggregation.build.find_stored_manifest(chain, &self.storage, &self.membership, self.policy.copy_count)
+    }
+
+    /// Returns the stored shards and serving shards of the next version. Once the operators have computed different
+    /// versions, each sends these to the other until that version is published.
+    pub fn list_next_blobs(&self) -> Vec<BlobId> {
+        self.storage.list_version_blobs(self.aggregation.build.get_version()).collect()
+    }
+
+    /// Returns whether the other operator has sent its [`Scheduler::list_next_blobs`].
+    pub fn is_version_disputed(&self) -> bool {
+        self.aggregation.build.is_disputed()
     }
 
     /// Returns the workers that store `blob`.
@@ -248,7 +260,7 @@ impl Scheduler {
 
     /// Returns the reduce plan that was last sent to the workers.
     pub fn get_plan(&self) -> Option<&Arc<ReducePlan>> {
-        self.plan.as_ref()
+        self.aggregation.plan.as_ref()
     }
 
     /// Returns the newest version that nearly all workers have in memory.
@@ -279,6 +291,11 @@ impl Scheduler {
     /// Returns the number of registered workers.
     pub fn count_workers(&self) -> usize {
         self.membership.workers.len()
+    }
+
+    fn synchronize(&mut self, now: Duration, chain: &Chain) {
+        let wrong_builders = self.aggregation.synchronize(now, chain, &mut self.membership);
+        self.record_wrong_results(now, wrong_builders);
     }
 
     fn scan_blobs(&mut self, now: Duration, chain: &Chain) {

@@ -41,6 +41,8 @@ pub struct Progress {
     pub underreplicated_blob_count: u64,
     /// The stored shards of the next version.
     pub built_shard_count: u32,
+    /// Whether the next version waits because no two workers, or not both operators, have computed the same result.
+    pub has_disagreement: bool,
 }
 
 impl Scheduler {
@@ -48,7 +50,7 @@ impl Scheduler {
     pub fn list_workers(&self) -> Vec<WorkerStatus> {
         let get_status = |(&id, worker): (&WorkerId, &Worker)| {
             let remaining_blob_count = if worker.is_draining { self.storage.count_needed_blobs(id) as u32 } else { 0 };
-            let is_idle = self.membership.directory.is_inactive(id) && !self.evaluation.is_needed(id);
+            let is_idle = self.membership.directory.is_inactive(id);
             WorkerStatus {
                 info: worker.info.clone(),
                 state: worker.state,
@@ -69,9 +71,10 @@ impl Scheduler {
     /// Returns the outstanding work.
     pub fn get_progress(&self, chain: &Chain) -> Progress {
         Progress {
-            backlog_upload_count: self.evaluation.count_backlog(),
+            backlog_upload_count: self.aggregation.evaluation.count_backlog(),
             underreplicated_blob_count: self.storage.count_underreplicated() as u64,
             built_shard_count: self.storage.list_shards(chain.get_next_version()).count() as u32,
+            has_disagreement: self.aggregation.passes.has_disagreement() || self.aggregation.build.is_disputed(),
         }
     }
 }

@@ -30,6 +30,11 @@ impl Scheduler {
         }
     }
 
+    /// Records the `workers` that the scheduler itself has proved to have erred.
+    pub(super) fn record_wrong_results(&mut self, now: Duration, workers: Vec<WorkerId>) {
+        workers.into_iter().for_each(|id| self.record_fault(now, id, id, Fault::WrongResult));
+    }
+
     pub(super) fn remove_silent_workers(&mut self, now: Duration) {
         // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
         let slack = 4 * self.get_batch_interval();
@@ -47,7 +52,7 @@ impl Scheduler {
     /// Ends the session of the worker `id`, and returns what was known of it.
     pub(super) fn remove_worker(&mut self, now: Duration, id: WorkerId) -> Option<Worker> {
         let worker = self.membership.workers.remove(&id)?;
-        self.evaluation.remove_worker(now, id, &mut self.membership);
+        self.aggregation.remove_worker(now, id, &mut self.membership);
         self.storage.remove_worker(id);
         Some(worker)
     }
@@ -78,7 +83,7 @@ impl Scheduler {
             self.set_state(now, id, state, deferred_fault);
         }
         if let Some(directory) = self.membership.refresh_directory(now) {
-            self.broadcast_command(WorkerCommand::SetDirectory(directory));
+            self.membership.broadcast_command(WorkerCommand::SetDirectory(directory));
         }
     }
 
@@ -89,7 +94,7 @@ impl Scheduler {
         if previous_state == WorkerState::Active && state != WorkerState::Active {
             worker.tasks.clear();
             worker.send_now(WorkerCommand::DiscardWork);
-            self.evaluation.remove_worker(now, id, &mut self.membership);
+            self.aggregation.remove_worker(now, id, &mut self.membership);
         }
         if state != previous_state {
             self.last_scan = None;

@@ -111,6 +111,13 @@ impl Storage {
         self.holders.range(get_first_shard(version)..get_first_shard(Version(version.0 + 1))).map(|(blob, _)| *blob)
     }
 
+    /// Returns the stored shards and serving shards of `version`.
+    pub(super) fn list_version_blobs(&self, version: Version) -> impl Iterator<Item = BlobId> {
+        let get_first_shard = |version| BlobId::ServingShard { version, index: 0, hash: Digest::default() };
+        let serving_shards = self.holders.range(get_first_shard(version)..get_first_shard(Version(version.0 + 1)));
+        self.list_shards(version).chain(serving_shards.map(|(blob, _)| *blob))
+    }
+
     pub(super) fn collect_garbage(&mut self, chain: &Chain, membership: &mut Membership) {
         // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
         let oldest = chain.get_listed_versions().start;
@@ -177,7 +184,7 @@ impl Storage {
         let lacks_copies = |blob: &BlobId| self.count_copies(blob, membership) < copy_count;
         let mut recent: Vec<BlobId> = chain
             .list_active_blobs()
-            .chain(self.list_shards(chain.get_next_version()))
+            .chain(self.list_version_blobs(chain.get_next_version()))
             .chain(chain.list_archived_blobs(ArchiveSweep::get_recent_versions(chain)))
             .filter(lacks_copies)
             .collect();

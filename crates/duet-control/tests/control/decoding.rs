@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use duet_control::{AccumulatorReport, Conditions, Event, Registration, Scheduler, Task, WorkerCommand};
+use duet_control::aggregation::{AccumulatorReport, AggregationEvent, PassKind, RowWidths, TotalQuery};
+use duet_control::{Conditions, Event, Registration, Scheduler, Task, WorkerCommand};
 use duet_ledger::BlobId;
 use duet_protocol::Round;
 
@@ -17,9 +18,13 @@ fn the_scheduler_accepts_every_report_that_decodes() {
     let pair = create_populated_pair();
     let chain = pair.get_chain();
     let blobs: Vec<BlobId> = chain.list_required_blobs().collect();
+    let query =
+        TotalQuery { round: Round(3), shard_index: 1, kind: PassKind::Widened, widths: RowWidths::new(&[None]) };
     let events = vec![
-        Event::Evaluated(Round(3), 1),
-        Event::EvaluationFailed(Round(4), 0),
+        Event::Aggregation(AggregationEvent::Evaluated(Round(3), 1)),
+        Event::Aggregation(AggregationEvent::EvaluationFailed(Round(4), 0)),
+        Event::Aggregation(AggregationEvent::TotalRequested(query)),
+        Event::Aggregation(AggregationEvent::Built(blobs[1])),
         Event::Lost(blobs[1]),
         Event::Stored(blobs[0]),
         Event::TaskEnded(Task::Restore(blobs[0])),

@@ -8,5 +8,5 @@ mod fixture;
 #[path = "../../../duet-ledger/tests/ledger/fuzzer.rs"]
 mod fuzzer;
 mod leadership;
+mod passes;
 mod scheduler;
-mod simulation;

@@ -3,22 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use duet_control::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, MultisetHash, UploadSet};
 use duet_control::{
-    AccumulatorReport, Conditions, Event, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo,
-    WorkerLoad,
+    Conditions, Event, Notice, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad,
 };
-use duet_ledger::{BlobId, BlockBody, Policy};
+use duet_ledger::{BlobId, BlockBody, Manifest, Policy};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Round, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
 
-const STEP_MS: u64 = 100;
+pub const STEP_MS: u64 = 100;
 /// Longer than every delay of the scheduler, and shorter than `worker_timeout`.
-const SETTLING_MS: u64 = 3000;
+pub const SETTLING_MS: u64 = 3000;
 
 /// Each command, with the number of the worker that received it.
-type Commands = Vec<(u64, WorkerCommand)>;
+pub type Commands = Vec<(u64, WorkerCommand)>;
 
 pub fn create_registration(number: u64) -> Registration {
     let info = WorkerInfo { address: format!("worker-{number}"), ..WorkerInfo::default() };
@@ -33,48 +33,63 @@ pub fn create_registration(number: u64) -> Registration {
     }
 }
 
-struct Harness {
-    pair: LedgerPair,
-    scheduler: Scheduler,
-    conditions: Conditions,
+pub struct Harness {
+    pub pair: LedgerPair,
+    pub scheduler: Scheduler,
+    pub conditions: Conditions,
     now: Duration,
     /// The workers that report on every step.
-    workers: BTreeMap<u64, Registration>,
+    pub workers: BTreeMap<u64, Registration>,
+    /// The address in each notice of a wrong result.
+    pub wrong_workers: Vec<String>,
 }
 
 impl Harness {
     /// Starts with version 0 and a sealed round of `batch_count` batches, each with 32 uploads.
-    fn new(batch_count: u32) -> Self {
+    pub fn new(batch_count: u32) -> Self {
         let mut pair = LedgerPair::with_initial_version(32 * batch_count.max(1));
         let uploads: Vec<_> = (0..32 * batch_count).map(|number| create_upload(number.into(), 0)).collect();
         uploads.chunks(32).for_each(|uploads| _ = pair.submit_uploads(uploads));
         let scheduler = Scheduler::new(pair.policy.clone(), Duration::ZERO);
-        Self { pair, scheduler, conditions: Conditions::default(), now: Duration::ZERO, workers: BTreeMap::new() }
+        Self {
+            pair,
+            scheduler,
+            conditions: Conditions::default(),
+            now: Duration::ZERO,
+            workers: BTreeMap::new(),
+            wrong_workers: Vec::new(),
+        }
     }
 
     /// Registers a worker that stores every required blob, and returns the rounds that it must discard.
-    fn add_holder(&mut self, number: u64, evaluated: &[u32]) -> Vec<Round> {
+    pub fn add_holder(&mut self, number: u64, evaluated: &[u32]) -> Vec<Round> {
         let accumulator = AccumulatorReport { round: Round(0), evaluated: evaluated.to_vec(), pending: Vec::new() };
         let accumulators = if evaluated.is_empty() { Vec::new() } else { vec![accumulator] };
         let blobs = self.pair.get_chain().list_required_blobs().collect();
         self.add_worker(number, Registration { blobs, accumulators, ..create_registration(number) })
     }
 
-    fn add_worker(&mut self, number: u64, registration: Registration) -> Vec<Round> {
+    pub fn add_worker(&mut self, number: u64, registration: Registration) -> Vec<Round> {
         self.workers.insert(number, registration.clone());
         self.scheduler.handle_registration(self.now, self.pair.get_chain(), registration).unwrap().discarded_rounds
     }
 
-    fn report_events(&mut self, number: u64, events: Vec<Event>) {
+    pub fn report_events(&mut self, number: u64, events: Vec<Event>) {
         let Registration { session, load, .. } = self.workers[&number];
         self.scheduler.handle_report(self.now, session, load, events).unwrap();
     }
 
-    fn run_for(&mut self, duration_ms: u64) -> Commands {
+    pub fn report_event(&mut self, number: u64, event: AggregationEvent) {
+        self.report_events(number, vec![Event::Aggregation(event)]);
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) -> Commands {
         let mut commands = Vec::new();
         for _ in 0..duration_ms / STEP_MS {
             self.now += Duration::from_millis(STEP_MS);
-            self.scheduler.step(self.now, self.pair.get_chain(), &self.conditions);
+            let notices = self.scheduler.step(self.now, self.pair.get_chain(), &self.conditions).into_iter();
+            self.wrong_workers
+                .extend(notices.filter(|(_, notice)| *notice == Notice::WrongResult).map(|(address, _)| address));
             for (&number, &Registration { session, load, .. }) in &self.workers {
                 self.scheduler.handle_report(self.now, session, load, Vec::new()).unwrap();
                 commands.extend(
@@ -90,9 +105,9 @@ impl Harness {
     }
 }
 
-fn list_assignments(commands: &Commands) -> Vec<(u64, u32)> {
+pub fn list_assignments(commands: &Commands) -> Vec<(u64, u32)> {
     let get_assignment = |(number, command): &(u64, WorkerCommand)| match command {
-        WorkerCommand::Evaluate(assignment) => Some((*number, assignment.batch_index)),
+        WorkerCommand::Aggregate(AggregationCommand::Evaluate(assignment)) => Some((*number, assignment.batch_index)),
         _ => None,
     };
     commands.iter().filter_map(get_assignment).collect()
@@ -105,7 +120,7 @@ fn list_restores(commands: &Commands) -> Vec<(u64, BlobId)> {
     commands.iter().filter_map(get_restore).collect()
 }
 
-fn list_builds(commands: &Commands) -> Vec<(u64, Task)> {
+pub fn list_builds(commands: &Commands) -> Vec<(u64, Task)> {
     let get_build = |(number, command): &(u64, WorkerCommand)| match command {
         WorkerCommand::Run(task @ Task::Build { .. }) => Some((*number, *task)),
         _ => None,
@@ -114,10 +129,21 @@ fn list_builds(commands: &Commands) -> Vec<(u64, Task)> {
 }
 
 fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
-    commands.iter().rev().find_map(|(_, command)| match command {
-        WorkerCommand::SetPlan(plan) => Some(plan.members.iter().copied().collect()),
+    let plan = commands.iter().rev().find_map(|(_, command)| match command {
+        WorkerCommand::SetPlan(plan) => Some(plan),
         _ => None,
-    })
+    })?;
+    Some(plan.sources.get(&None)?.iter().map(|source| source.worker).collect())
+}
+
+pub fn create_next_manifest() -> Manifest {
+    Manifest { serving_shards: vec![create_digest(1), create_digest(2)], ..create_manifest(Version(1)) }
+}
+
+/// Returns the shards of version 1, and then its serving shards.
+pub fn list_manifest_blobs(manifest: &Manifest) -> Vec<BlobId> {
+    let serving_shards = BlobId::list_serving_shards(Version(1), &manifest.serving_shards);
+    BlobId::list_shards(Version(1), &manifest.shards).chain(serving_shards).collect()
 }
 
 fn get_ids(numbers: &[u64]) -> Option<BTreeSet<WorkerId>> {
@@ -129,11 +155,14 @@ fn a_queue_is_bounded_and_the_plan_waits_for_every_batch() {
     let mut harness = Harness::new(5);
     harness.add_holder(0, &[]);
     assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0), (0, 1), (0, 2), (0, 3)]);
-    harness.report_events(0, (0..4).map(|index| Event::Evaluated(Round(0), index)).collect());
+    harness.report_events(
+        0,
+        (0..4).map(|index| Event::Aggregation(AggregationEvent::Evaluated(Round(0), index))).collect(),
+    );
     let commands = harness.run_for(SETTLING_MS);
     assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (vec![(0, 4)], None));
     assert_eq!(harness.scheduler.get_progress(harness.pair.get_chain()).backlog_upload_count, 32);
-    harness.report_events(0, vec![Event::Evaluated(Round(0), 4)]);
+    harness.report_events(0, vec![Event::Aggregation(AggregationEvent::Evaluated(Round(0), 4))]);
     let commands = harness.run_for(STEP_MS);
     assert_eq!((find_plan_members(&commands), list_builds(&commands).len()), (get_ids(&[0]), 2));
 }
@@ -164,10 +193,16 @@ fn a_failed_batch_is_retried_and_another_workers_report_is_ignored() {
     harness.add_holder(0, &[]);
     harness.add_worker(1, create_registration(1));
     assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0)]);
-    harness.report_events(1, vec![Event::Evaluated(Round(0), 0), Event::EvaluationFailed(Round(0), 0)]);
+    harness.report_events(
+        1,
+        vec![
+            Event::Aggregation(AggregationEvent::Evaluated(Round(0), 0)),
+            Event::Aggregation(AggregationEvent::EvaluationFailed(Round(0), 0)),
+        ],
+    );
     let commands = harness.run_for(SETTLING_MS);
     assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (Vec::new(), None));
-    harness.report_events(0, vec![Event::EvaluationFailed(Round(0), 0)]);
+    harness.report_events(0, vec![Event::Aggregation(AggregationEvent::EvaluationFailed(Round(0), 0))]);
     assert_eq!(list_assignments(&harness.run_for(900)), []);
     assert_eq!(list_assignments(&harness.run_for(STEP_MS)), [(0, 0)]);
 }
@@ -197,7 +232,7 @@ fn an_accumulator_keeps_its_pending_batches_unless_it_names_one_twice() {
     assert_eq!(register(&[0], &[1]), []);
     let commands = harness.run_for(SETTLING_MS);
     assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (Vec::new(), None));
-    harness.report_events(0, vec![Event::Evaluated(Round(0), 1)]);
+    harness.report_events(0, vec![Event::Aggregation(AggregationEvent::Evaluated(Round(0), 1))]);
     assert_eq!(find_plan_members(&harness.run_for(STEP_MS)), get_ids(&[0]));
 }
 
@@ -212,7 +247,7 @@ fn a_silent_worker_loses_its_batches_and_its_session() {
     assert_eq!(list_assignments(&harness.run_for(STEP_MS)), [(0, 1)]);
     assert!(harness.scheduler.handle_report(harness.now, silent.session, silent.load, Vec::new()).is_err());
     assert_eq!(harness.add_holder(1, &[1]), [Round(0)]);
-    harness.report_events(0, vec![Event::Evaluated(Round(0), 1)]);
+    harness.report_events(0, vec![Event::Aggregation(AggregationEvent::Evaluated(Round(0), 1))]);
     assert_eq!(find_plan_members(&harness.run_for(STEP_MS)), get_ids(&[0]));
 }
 
@@ -235,19 +270,21 @@ fn an_accumulator_is_verified_again_after_its_worker_discards_it() {
     let mut harness = Harness::new(3);
     let list_verifications = |commands: Commands| -> Vec<_> {
         let get_verification = |(number, command)| match command {
-            WorkerCommand::VerifyAccumulator(Round(0), multiset_hash) => Some((number, multiset_hash.upload_count)),
+            WorkerCommand::Aggregate(AggregationCommand::VerifyAccumulator(Round(0), hash)) => Some((number, hash)),
             _ => None,
         };
         commands.into_iter().filter_map(get_verification).collect()
     };
+    let expected: MultisetHash =
+        harness.pair.get_chain().get_batches()[&Round(0)].iter().map(|batch| UploadSet::from(&**batch)).collect();
     harness.add_holder(0, &[0, 1, 2]);
-    assert_eq!(list_verifications(harness.run_for(SETTLING_MS)), [(0, 96)]);
-    harness.add_holder(0, &[]);
+    assert_eq!(list_verifications(harness.run_for(SETTLING_MS)), [(0, expected)]);
+    harness.report_event(0, AggregationEvent::AccumulatorLost(Round(0)));
     for index in 0..3 {
         assert_eq!(list_verifications(harness.run_for(STEP_MS)), []);
-        harness.report_events(0, vec![Event::Evaluated(Round(0), index)]);
+        harness.report_events(0, vec![Event::Aggregation(AggregationEvent::Evaluated(Round(0), index))]);
     }
-    assert_eq!(list_verifications(harness.run_for(SETTLING_MS)), [(0, 96)]);
+    assert_eq!(list_verifications(harness.run_for(SETTLING_MS)), [(0, expected)]);
 }
 
 #[test]
@@ -262,11 +299,11 @@ fn a_failed_build_moves_to_another_worker() {
 }
 
 #[test]
-fn a_manifest_needs_two_copies_of_the_list_and_of_one_result_for_each_shard() {
+fn a_manifest_needs_two_copies_of_the_list_and_of_each_shard_and_serving_shard() {
     let mut harness = Harness::new(1);
-    let manifest = create_manifest(Version(1));
+    let manifest = create_next_manifest();
     let list = harness.pair.get_chain().list_required_blobs().next().unwrap();
-    let blobs: Vec<_> = BlobId::list_shards(Version(1), &manifest.shards).chain([list]).collect();
+    let blobs = [list_manifest_blobs(&manifest), vec![list]].concat();
     for number in 0..2 {
         harness.add_worker(number, Registration { blobs: blobs.clone(), ..create_registration(number) });
     }
@@ -278,8 +315,6 @@ fn a_manifest_needs_two_copies_of_the_list_and_of_one_result_for_each_shard() {
         assert_eq!(find_manifest_after(Event::Lost(blob)), None);
         assert_eq!(find_manifest_after(Event::Stored(blob)), Some(manifest.clone()));
     }
-    let conflicting = BlobId::Shard { version: Version(1), index: 1, hash: create_digest(0) };
-    assert_eq!(find_manifest_after(Event::Stored(conflicting)), None);
 }
 
 #[test]

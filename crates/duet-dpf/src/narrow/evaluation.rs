@@ -42,6 +42,15 @@ impl Evaluator {
         )
     }
 
+    /// Returns the sum of the shares of `keys` for every row at 32 bits, which is the simplest way to evaluate a few keys.
+    pub fn sum_shares(&self, keys: &[&UpdateKey]) -> std::io::Result<Vec<crate::Row>> {
+        let (row_count, width) = (self.catalog().row_count(), Width::Bits32);
+        let mut accumulator = Accumulator::new(self.create_layout(vec![Some(width); row_count as usize]).into())?;
+        self.accumulate(keys, Sign::Plus, &mut accumulator);
+        let totals = accumulator.read_totals(0..row_count);
+        Ok(totals.chunks(width.get_total_bytes()).map(|bytes| crate::RowTotal::decode(width, bytes).lanes).collect())
+    }
+
     /// Adds the shares of `keys` to `accumulator`, or subtracts them, on the current `rayon` thread pool.
     ///
     /// Up to 4 keys share a vector, so a batch costs as much as the next multiple of 4.

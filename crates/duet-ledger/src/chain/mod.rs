@@ -20,7 +20,7 @@ use retention::Retention;
 pub use round_size::compute_min_round_size;
 pub(crate) use summary::Counters;
 
-use crate::{Batch, Block, Manifest, MultisetHash, Policy, Rules, SegmentId};
+use crate::{Batch, Block, Manifest, Policy, Rules, SegmentId};
 
 /// Each unpublished round costs every worker an accumulator of the size of the table.
 const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
@@ -34,8 +34,6 @@ pub struct SealedRound {
     pub list: Arc<Vec<UploadId>>,
     /// What the round's record will say about the list.
     pub summary: ListSummary,
-    /// What the round's total must carry.
-    pub multiset_hash: MultisetHash,
 }
 
 /// A chain of co-signed blocks, reduced to the state that later blocks and the scheduler depend on.
@@ -280,8 +278,8 @@ impl Index {
         for (&round, batches) in state.batches.range(..open_round) {
             self.sealed_rounds.entry(round).or_insert_with(|| {
                 let list: Vec<UploadId> = batches.iter().flat_map(|batch| &batch.uploads).map(|(id, _)| *id).collect();
-                let (summary, multiset_hash) = (ListSummary::new(round, &list), list.iter().copied().collect());
-                SealedRound { list: Arc::new(list), summary, multiset_hash }
+                let summary = ListSummary::new(round, &list);
+                SealedRound { list: Arc::new(list), summary }
             });
         }
     }

@@ -1,8 +1,7 @@
 //! The rules of block execution, one at a time.
 
 use duet_ledger::{
-    Attestation, BlobId, BlockBody, CheckedUpload, Decline, Manifest, MultisetHash, Policy, Publication, Receipt,
-    SegmentId, Verdict,
+    Attestation, BlobId, BlockBody, CheckedUpload, Decline, Manifest, Policy, Publication, Receipt, SegmentId, Verdict,
 };
 use duet_protocol::{Ack, Party, Round, Signed, Version, VersionRecord};
 
@@ -82,8 +81,7 @@ fn a_segment_spans_two_rounds_and_no_third_round_opens() {
     let chain = pair.get_chain();
     assert_eq!(chain.get_remaining_capacity(3), 0);
     assert_eq!(chain.get_batches().values().map(|batches| batches[0].mask).collect::<Vec<_>>(), [0o7, 0o70]);
-    let expected_multiset_hash: MultisetHash = uploads[3..6].iter().rev().map(|upload| upload.id).collect();
-    assert_eq!(chain.get_sealed_round(Round(1)).unwrap().multiset_hash, expected_multiset_hash);
+    assert!(chain.get_sealed_round(Round(1)).unwrap().list.iter().eq(uploads[3..6].iter().map(|upload| &upload.id)));
 
     // A publication makes room for the submissions of its own block.
     let submissions = vec![pair.create_submission(&[create_upload(7, 1)])];

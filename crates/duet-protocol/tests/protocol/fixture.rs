@@ -1,8 +1,8 @@
 //! A deployment with fixed keys, and the operators' side of each message.
 
+use duet_dpf::narrow::generate_update;
 use duet_dpf::{
     Backend, Evaluator, FetchDecoder, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, generate_fetch,
-    generate_update,
 };
 use duet_protocol::*;
 use rand::SeedableRng;
@@ -61,9 +61,7 @@ impl Fixture {
         let (catalog, evaluator) = (self.deployment.get_catalog(), self.create_evaluator());
         let [leader, helper] = PARTIES.map(|party| {
             let key = request.open_update(catalog, party, &derive_opening_key(request, party)).unwrap();
-            let mut share = vec![[0; LANE_COUNT]; CATALOG_ROWS as usize];
-            evaluator.accumulate_updates(&[key], 0, &mut share);
-            share
+            evaluator.sum_shares(&[&key]).unwrap()
         });
         let subtract = |(left, right): (&Row, &Row)| std::array::from_fn(|lane| left[lane].wrapping_sub(right[lane]));
         (0..).zip(leader.iter().zip(&helper).map(subtract)).filter(|(_, row)| *row != [0; LANE_COUNT]).collect()

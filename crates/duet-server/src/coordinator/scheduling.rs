@@ -44,7 +44,11 @@ impl PrimaryState {
                 self.proposer.lock().set_disks_full(scheduler.are_disks_full());
                 self.update_stored_version(stored);
                 if let Some(plan) = scheduler.get_plan().filter(|plan| logged_plan.as_ref() != Some(*plan)) {
-                    tracing::info!(round = plan.round.0, accumulator_count = plan.members.len(), "evaluated a round");
+                    tracing::info!(
+                        round = plan.round.0,
+                        finished_pass_count = plan.sources.len(),
+                        "planned a round's sums"
+                    );
                     logged_plan = Some(plan.clone());
                 }
                 scheduler.list_workers_with_commands(now).for_each(|id| self.get_command_signal(id).notify_waiters());

@@ -93,18 +93,17 @@ fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discrimin
         }
         WorkerCommand::SetPlan(plan) => Arc::as_ptr(plan).addr(),
         WorkerCommand::LoadModel(model) => Arc::as_ptr(model).addr(),
-        WorkerCommand::Evaluate(_)
-        | WorkerCommand::Run(_)
-        | WorkerCommand::DiscardWork
-        | WorkerCommand::Delete(_)
-        | WorkerCommand::VerifyAccumulator(..) => return None,
+        WorkerCommand::SetPasses(passes) => Arc::as_ptr(passes).addr(),
+        WorkerCommand::Aggregate(_) | WorkerCommand::Run(_) | WorkerCommand::DiscardWork | WorkerCommand::Delete(_) => {
+            return None;
+        }
     };
     Some((std::mem::discriminant(command), address))
 }
 
 #[cfg(test)]
 mod tests {
-    use duet_ledger::MultisetHash;
+    use duet_control::aggregation::{AggregationCommand, MultisetHash};
     use duet_protocol::{Round, encode};
 
     use super::*;
@@ -112,7 +111,9 @@ mod tests {
 
     fn create_results() -> Vec<Result<Reply, String>> {
         let directory = Arc::new(create_directory(3));
-        let verify = |round| WorkerCommand::VerifyAccumulator(Round(round), MultisetHash::default());
+        let verify = |round| {
+            WorkerCommand::Aggregate(AggregationCommand::VerifyAccumulator(Round(round), MultisetHash::default()))
+        };
         vec![
             Ok(Reply::PollCommands(vec![verify(1), WorkerCommand::SetDirectory(directory.clone())])),
             Err("the session is unknown".into()),

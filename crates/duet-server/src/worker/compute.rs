@@ -1,6 +1,5 @@
-//! The threads that run the kernels. Their scheduling priorities keep acks ahead of all else. Fetches run ahead of long
-//! passes while evaluation keeps up, and behind them otherwise: a fetch starts a session, so a saturated worker finishes
-//! the work that it has before it admits more.
+//! The threads that run the kernels. Their scheduling priorities keep acks ahead of all else. A fetch starts a
+//! session, so it runs behind evaluation: a saturated worker finishes the work that it has before it admits more.
 
 use std::sync::Arc;
 
@@ -8,25 +7,19 @@ use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
-/// The name and the niceness of each [`Priority`]'s threads. A deferred thread gets a seventh of a contended core. A
-/// thread cannot raise its priority again without privileges, so each level has its own.
-const POOLS: [(&str, i32); 5] =
-    [("check", 0), ("fetch", 2), ("defer-fetch", 10), ("evaluate", 2), ("defer-evaluate", 10)];
+/// The name and the niceness of each [`Priority`]'s threads. Fetches get a sixth of a contended core, which is less than
+/// their share of the work. A thread cannot raise its priority again without privileges, so each level has its own.
+const POOLS: [(&str, i32); 3] = [("check", 0), ("evaluate", 2), ("fetch", 9)];
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
 pub(crate) enum Priority {
     /// Short jobs on the path of an ack.
     Check,
+    /// Passes over uploads, and other work that a publication waits for.
+    Evaluation,
     /// Scans of the model for waiting phones.
     Fetch,
-    /// Scans while evaluation runs first.
-    #[allow(dead_code)]
-    DeferredFetch,
-    /// Work that a publication waits for.
-    Evaluation,
-    /// Passes of the open round unless evaluation runs first.
-    DeferredEvaluation,
 }
 
 pub(crate) struct Compute {

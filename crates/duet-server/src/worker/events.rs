@@ -40,7 +40,7 @@ impl EventQueue {
     /// Drops the events of the accumulator of `round`.
     pub(super) fn discard_round(&self, round: Round) {
         self.events.lock().retain(
-            |event| !matches!(event, Event::Evaluated(other, _) | Event::EvaluationFailed(other, _) if *other == round),
+            |event| !matches!(event, Event::Aggregation(event) if event.get_accumulator_round() == Some(round)),
         );
     }
 

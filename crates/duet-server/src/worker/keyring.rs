@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use duet_dpf::UpdateKey;
+use duet_dpf::narrow::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::verify_token;
-use duet_protocol::{DeviceId, OpeningKey, Request, RequestKind, SealingKeyId, UploadId, Version, WorkerSecrets};
+use duet_protocol::{DeviceId, OpeningKey, Request, RequestKind, SealingKeyId, WorkerSecrets};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -28,9 +28,8 @@ const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(64).unwrap();
 
 /// An upload that has been authenticated and opened.
 pub(super) struct OpenedUpload {
-    pub(super) id: UploadId,
+    pub(super) request: Request,
     pub(super) device: DeviceId,
-    pub(super) base_version: Version,
     pub(super) key: UpdateKey,
 }
 
@@ -89,7 +88,7 @@ impl Keyring {
         // Keys are requested only now, so that unauthenticated requests cannot make the worker call its primary.
         let add_key = async |result: Result<(Request, DeviceId), Failure>| {
             let (request, device) = result?;
-            self.get_opening_key(&request).await.map(|key| (request, device, key))
+            self.get_opening_key(request.get_key_id(self.identity.party)).await.map(|key| (request, device, key))
         };
         // Concurrent requests cost a batch one timeout while the primary is unreachable, instead of one for each.
         let keyed: Vec<_> =
@@ -113,15 +112,13 @@ impl Keyring {
         key: &OpeningKey,
     ) -> Result<OpenedUpload, duet_protocol::Error> {
         Ok(OpenedUpload {
-            id: request.get_upload_id(),
+            request: request.clone(),
             device,
-            base_version: request.get_header().version,
             key: request.open_update(identity.deployment.get_catalog(), identity.party, key)?,
         })
     }
 
-    pub(super) async fn get_opening_key(&self, request: &Request) -> Result<Arc<OpeningKey>, Failure> {
-        let id = request.get_key_id(self.identity.party);
+    pub(crate) async fn get_opening_key(&self, id: SealingKeyId) -> Result<Arc<OpeningKey>, Failure> {
         // All requests share one call. When load first arrives at hundreds of workers, one call for each request is
         // enough to cost the primary its quorum.
         let cell = self.opening_keys.lock().get_or_insert(id, Arc::default).clone();

@@ -23,10 +23,12 @@ mod health;
 mod https;
 mod ingest;
 mod keyring;
+mod memory_faults;
 mod network;
 mod session;
 mod storage;
 mod view;
+mod voting;
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -40,7 +42,6 @@ use tokio::task::JoinSet;
 
 use self::admission::AdmissionControl;
 use self::aggregation::Aggregator;
-use self::aggregation::accumulators::Accumulators;
 use self::compute::Compute;
 pub use self::events::EventQueue;
 use self::fetch::{Fetcher, ServingTables, TableLoader};
@@ -48,13 +49,14 @@ use self::health::SelfTest;
 use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
+pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
 use self::session::PrimarySession;
 use self::storage::Storage;
 use self::storage::disk::FileSystemDisk;
 use self::storage::store::{BlobStore, DiskLimits};
 use self::view::View;
-use crate::api::Forward;
+use crate::api::{Forward, SetMemoryFault};
 use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
@@ -81,7 +83,12 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
     let corrupt_blobs = shared.metrics.corrupt_blobs.clone();
     let store = BlobStore::open(shared.identity.id, disk, limits, shared.events.clone(), corrupt_blobs)?;
-    let Worker { rpc_router, https_router, mut loops } = Worker::start(&shared, store);
+    let Worker { mut rpc_router, https_router, mut loops } = Worker::start(&shared, store);
+    if options.allows_memory_faults {
+        rpc_router = rpc_router.merge(route(&shared.faults, |faults, SetMemoryFault { fault }| {
+            std::future::ready(Ok(faults.set_fault(fault)))
+        }));
+    }
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
     loops.spawn(serve_https(https_listener, tls, https_router, MAX_PHONE_CONNECTIONS));
     loops.join_next().await.expect("the set has tasks")?
@@ -121,6 +128,7 @@ pub(crate) struct Shared {
     view: Arc<View>,
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
+    faults: Arc<MemoryFaults>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     client: Client,
@@ -161,6 +169,7 @@ impl Shared {
             view,
             events,
             admission: Arc::default(),
+            faults: Arc::default(),
             metrics,
             identity,
             compute,
@@ -179,11 +188,10 @@ impl Worker {
     fn start(shared: &Shared, store: BlobStore) -> Self {
         let network = shared.network.clone();
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
-        let accumulators = Arc::new(Accumulators::default());
         let tables = Arc::new(ServingTables::default());
         let loader = Arc::new(TableLoader::new(shared, network.clone(), storage.clone(), tables.clone()));
-        let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), accumulators));
-        let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone()));
+        let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone()));
+        let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), aggregator.first_pass.clone()));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
         let session = PrimarySession::new(shared, network.clone(), storage.clone(), tables.clone(), aggregator.clone());
         let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone());
@@ -219,7 +227,8 @@ impl Worker {
         loops.spawn(network.run_probes());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
-        loops.spawn(aggregator.run_evaluation());
+        loops.spawn(aggregator.first_pass.clone().run_passes());
+        loops.spawn(aggregator.run_layouts(tables.clone()));
         loops.spawn(loader.clone().run_loader());
         loops.spawn(loader.run_repairs());
         loops.spawn(storage.store.clone().run_scrubber());

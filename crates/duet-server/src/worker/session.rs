@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use duet_control::{
     Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad,
 };
@@ -121,14 +121,13 @@ impl PrimarySession {
             cordon: self.view.get_state().get_fault(),
             load: self.measure_load(),
             blobs: self.storage.store.list_blobs(),
-            accumulators: self.aggregator.accumulators.take_reports(&self.events),
+            accumulators: self.aggregator.first_pass.take_reports(),
         };
         let (admission, secrets) = self.uplink.call(Register { registration }, TIMING.session_call_timeout).await??;
         self.keyring.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");
-            self.aggregator.accumulators.discard_rounds(|other| other == round);
-            self.events.discard_round(round);
+            self.aggregator.first_pass.discard_rounds(|other| other == round);
         }
         Ok(())
     }
@@ -151,17 +150,14 @@ impl PrimarySession {
                     WorkerCommand::SetStatus(status) => self.set_status(status),
                     WorkerCommand::SetDirectory(directory) => self.set_directory(directory),
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
-                    WorkerCommand::SetPlan(plan) => _ = self.view.plan.send_replace(Some(plan)),
+                    WorkerCommand::SetPlan(plan) => self.aggregator.set_plan(plan),
                     WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
-                    WorkerCommand::Evaluate(assignment) => self.aggregator.start_evaluation(assignment),
-                    WorkerCommand::VerifyAccumulator(round, multiset_hash) => {
-                        let is_valid = self.aggregator.accumulators.verify_or_discard(round, multiset_hash);
-                        ensure!(is_valid, "the accumulator of round {round} has another multiset hash");
-                    }
+                    WorkerCommand::SetPasses(passes) => self.aggregator.set_passes(passes),
+                    WorkerCommand::Aggregate(command) => self.aggregator.handle_command(command),
                     WorkerCommand::Run(task) => self.start_task(task),
                     WorkerCommand::DiscardWork => {
                         self.tasks.lock().abort_all();
-                        self.aggregator.discard_rounds(|_| true);
+                        self.aggregator.discard_work();
                     }
                     WorkerCommand::Delete(blob) => garbage.push(blob),
                 }
@@ -182,7 +178,7 @@ impl PrimarySession {
     async fn run_task(self: Arc<Self>, task: Task) {
         let result = match task {
             Task::Restore(id) => self.storage.restore_blob(id).await,
-            Task::Build { version, index, base_hash } => self.aggregator.run_build(version, index, base_hash).await,
+            Task::Build { version, index, base } => self.aggregator.run_build(version, index, base).await,
         };
         if let Err(error) = result {
             tracing::warn!(?task, error = format!("{error:#}"), "a task failed");
@@ -204,11 +200,9 @@ impl PrimarySession {
     }
 
     fn set_status(&self, status: Arc<RoundStatus>) {
-        let is_published = |round: duet_protocol::Round| round.get_output_version() < status.next_version;
-        self.aggregator.discard_rounds(is_published);
         let previous = self.view.status.send_replace(Some(status.clone()));
+        self.aggregator.handle_status(status.next_version);
         if previous.is_none_or(|previous| previous.open_round != status.open_round) {
-            self.aggregator.accumulators.wake_evaluator();
             self.events.flush();
         }
     }
@@ -216,7 +210,7 @@ impl PrimarySession {
     fn measure_load(&self) -> WorkerLoad {
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
-            uploads_per_second: self.aggregator.accumulators.get_rate(),
+            uploads_per_second: self.aggregator.first_pass.get_rate(),
             loaded_version: self.tables.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
             stall_ms: self.stall_monitor.get_stall_ms(),

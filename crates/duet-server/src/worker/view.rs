@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{ReducePlan, RoundStatus, WorkerDirectory, WorkerState};
+use duet_control::{RoundStatus, WorkerDirectory, WorkerState};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
 use tokio::sync::watch;
@@ -18,7 +18,6 @@ pub(crate) struct View {
     pub(crate) status: watch::Sender<Option<Arc<RoundStatus>>>,
     pub(crate) directory: watch::Sender<Arc<WorkerDirectory>>,
     pub(crate) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
-    pub(crate) plan: watch::Sender<Option<Arc<ReducePlan>>>,
     /// This worker's state in the last directory that listed it.
     pub(crate) state: watch::Sender<WorkerState>,
 }
@@ -69,11 +68,6 @@ impl View {
         }
         self.get_status()
             .map_or_else(Some, |status| status.refusal.clone().map(|(code, detail)| Failure { code, detail }))
-    }
-
-    /// Returns whether a part of either operator is known to be unreachable.
-    pub(crate) fn has_outage(&self) -> bool {
-        self.get_status().is_ok_and(|status| is_unavailable(&status))
     }
 
     /// Resolves when a part of either operator is known to be unreachable.

@@ -5,20 +5,33 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_ledger::MultisetHash;
 use duet_protocol::{Digest, Round, UploadId, decode_list, hash_bytes};
 use duet_server::Admin;
 use parking_lot::Mutex;
 
 use super::LedgerBenchmark;
 
+/// The number and the sum of some upload IDs, whatever their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct IdSum {
+    upload_count: u64,
+    sum: u128,
+}
+
+impl IdSum {
+    fn add_id(&mut self, id: UploadId) {
+        self.upload_count += 1;
+        self.sum = self.sum.wrapping_add(u128::from_le_bytes(id.0));
+    }
+}
+
 /// What the stub workers have observed.
 #[derive(Default)]
 pub(super) struct Audit {
     /// The acked uploads of each round.
-    acks: Mutex<BTreeMap<Round, MultisetHash>>,
+    acks: Mutex<BTreeMap<Round, IdSum>>,
     /// The uploads of each downloaded list, by the list's hash.
-    lists: Mutex<BTreeMap<Digest, MultisetHash>>,
+    lists: Mutex<BTreeMap<Digest, IdSum>>,
     /// The duration of each submission, in the order of their ends.
     pub(super) latencies_us: Mutex<Vec<u64>>,
     /// The sessions that ended with a failed call.
@@ -27,7 +40,7 @@ pub(super) struct Audit {
 
 impl Audit {
     pub(super) fn record_ack(&self, round: Round, id: UploadId) {
-        *self.acks.lock().entry(round).or_default() += MultisetHash::from_iter([id]);
+        self.acks.lock().entry(round).or_default().add_id(id);
     }
 
     pub(super) fn record_latency(&self, latency: Duration) {
@@ -35,13 +48,14 @@ impl Audit {
     }
 
     pub(super) fn record_list(&self, bytes: &[u8]) -> Result<()> {
-        let (hash, multiset_hash) = (hash_bytes(bytes), decode_list(bytes)?.into_iter().collect());
-        self.lists.lock().insert(hash, multiset_hash);
+        let mut sum = IdSum::default();
+        decode_list(bytes)?.into_iter().for_each(|id| sum.add_id(id));
+        self.lists.lock().insert(hash_bytes(bytes), sum);
         Ok(())
     }
 
     pub(super) fn count_acks(&self) -> u64 {
-        self.acks.lock().values().map(|multiset_hash| multiset_hash.upload_count).sum()
+        self.acks.lock().values().map(|sum| sum.upload_count).sum()
     }
 
     /// Checks that the co-signed record of each round names a list of exactly the uploads that were acked for it.

@@ -7,11 +7,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{
-    Assignment, Event, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerInfo, WorkerLoad,
-};
+use duet_control::aggregation::{AggregationCommand, AggregationEvent, Assignment};
+use duet_control::{Event, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerInfo, WorkerLoad};
 use duet_dpf::UPDATE_BATCH_SIZE;
-use duet_ledger::BlobId;
+use duet_ledger::{BlobId, SegmentId};
 use duet_local::LocalCluster;
 use duet_protocol::{Party, Version, encode, hash_bytes};
 use duet_server::api::{PollCommands, ReadList, Register, Report};
@@ -27,8 +26,6 @@ use super::audit::Audit;
 /// Longer than the primary holds any call.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The workers' rates of evaluation relative to their mean. Fast workers run out of local batches and steal others.
-const SPEED_FACTORS: [f64; 4] = [0.4, 0.8, 1.2, 1.6];
 
 pub(super) struct StubWorker {
     /// Has its own connection, as a real worker does.
@@ -52,8 +49,7 @@ impl StubWorker {
         let create = |index: usize| {
             let addresses = cluster.get_deployment().get_profile(party).coordinators.clone();
             let address = format!("worker-{index}.invalid:7400");
-            let speed_factor = SPEED_FACTORS[index % SPEED_FACTORS.len()];
-            let uploads_per_second = (f64::from(benchmark.evaluations_per_second) * speed_factor).ceil() as u32;
+            let uploads_per_second = benchmark.evaluations_per_second;
             Ok(Arc::new(Self {
                 primary: PrimaryClient::new(cluster.get_rpc_client(party, Role::Worker)?, Side::Own, addresses),
                 info: WorkerInfo { url: format!("https://{address}"), address, ..WorkerInfo::default() },
@@ -95,6 +91,10 @@ impl StubWorker {
         self.events.push(Event::Stored(blob), !matches!(blob, BlobId::Segment(_)));
     }
 
+    pub(super) fn claim_segment(&self, segment: SegmentId, upload_count: u32) {
+        self.events.push(Event::Aggregation(AggregationEvent::Claimed(segment, upload_count)), false);
+    }
+
     async fn run_session(&self, session: Session, replica: &Self, audit: &Audit) -> Result<Infallible> {
         // A new session starts without accumulators, so the primary assigns their batches again.
         self.assignments.lock().clear();
@@ -134,7 +134,7 @@ impl StubWorker {
                         self.load.lock().loaded_version = Some(command.version.record.version);
                         self.events.flush();
                     }
-                    WorkerCommand::Evaluate(assignment) => {
+                    WorkerCommand::Aggregate(AggregationCommand::Evaluate(assignment)) => {
                         self.assignments.lock().push(assignment);
                         self.assignment_signal.notify_one();
                     }
@@ -147,7 +147,8 @@ impl StubWorker {
                     WorkerCommand::SetDirectory(_)
                     | WorkerCommand::SetPeerDirectory(_)
                     | WorkerCommand::SetPlan(_)
-                    | WorkerCommand::VerifyAccumulator(..) => {}
+                    | WorkerCommand::SetPasses(_)
+                    | WorkerCommand::Aggregate(_) => {}
                 }
             }
         }
@@ -155,10 +156,13 @@ impl StubWorker {
 
     async fn run_task(&self, task: Task, replica: &Self, audit: &Audit) -> Result<()> {
         match task {
-            Task::Build { version, index, .. } => {
-                let shard = BlobId::Shard { version, index, hash: hash_bytes(&encode(&(version, index))) };
-                self.store_blob(shard);
-                replica.store_blob(shard);
+            Task::Build { version, index, base } => {
+                let hash = hash_bytes(&encode(&(version, index)));
+                let serving_shard = base.map(|_| BlobId::ServingShard { version, index, hash });
+                for blob in serving_shard.into_iter().chain([BlobId::Shard { version, index, hash }]) {
+                    self.store_blob(blob);
+                    replica.store_blob(blob);
+                }
             }
             Task::Restore(blob) => {
                 if let BlobId::List { round, .. } = blob
@@ -184,7 +188,10 @@ impl StubWorker {
             sleep(Duration::from_secs(upload_count as u64) / uploads_per_second).await;
             let open_round = self.get_status().map(|status| status.open_round);
             for Assignment { round, batch_index, .. } in assignments {
-                self.events.push(Event::Evaluated(round, batch_index), Some(round) < open_round);
+                self.events.push(
+                    Event::Aggregation(AggregationEvent::Evaluated(round, batch_index)),
+                    Some(round) < open_round,
+                );
             }
         }
     }
@@ -196,7 +203,7 @@ impl StubWorker {
         let mut upload_count = 0;
         let pass = assignments.extract_if(.., |assignment| {
             let is_taken = Some(assignment.round) == oldest_round && upload_count < UPDATE_BATCH_SIZE;
-            upload_count += if is_taken { assignment.mask.count_ones() as usize } else { 0 };
+            upload_count += if is_taken { assignment.uploads.count_uploads() } else { 0 };
             is_taken
         });
         (pass.collect(), upload_count)

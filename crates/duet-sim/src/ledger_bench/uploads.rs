@@ -96,7 +96,9 @@ impl Uploader {
     fn store_segment(&self, epoch: u64, base_version: Version, ids: &[UploadId]) -> Submission {
         let segment = SegmentId { epoch, hash: Digest(rand::random()) };
         for workers in [&self.leader_workers, &self.helper_workers] {
-            workers.sample(&mut rand::rng(), COPY_COUNT).for_each(|worker| worker.store_blob(BlobId::Segment(segment)));
+            let holders: Vec<_> = workers.sample(&mut rand::rng(), COPY_COUNT).collect();
+            holders.iter().for_each(|worker| worker.store_blob(BlobId::Segment(segment)));
+            holders[0].claim_segment(segment, ids.len() as u32);
         }
         let share = CheckShare::default();
         let check =

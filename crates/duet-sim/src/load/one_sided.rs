@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use duet_config::Operator;
 use duet_ledger::{BlobId, EPOCH_DURATION};
-use duet_protocol::{Party, Request};
+use duet_protocol::{Party, Request, Round};
 use duet_server::Segment;
 use duet_server::api::{RelaySegment, StoreBlob};
 use duet_transport::{Client, Role, Side};
@@ -40,6 +40,7 @@ struct CachedStatus {
 
 struct Status {
     epoch: u64,
+    open_round: Round,
     /// Starts with this shard's workers. A worker is removed when a call to it fails.
     worker_addresses: Vec<String>,
 }
@@ -62,9 +63,9 @@ impl OneSidedSender {
     /// calls waited for an outage to end, which is no part of the phone's attempt.
     pub(super) async fn store_upload(&self, party: Party, token: &str, request: &Request) -> Result<Instant> {
         let store = async || {
-            let (epoch, address) = self.choose_worker(party).await?;
+            let (epoch, round, address) = self.choose_worker(party).await?;
             let started_at = Instant::now();
-            let result = self.send_segment(party, &address, Segment::new(epoch, [request]), token).await;
+            let result = self.send_segment(party, &address, (Segment::new(epoch, [request]), round), token).await;
             if result.is_err() {
                 self.remove_worker(party, &address).await;
             }
@@ -73,7 +74,13 @@ impl OneSidedSender {
         retry_request(store).await.with_context(|| format!("cannot store a one-sided upload on {party:?}"))
     }
 
-    async fn send_segment(&self, party: Party, address: &str, segment: Segment, token: &str) -> Result<()> {
+    async fn send_segment(
+        &self,
+        party: Party,
+        address: &str,
+        (segment, round): (Segment, Round),
+        token: &str,
+    ) -> Result<()> {
         let Segment { id, bytes } = segment;
         match party {
             Party::Leader => {
@@ -81,17 +88,17 @@ impl OneSidedSender {
                 self.client.call(Side::Own, address, request, STORE_TIMEOUT).await??;
             }
             Party::Helper => {
-                // The receipt is discarded, so the leader's part of the sparsity check has no effect.
-                let request = RelaySegment { segment: bytes, tokens: vec![token.into()], openings: vec![[0; 16]] };
-                let reply = self.client.call(Side::Peer, address, request, STORE_TIMEOUT).await??;
-                ensure!(reply.openings.iter().all(Result::is_ok), "the helper did not open it: {:?}", reply.openings);
+                // The helper evaluates the upload, and must subtract it again because no second call follows.
+                let request = RelaySegment { segment: bytes, tokens: vec![token.into()], round: Some(round) };
+                let openings = self.client.call(Side::Peer, address, request, STORE_TIMEOUT).await??;
+                ensure!(openings.iter().all(Result::is_ok), "the helper did not open it: {openings:?}");
             }
         }
         Ok(())
     }
 
-    /// Returns the current epoch and the address of one of this shard's workers of `party`.
-    async fn choose_worker(&self, party: Party) -> Result<(u64, String)> {
+    /// Returns the current epoch, the open round and the address of one of this shard's workers of `party`.
+    async fn choose_worker(&self, party: Party) -> Result<(u64, Round, String)> {
         let mut cache = self.statuses[party as usize].lock().await;
         let cached = match &mut *cache {
             Some(cached) if cached.is_usable(self.shard) => cached,
@@ -104,7 +111,11 @@ impl OneSidedSender {
         let addresses = &status.worker_addresses;
         let count = addresses.len().div_ceil(self.shard.count as usize).max(MIN_WORKER_COUNT).min(addresses.len());
         let address = addresses[..count].choose(&mut rand::rng()).context("no worker is running")?;
-        Ok((status.epoch + cached.received_at.elapsed().as_secs() / EPOCH_DURATION.as_secs(), address.clone()))
+        Ok((
+            status.epoch + cached.received_at.elapsed().as_secs() / EPOCH_DURATION.as_secs(),
+            status.open_round,
+            address.clone(),
+        ))
     }
 
     async fn query_status(&self, party: Party) -> Result<Status> {
@@ -112,7 +123,7 @@ impl OneSidedSender {
         let mut worker_addresses: Vec<_> = status.workers.into_iter().map(|worker| worker.info.address).collect();
         let first_index = worker_addresses.len() * self.shard.index as usize / self.shard.count as usize;
         worker_addresses.rotate_left(first_index);
-        Ok(Status { epoch: status.epoch, worker_addresses })
+        Ok(Status { epoch: status.epoch, open_round: status.open_round, worker_addresses })
     }
 
     async fn remove_worker(&self, party: Party, address: &str) {

@@ -40,9 +40,14 @@ pub struct Arguments {
     /// Refuse uploads when the data directory holds this much [default: when the disk is nearly full]
     #[arg(long, env = "DUET_MAX_DISK_BYTES", value_name = "BYTES")]
     max_disk_bytes: Option<u64>,
+    /// Let an administrator flip bits in the worker's memory. Only for tests.
+    #[arg(long, hide = true, env = "DUET_ALLOW_MEMORY_FAULTS")]
+    allow_memory_faults: bool,
 }
 
-pub fn run(Arguments { node, https_listen, url, zone, threads, max_disk_bytes }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments { node, https_listen, url, zone, threads, max_disk_bytes, allow_memory_faults }: Arguments,
+) -> Result<()> {
     let (host, _) = split_address(&node.identity.address)?;
     let https_listen =
         https_listen.unwrap_or_else(|| choose_listen_address(&node.identity.address, DEFAULT_HTTPS_PORT));
@@ -53,6 +58,7 @@ pub fn run(Arguments { node, https_listen, url, zone, threads, max_disk_bytes }:
         zone: zone.unwrap_or_default(),
         thread_count,
         max_disk_bytes,
+        allows_memory_faults: allow_memory_faults,
     };
     node.run(Role::Worker, thread_count.div_ceil(EVALUATION_THREADS_PER_IO_THREAD), async |_, options, monitor| {
         duet_server::run_worker(options, worker_options, monitor).await

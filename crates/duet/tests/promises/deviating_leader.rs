@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use duet_control::WorkerInfo;
-use duet_dpf::Row;
+use duet_control::aggregation::{PassKind, RowWidths, Source, TotalQuery};
+use duet_dpf::{RowTotal, Width};
 use duet_ledger::{BlockBody, Command, CosignReply, Ledger, Policy, Proposal, Submission, Verdict};
 use duet_local::NodeRole;
 use duet_protocol::{Party, Request, Round, Signed};
 use duet_server::api::{
-    Cosign, GetCheckpoint, GetOpeningSeed, GetTotal, PrimaryMethod, PutCheckpoint, RelaySegment, SumAccumulators,
+    ComputeTotal, Cosign, FinishRelay, GetCheckpoint, GetOpeningSeed, GetTotal, PrimaryMethod, PutCheckpoint,
+    RelaySegment, SumAccumulators, SumError, Total,
 };
 use duet_server::{PrimaryClient, Segment};
 use duet_transport::{Client, Role, RpcError, Side};
@@ -17,6 +19,8 @@ use futures::future::join_all;
 use crate::support::{TIMEOUT, TestCluster, wait_until_ok};
 
 const MIN_ROUND_SIZE: usize = 3;
+const PASSES: [(PassKind, Width); 3] =
+    [(PassKind::Predicted, Width::Bits8), (PassKind::Widened, Width::Bits16), (PassKind::Replicated, Width::Bits32)];
 
 struct DeviatingLeader {
     cluster: TestCluster,
@@ -71,12 +75,13 @@ impl DeviatingLeader {
 
     /// Skips the leader's half of the sparsity check, and copies the helper's output instead.
     async fn relay_upload(&self, request: Request, token: String) -> StoredUpload {
-        let segment = Segment::new(self.ledger.get_chain().get_epoch(), [&request]).bytes;
-        let relay = RelaySegment { segment, tokens: vec![token.clone()], openings: vec![Default::default()] };
         let call_helper = async || {
-            let reply = self.worker_client.call(Side::Peer, &self.helper_workers[0], relay.clone(), TIMEOUT).await??;
-            reply.openings[0].clone()?;
-            anyhow::Ok(reply.receipt)
+            let Segment { id, bytes } = Segment::new(self.ledger.get_chain().get_epoch(), [&request]);
+            let (address, round) = (&self.helper_workers[0], Some(self.ledger.get_chain().get_open_round()));
+            let relay = RelaySegment { segment: bytes, tokens: vec![token.clone()], round };
+            self.worker_client.call(Side::Peer, address, relay, TIMEOUT).await??[0].clone()?;
+            let finish = FinishRelay { segment: id, leader_messages: vec![Default::default()] };
+            anyhow::Ok(self.worker_client.call(Side::Peer, address, finish, TIMEOUT).await??)
         };
         let receipt = wait_until_ok(call_helper).await;
         let leader_shares = vec![receipt.value.uploads[0].as_ref().unwrap().helper_share];
@@ -114,30 +119,55 @@ impl DeviatingLeader {
         self.helper_primary.call_with_retry(request, TIMEOUT).await
     }
 
-    /// Asks each of the helper's workers for the first shard of the total of `round`.
-    async fn request_totals(&self, round: u64) -> Result<Vec<Option<Vec<Row>>>, RpcError> {
-        let request_total = async |address: &String| {
-            let request = GetTotal { round: Round(round), shard_index: 0 };
-            let total = self.worker_client.call(Side::Peer, address, request, TIMEOUT).await?;
-            Ok(total.map(|bytes| bytemuck::pod_collect_to_vec(&bytes)))
-        };
-        join_all(self.helper_workers.iter().map(request_total)).await.into_iter().collect()
+    /// Returns a query for the whole first shard of `round`.
+    fn create_query(&self, round: u64, (kind, width): (PassKind, Width)) -> TotalQuery {
+        let row_count = self.cluster.nodes.get_deployment().get_parameters().get_shard_rows(0).len();
+        TotalQuery { round: Round(round), shard_index: 0, kind, widths: RowWidths::new(&vec![Some(width); row_count]) }
+    }
+
+    /// Asks each of the helper's workers for the first shard of the total of `round` in `pass`.
+    async fn request_totals(
+        &self,
+        round: u64,
+        pass: (PassKind, Width),
+    ) -> Result<Vec<Result<Total, SumError>>, RpcError> {
+        let query = self.create_query(round, pass);
+        let request_total =
+            |address| self.worker_client.call(Side::Peer, address, GetTotal { query: query.clone() }, TIMEOUT);
+        join_all(self.helper_workers.iter().map(String::as_str).map(request_total)).await.into_iter().collect()
     }
 
     async fn assert_no_total(&self, round: u64) {
-        assert!(self.request_totals(round).await.unwrap().iter().all(Option::is_none), "round {round} was released");
+        for totals in join_all(PASSES.map(|pass| self.request_totals(round, pass))).await {
+            assert!(totals.unwrap().iter().all(Result::is_err), "round {round} was released");
+        }
     }
 
-    /// Waits until the helper releases the total of round 0, which must be that of exactly `uploads`.
+    /// Waits until the helper releases the total of round 0 in each kind of pass. It must be that of exactly `uploads`, with
+    /// no bit above its width and no trace of a partial sum.
     async fn assert_total(&self, uploads: &[StoredUpload]) {
         let requests: Vec<_> = uploads.iter().map(|upload| upload.request.clone()).collect();
         let row_count = self.cluster.nodes.get_deployment().get_parameters().get_shard_rows(0).end;
         let expected = self.cluster.evaluate_uploads(Party::Helper, &requests, row_count);
-        let request_totals = async || {
-            let totals: Option<Vec<_>> = self.request_totals(0).await?.into_iter().collect();
-            totals.ok_or_else(|| anyhow::anyhow!("the total is not ready"))
+        let check_pass = async |(kind, width): (PassKind, Width)| {
+            let request_totals = async || {
+                anyhow::Ok(self.request_totals(0, (kind, width)).await?.into_iter().collect::<Result<Vec<_>, _>>()?)
+            };
+            for total in wait_until_ok(request_totals).await {
+                assert_eq!(
+                    (total.totals.len(), total.input_hashes.len()),
+                    (expected.len() * width.get_total_bytes(), 0)
+                );
+                for (bytes, lanes) in total.totals.chunks(width.get_total_bytes()).zip(&expected) {
+                    let row = RowTotal::decode(width, bytes);
+                    assert!(row.is_congruent(&RowTotal::new(*lanes), width));
+                    assert_eq!(row.checksum == 0, kind == PassKind::Replicated);
+                }
+            }
         };
-        assert!(wait_until_ok(request_totals).await.iter().all(|total| *total == expected));
+        join_all(PASSES.map(check_pass)).await;
+        let totals = self.request_totals(0, (PassKind::Predicted, Width::Bits16)).await.unwrap();
+        assert!(totals.iter().all(|total| matches!(total, Err(SumError::OtherWidths))));
     }
 }
 
@@ -220,7 +250,10 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
         let client = leader.cluster.nodes.get_rpc_client(Party::Leader, role).unwrap();
         for address in &leader.helper_workers {
             let member = WorkerInfo { address: address.clone(), ..WorkerInfo::default() }.get_id();
-            let request = SumAccumulators { round: Round(0), shard_index: 0, members: vec![member] };
+            let query = leader.create_query(0, PASSES[0]);
+            let request = ComputeTotal { query: query.clone(), inputs: Vec::new() };
+            assert_failure(client.call(Side::Peer, address, request, TIMEOUT).await, "permission denied");
+            let request = SumAccumulators { query, sources: vec![Source { worker: member, digest: None }] };
             assert_failure(client.call(Side::Peer, address, request, TIMEOUT).await, "permission denied");
         }
         let coordinator = &leader.cluster.nodes.get_deployment().get_profile(Party::Helper).coordinators[0];

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use duet_client::{Connection, ConnectionOptions, Error, Phone, PhoneOptions, RetryPolicy, Storage, VerifiedAck};
 use duet_config::PARTIES;
-use duet_dpf::{Backend, Evaluator, KeyShares, LANE_COUNT, Row};
+use duet_dpf::{Backend, Evaluator, KeyShares, Row};
 use duet_local::{LocalCluster, LocalOptions};
 use duet_protocol::{
     OpeningKey, OperatorSecret, Parameters, Party, Request, Round, Secret, SigningKey, UploadId, Version,
@@ -84,7 +84,7 @@ impl TestCluster {
         let indices = rand::seq::index::sample(rng, CATALOG_ROWS as usize, 50).into_iter();
         let mut rows: Vec<_> = indices.map(|index| (index as u32, std::array::from_fn(|_| rng.random()))).collect();
         let (shares, dropped) =
-            duet_dpf::generate_update(self.nodes.get_deployment().get_catalog(), &rows, rng).unwrap();
+            duet_dpf::narrow::generate_update(self.nodes.get_deployment().get_catalog(), &rows, rng).unwrap();
         rows.retain(|(index, _)| !dropped.contains(index));
         (shares, rows)
     }
@@ -179,9 +179,7 @@ impl TestCluster {
         let open =
             |upload: &Request| upload.open_update(evaluator.catalog(), party, &self.derive_opening_key(party, upload));
         let keys: Vec<_> = uploads.iter().map(|upload| open(upload).unwrap()).collect();
-        let mut rows = vec![[0; LANE_COUNT]; row_count as usize];
-        evaluator.accumulate_updates(&keys, 0, &mut rows);
-        rows
+        evaluator.sum_shares(&Vec::from_iter(&keys)).unwrap()[..row_count as usize].to_vec()
     }
 
     /// Waits until `version` is published.

@@ -176,8 +176,7 @@ impl Operators {
         for (party, sign) in PARTIES.into_iter().zip([1, -1]) {
             let opening_key = self.derive_opening_key(request, party);
             let key = request.open_update(self.deployment.get_catalog(), party, &opening_key).unwrap();
-            let mut share = vec![[0; LANE_COUNT]; CATALOG_ROWS as usize];
-            self.evaluator.accumulate_updates(&[key], 0, &mut share);
+            let share = self.evaluator.sum_shares(&[&key]).unwrap();
             for (lane, term) in self.next_rows.as_flattened_mut().iter_mut().zip(share.as_flattened()) {
                 *lane = lane.wrapping_add(term.wrapping_mul(sign));
             }

@@ -1,134 +1,217 @@
-//! Builds one shard of the next version from the preceding version and both operators' totals.
+//! Builds one shard of the next version from the preceding version and both operators' verified totals.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use duet_control::WorkerId;
-use duet_dpf::Row;
+use anyhow::{Context, Result, ensure};
+use duet_control::aggregation::{AggregationEvent, PassKind, RowWidths, ShardVerifier, TotalQuery, WidthHistory};
+use duet_control::{BaseShard, Event};
+use duet_dpf::{Row, ServingRow, Width};
 use duet_ledger::BlobId;
-use duet_protocol::{Digest, Party, Payload, Round, Version, hash_bytes};
-use duet_transport::{RpcError, Side};
+use duet_protocol::{Party, Round, Version, hash_bytes};
+use duet_transport::Side;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Aggregator;
-use super::reduce::{SUM_TIMEOUT, combine_lanes};
-use crate::Failure;
-use crate::api::GetTotal;
-use crate::worker::compute::Priority;
+use super::reduce::SUM_TIMEOUT;
+use super::totals::Totals;
+use crate::api::{GetTotal, SumError, Total};
+use crate::monitor::WorkerMetrics;
+use crate::worker::compute::{Compute, Priority};
+use crate::worker::events::EventQueue;
+use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
+use crate::worker::network::Network;
+use crate::worker::storage::Storage;
+use crate::worker::view::View;
+use crate::worker::{Identity, Shared};
 
+/// The builds that move whole shards at once. With the fan-in of a sum, this bounds the memory of a reduce.
+const MAX_BULK_BUILDS: usize = 8;
 /// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Exceeds the time in which the primary times out a dead worker, and that in which a link is found to be broken.
+/// Exceeds the time in which the primary replaces a faulty worker in the plan.
 const SUM_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const SUM_RETRY_DELAY: Duration = Duration::from_secs(1);
-const PEER_RETRY_DELAY: Duration = Duration::from_millis(400);
+const RETRY_DELAY: Duration = Duration::from_millis(400);
 
-impl Aggregator {
-    /// Computes the shard `index` of `version` and stores `copy_count` copies. Only version 0 has no `base_hash`.
-    pub(crate) async fn build_shard(
+pub(super) struct Builder {
+    identity: Arc<Identity>,
+    compute: Arc<Compute>,
+    view: Arc<View>,
+    events: Arc<EventQueue>,
+    metrics: Arc<WorkerMetrics>,
+    faults: Arc<MemoryFaults>,
+    network: Arc<Network>,
+    storage: Arc<Storage>,
+    totals: Arc<Totals>,
+    bulk_slots: Semaphore,
+}
+
+impl Builder {
+    pub(super) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>, totals: Arc<Totals>) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
+            view: shared.view.clone(),
+            events: shared.events.clone(),
+            metrics: shared.metrics.clone(),
+            faults: shared.faults.clone(),
+            network,
+            storage,
+            totals,
+            bulk_slots: Semaphore::new(MAX_BULK_BUILDS),
+        }
+    }
+
+    /// Computes the shard `index` of `version` and stores `copy_count` copies. Only version 0 has no `base`.
+    pub(super) async fn build_shard(
         self: &Arc<Self>,
         version: Version,
         index: u32,
-        base_hash: Option<Digest>,
+        base: Option<BaseShard>,
     ) -> Result<()> {
-        let shard = match version.get_source_round().zip(base_hash) {
-            Some((round, base_hash)) => self.add_round(round, index, base_hash).await?,
-            None => {
-                self.compute
-                    .run_with(self, Priority::Evaluation, move |aggregator| aggregator.generate_shard(index))
-                    .await
-            }
+        let Some((round, base)) = version.get_source_round().zip(base) else {
+            let _slot = self.bulk_slots.acquire().await?;
+            let generate = move |builder: &Self| builder.generate_shard(index);
+            return self.store_blob(self.compute.run_with(self, Priority::Evaluation, generate).await).await;
         };
-        Ok(self.storage.store_copies(BlobId::Shard { version, index, hash: hash_bytes(&shard) }, shard.into()).await?)
+        let histories = self.load_histories(round, index, base).await?;
+        let verifier = self.verify_totals(round, index, &histories).await?;
+
+        let _slot = self.bulk_slots.acquire().await?;
+        let base_id = BlobId::Shard { version: round.get_input_version(), index, hash: base.hash };
+        let rows = Vec::from(self.storage.load_blob(base_id, &[]).await?.0);
+        let apply = move |builder: &Self| builder.apply_changes((version, index), rows, &histories, &verifier);
+        let [shard, serving_shard] = self.compute.run_with(self, Priority::Evaluation, apply).await;
+        tokio::try_join!(self.store_blob(shard), self.store_blob(serving_shard)).map(|_| ())
     }
 
-    fn generate_shard(&self, index: u32) -> Vec<u8> {
+    fn generate_shard(&self, index: u32) -> (BlobId, Vec<u8>) {
         let parameters = self.identity.deployment.get_parameters();
         let range = parameters.get_shard_rows(index);
         let mut rows: Vec<Row> = bytemuck::zeroed_vec(range.len());
         duet_model::generate_initial_rows(&parameters.learning, parameters.seed, range.start, &mut rows);
-        bytemuck::cast_slice(&rows).to_vec()
+        let bytes = bytemuck::cast_slice(&rows).to_vec();
+        (BlobId::Shard { version: Version(0), index, hash: hash_bytes(&bytes) }, bytes)
     }
 
-    /// Returns the preceding version's shard plus the leader's total minus the helper's.
-    async fn add_round(self: &Arc<Self>, round: Round, index: u32, base_hash: Digest) -> Result<Vec<u8>> {
-        // Without the other operator's total this one's would be computed in vain. The delay limits the reassignments.
-        if self.check_peer_access().is_err() {
-            sleep(OWNER_TIMEOUT).await;
-            self.check_peer_access()?;
-        }
-        let version = round.get_input_version();
-        let load_base = self.storage.load_blob(BlobId::Shard { version, index, hash: base_hash }, &[]);
-        let (base, own_total, peer_total) =
-            tokio::try_join!(load_base, self.get_own_total(round, index), self.request_peer_total(round, index))?;
-        let (leader_total, helper_total) = match self.identity.party {
-            Party::Leader => (own_total, peer_total),
-            Party::Helper => (peer_total, own_total),
+    async fn load_histories(&self, round: Round, index: u32, base: BaseShard) -> Result<Vec<WidthHistory>> {
+        let Some(hash) = base.serving_hash else {
+            let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
+            return Ok(vec![WidthHistory::decode([0; 3]); row_count]);
         };
-        let mut shard = Vec::from(base.0);
-        combine_lanes(&mut shard, &leader_total, i32::wrapping_add)?;
-        combine_lanes(&mut shard, &helper_total, i32::wrapping_sub)?;
-        Ok(shard)
+        let _slot = self.bulk_slots.acquire().await?;
+        let id = BlobId::ServingShard { version: round.get_input_version(), index, hash };
+        let bytes = self.storage.load_blob(id, &[]).await?;
+        let rows: &[ServingRow] = bytemuck::cast_slice(&bytes);
+        Ok(rows.iter().map(|row| WidthHistory::decode(row.get_annotations())).collect())
+    }
+
+    /// Exchanges the totals of one pass after another, until every row's change is verified.
+    async fn verify_totals(&self, round: Round, shard_index: u32, histories: &[WidthHistory]) -> Result<ShardVerifier> {
+        let mut verifier = match self.totals.wait_for_plan(round).await.holds_legacy_uploads {
+            true => ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; histories.len()]),
+            false => ShardVerifier::new(PassKind::Predicted, histories.iter().map(|row| row.widths[0]).collect()),
+        };
+        while let Some((kind, widths)) = verifier.get_next_pass() {
+            self.metrics.record_rows(kind, widths);
+            let query = TotalQuery { round, shard_index, kind, widths: RowWidths::new(widths) };
+            // A further pass starts only when every shard has had its first, so a wait for one must not hold a slot.
+            let slot = self.bulk_slots.acquire_many((kind == PassKind::Predicted).into()).await?;
+            let (own, peer) = match tokio::try_join!(self.get_own_total(&query), self.request_peer_total(&query)) {
+                Err(SumError::OtherWidths) if kind == PassKind::Predicted => {
+                    tracing::warn!(%round, shard_index, "an accumulator has other widths than the version records");
+                    verifier.skip_predicted_pass();
+                    continue;
+                }
+                result => result?,
+            };
+            drop(slot);
+            let [leader, helper] = if self.identity.party == Party::Leader { [own, peer] } else { [peer, own] };
+            verifier.handle_totals(&leader.totals, &helper.totals)?;
+            // Both operators use these bytes, so an error in them is the only one that would make both build a wrong shard.
+            ensure!(
+                kind != PassKind::Replicated
+                    || [leader, helper].iter().all(|total| total.hash.is_some() && total.is_intact()),
+                "a replicated total of round {round} does not have its hash"
+            );
+        }
+        Ok(verifier)
+    }
+
+    /// Returns the new shard and the new serving shard, given the preceding version's `rows`.
+    fn apply_changes(
+        &self,
+        (version, index): (Version, u32),
+        mut rows: Vec<u8>,
+        histories: &[WidthHistory],
+        verifier: &ShardVerifier,
+    ) -> [(BlobId, Vec<u8>); 2] {
+        let mut serving_rows = Vec::with_capacity(histories.len());
+        let changes = verifier.list_changes().zip(histories);
+        for (bytes, (change, history)) in rows.chunks_exact_mut(size_of::<Row>()).zip(changes) {
+            let base: Row = bytemuck::pod_read_unaligned(bytes);
+            let row: Row = std::array::from_fn(|lane| base[lane].wrapping_add(change[lane]));
+            bytes.copy_from_slice(bytemuck::bytes_of(&row));
+            serving_rows.push(ServingRow::new(&row, history.advance(&change).encode()));
+        }
+        self.faults.corrupt_bytes(MemoryRegion::Shard, &mut rows);
+        let serving_rows: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
+        [
+            (BlobId::Shard { version, index, hash: hash_bytes(&rows) }, rows),
+            (BlobId::ServingShard { version, index, hash: hash_bytes(&serving_rows) }, serving_rows),
+        ]
+    }
+
+    async fn store_blob(&self, (id, bytes): (BlobId, Vec<u8>)) -> Result<()> {
+        self.events.push(Event::Aggregation(AggregationEvent::Built(id)), false);
+        Ok(self.storage.store_copies(id, bytes.into()).await?)
     }
 
     /// Fails after [`SUM_RETRY_TIMEOUT`] of failures under one plan. The loss of a member changes the plan sooner, so the
-    /// cause is then likely this worker or one of its relays, which another owner of the shard does not need.
-    async fn get_own_total(self: &Arc<Self>, round: Round, index: u32) -> Result<Payload> {
-        let mut plan = self.view.plan.subscribe();
+    /// cause is then likely this worker or one of its adders, which another owner of the shard does not need.
+    async fn get_own_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
+        let mut plan = self.totals.plan.subscribe();
         let mut plan_time = Instant::now();
         loop {
-            let error = match self.get_total(round, index).await {
-                Ok(Some(total)) => return Ok(total),
-                Ok(None) => anyhow!("the primary has sent no plan"),
-                Err(error) => error,
-            };
-            if timeout(SUM_RETRY_DELAY, plan.changed()).await.is_ok() {
-                plan_time = Instant::now();
-            } else if plan_time.elapsed() >= SUM_RETRY_TIMEOUT {
-                return Err(error);
+            match self.totals.get_total(query.clone()).await {
+                Err(SumError::Pending) => plan_time = Instant::now(),
+                Err(SumError::Failed(error)) if plan_time.elapsed() < SUM_RETRY_TIMEOUT => {
+                    tracing::info!(round = %query.round, query.shard_index, error, "retrying a sum");
+                    if timeout(RETRY_DELAY, plan.changed()).await.is_ok() {
+                        plan_time = Instant::now();
+                    }
+                }
+                result => return result,
             }
-            tracing::info!(%round, index, error = format!("{error:#}"), "retrying a sum");
         }
     }
 
     /// Waits for the other operator for as long as it takes: nothing is published from one side alone.
-    async fn request_peer_total(&self, round: Round, shard_index: u32) -> Result<Payload> {
+    async fn request_peer_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
         let (mut attempt, mut attempt_time) = (0, Instant::now());
         loop {
-            let result = match self.find_peer_owner(shard_index, attempt) {
-                Some((owner_attempt, owner)) => {
-                    attempt = owner_attempt;
-                    self.network.call_worker(Side::Peer, owner, GetTotal { round, shard_index }, 2 * SUM_TIMEOUT).await
-                }
-                None => Err(RpcError::NotSent("the other operator has no reachable workers".into())),
+            let request_total = async {
+                let directory = self.view.get_directory(Side::Peer);
+                let owner =
+                    directory.get_shard_owner(query.shard_index, attempt).context("it has no active workers")?;
+                let request = GetTotal { query: query.clone() };
+                self.network
+                    .call_worker(Side::Peer, owner.id, request, 3 * SUM_TIMEOUT)
+                    .await
+                    .map_err(anyhow::Error::from)?
             };
-            match result {
-                Ok(Some(total)) => return Ok(total),
-                Ok(None) => attempt_time = Instant::now(),
-                Err(error) => {
+            match request_total.await {
+                Err(SumError::Pending) => attempt_time = Instant::now(),
+                Err(SumError::Failed(error)) => {
                     if attempt_time.elapsed() >= OWNER_TIMEOUT {
-                        tracing::info!(%round, shard_index, %error, "waiting for the other operator's total");
-                        self.check_peer_access()?;
+                        tracing::info!(round = %query.round, query.shard_index, error, "waiting for the other operator's total");
                         (attempt, attempt_time) = (attempt + 1, Instant::now());
                     }
-                    sleep(PEER_RETRY_DELAY).await;
+                    sleep(RETRY_DELAY).await;
                 }
+                result => return result,
             }
         }
-    }
-
-    /// Fails if this worker cannot reach the other operator while its primary can, so that another gets the shard.
-    fn check_peer_access(&self) -> Result<(), Failure> {
-        if self.view.has_outage() { Ok(()) } else { self.network.check_peer_links() }
-    }
-
-    /// Returns the first attempt, from `first_attempt` on, whose owner in the other operator has no broken link.
-    fn find_peer_owner(&self, shard_index: u32, first_attempt: u32) -> Option<(u32, WorkerId)> {
-        let directory = self.view.get_directory(Side::Peer);
-        let get_owner = |attempt| Some((attempt, directory.get_shard_owner(shard_index, attempt)?.id));
-        let mut owners = (first_attempt..).take(directory.members.len()).filter_map(get_owner);
-        owners.next()
     }
 }

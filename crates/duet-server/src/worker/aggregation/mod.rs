@@ -1,98 +1,120 @@
-//! The path from stored uploads to the next version: `evaluation`, `reduce` and `build`.
+//! The path from uploads to the next version.
+//!
+//! | Component | Job |
+//! |---|---|
+//! | `first_pass` | Evaluates every upload, with each row at its predicted width |
+//! | `further_passes` | Evaluates the uploads again for the rows whose totals fail their checksum |
+//! | `reduce` | Adds up the accumulators of one pass |
+//! | `totals` | Releases this operator's total of one shard |
+//! | `build` | Opens and verifies both operators' totals, and stores the next version's shard |
 
-pub(crate) mod accumulators;
 mod build;
-mod evaluation;
-pub(crate) mod reduce;
-pub(crate) mod table;
+mod first_pass;
+mod further_passes;
+mod reduce;
+mod segment_keys;
+mod sum;
 mod throughput;
+mod totals;
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_dpf::Evaluator;
-use duet_protocol::{Digest, Round, Version};
+use duet_control::BaseShard;
+use duet_control::aggregation::{AggregationCommand, FurtherPass, ReducePlan};
+use duet_protocol::{Round, Version};
 use duet_transport::Router;
-use tokio::sync::Semaphore;
 
-use self::accumulators::Accumulators;
-use self::reduce::Totals;
-use crate::monitor::WorkerMetrics;
-use crate::worker::compute::Compute;
-use crate::worker::events::EventQueue;
-use crate::worker::keyring::Keyring;
+use self::build::Builder;
+pub(crate) use self::first_pass::FirstPass;
+use self::further_passes::FurtherPasses;
+use self::reduce::Reducer;
+use self::segment_keys::KeyLoader;
+pub(crate) use self::segment_keys::SegmentKeys;
+use self::totals::Totals;
+use crate::worker::fetch::ServingTables;
 use crate::worker::network::Network;
 use crate::worker::storage::Storage;
 use crate::worker::view::View;
-use crate::worker::{Identity, Shared, route};
+use crate::worker::{Shared, route};
 
-/// With the fan-in of a sum, this bounds the shards in memory during a reduce.
-const MAX_BUILDS: usize = 8;
-
-/// Evaluates uploads into accumulators, sums those, and builds the next version's shards.
+/// Passes the primary's commands to the components that evaluate uploads, sum them and build the next version.
 pub(crate) struct Aggregator {
-    identity: Arc<Identity>,
-    evaluator: Arc<Evaluator>,
-    compute: Arc<Compute>,
-    keyring: Arc<Keyring>,
     view: Arc<View>,
-    events: Arc<EventQueue>,
-    metrics: Arc<WorkerMetrics>,
-    network: Arc<Network>,
-    storage: Arc<Storage>,
-    tables: table::TablePool,
-    pub(crate) accumulators: Arc<Accumulators>,
-    totals: Totals,
-    builds: Semaphore,
+    pub(crate) first_pass: Arc<FirstPass>,
+    further_passes: Arc<FurtherPasses>,
+    reducer: Arc<Reducer>,
+    totals: Arc<Totals>,
+    builder: Arc<Builder>,
 }
 
 impl Aggregator {
-    pub(crate) fn new(
-        shared: &Shared,
-        network: Arc<Network>,
-        storage: Arc<Storage>,
-        accumulators: Arc<Accumulators>,
-    ) -> Self {
-        Self {
-            identity: shared.identity.clone(),
-            evaluator: shared.evaluator.clone(),
-            compute: shared.compute.clone(),
-            keyring: shared.keyring.clone(),
-            view: shared.view.clone(),
-            events: shared.events.clone(),
-            metrics: shared.metrics.clone(),
-            network,
-            storage,
-            tables: Default::default(),
-            accumulators,
-            totals: Totals::default(),
-            builds: Semaphore::new(MAX_BUILDS),
+    pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>) -> Self {
+        let loader = Arc::new(KeyLoader::new(shared, storage.clone()));
+        let first_pass = Arc::new(FirstPass::new(shared, loader.clone()));
+        let further_passes = Arc::new(FurtherPasses::new(shared, loader, first_pass.clone()));
+        let reducer = Arc::new(Reducer::new(shared, network.clone(), first_pass.clone(), further_passes.clone()));
+        let totals = Arc::new(Totals::new(shared, network.clone(), reducer.clone(), further_passes.clone()));
+        let builder = Arc::new(Builder::new(shared, network, storage, totals.clone()));
+        Self { view: shared.view.clone(), first_pass, further_passes, reducer, totals, builder }
+    }
+
+    pub(crate) fn create_router(&self) -> Router {
+        route(&self.totals, Totals::handle_get_total)
+            .merge(route(&self.totals, Totals::handle_compute_total))
+            .merge(route(&self.reducer, Reducer::handle_sum_accumulators))
+    }
+
+    /// Takes the rounds' widths from each version in `tables`.
+    pub(crate) async fn run_layouts(self: Arc<Self>, tables: Arc<ServingTables>) -> Result<()> {
+        let mut tables = tables.subscribe();
+        loop {
+            let table = tables.borrow_and_update().clone();
+            if let Some((version, annotations)) = table.map(|table| (table.get_version(), table.list_annotations())) {
+                self.first_pass.prepare_layouts(version, annotations).await;
+            }
+            tables.changed().await?;
         }
     }
 
-    pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        route(self, Self::handle_get_total).merge(route(self, Self::handle_sum_accumulators))
+    pub(crate) fn handle_command(&self, command: AggregationCommand) {
+        match command {
+            AggregationCommand::Evaluate(assignment) => self.first_pass.handle_assignment(assignment),
+            AggregationCommand::VerifyAccumulator(round, expected) => {
+                tokio::spawn(self.first_pass.verify_accumulator(round, expected));
+            }
+            AggregationCommand::EvaluatePart(id, batches) => {
+                tokio::spawn(self.further_passes.clone().run_part(id, batches));
+            }
+        }
     }
 
-    /// Drops the accumulators and the totals of the rounds that satisfy `predicate`.
-    pub(crate) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
-        self.accumulators.discard_rounds(&predicate);
-        self.totals.discard_rounds(predicate);
+    pub(crate) fn set_passes(&self, passes: Arc<Vec<Arc<FurtherPass>>>) {
+        self.further_passes.passes.send_replace(passes);
+    }
+
+    pub(crate) fn set_plan(&self, plan: Arc<ReducePlan>) {
+        self.totals.plan.send_replace(Some(plan));
+    }
+
+    /// Drops everything of the rounds before `next_version`. Call it whenever the view has a new status.
+    pub(crate) fn handle_status(&self, next_version: Version) {
+        let is_published = |round: Round| round.get_output_version() < next_version;
+        self.first_pass.handle_status(next_version);
+        self.further_passes.discard_rounds(is_published);
+        self.totals.discard_rounds(is_published);
+    }
+
+    /// Drops all accumulators, because their uploads have gone to other workers.
+    pub(crate) fn discard_work(&self) {
+        self.first_pass.discard_rounds(|_| true);
+        self.further_passes.discard_parts(|_| true);
     }
 
     /// Builds the shard `index` of `version`, unless that version is published first.
-    pub(crate) async fn run_build(
-        self: &Arc<Self>,
-        version: Version,
-        index: u32,
-        base_hash: Option<Digest>,
-    ) -> Result<()> {
-        let build = async {
-            let _permit = self.builds.acquire().await?;
-            self.build_shard(version, index, base_hash).await
-        };
+    pub(crate) async fn run_build(&self, version: Version, index: u32, base: Option<BaseShard>) -> Result<()> {
         tokio::select! {
-            result = build => result,
+            result = self.builder.build_shard(version, index, base) => result,
             _ = self.view.wait_for_status(|status| status.next_version > version) => Ok(()),
         }
     }

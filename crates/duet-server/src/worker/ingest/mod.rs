@@ -1,6 +1,7 @@
-//! The path of an upload: `upload` and `ack` on the leader, `relay` on the helper, and `sparsity` on both.
+//! The path of an upload: `upload` and `ack` on the leader, `relay` on the helper, and `sparsity` and `rejection` on both.
 
 mod ack;
+mod rejection;
 mod relay;
 mod sparsity;
 mod upload;
@@ -12,15 +13,19 @@ use duet_protocol::Party;
 use duet_transport::Router;
 use tokio::sync::Mutex;
 
+use self::relay::PendingRelays;
 use self::sparsity::ChallengeCache;
 use crate::gateway::Uplink;
 use crate::worker::admission::AdmissionControl;
+use crate::worker::aggregation::FirstPass;
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
 use crate::worker::keyring::Keyring;
+use crate::worker::memory_faults::MemoryFaults;
 use crate::worker::network::Network;
 use crate::worker::storage::Storage;
 use crate::worker::view::View;
+use crate::worker::voting::Voting;
 use crate::worker::{Identity, Shared, route};
 
 /// Takes uploads from phones to the ledger.
@@ -32,8 +37,12 @@ pub(crate) struct Ingest {
     view: Arc<View>,
     uplink: Arc<Uplink>,
     admission: Arc<AdmissionControl>,
+    faults: Arc<MemoryFaults>,
     network: Arc<Network>,
     storage: Arc<Storage>,
+    first_pass: Arc<FirstPass>,
+    voting: Voting,
+    pending_relays: PendingRelays,
     challenges: ChallengeCache,
     queue: Queue,
     /// Locked by the loop that takes them.
@@ -41,7 +50,12 @@ pub(crate) struct Ingest {
 }
 
 impl Ingest {
-    pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>) -> Self {
+    pub(crate) fn new(
+        shared: &Shared,
+        network: Arc<Network>,
+        storage: Arc<Storage>,
+        first_pass: Arc<FirstPass>,
+    ) -> Self {
         let (queue, batches) = create_queue();
         Self {
             identity: shared.identity.clone(),
@@ -51,8 +65,12 @@ impl Ingest {
             view: shared.view.clone(),
             uplink: shared.uplink.clone(),
             admission: shared.admission.clone(),
+            faults: shared.faults.clone(),
             network,
             storage,
+            first_pass,
+            voting: Voting::new(shared),
+            pending_relays: PendingRelays::default(),
             challenges: ChallengeCache::default(),
             queue,
             batches: Mutex::new(batches),
@@ -60,10 +78,12 @@ impl Ingest {
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        let router = route(self, Self::handle_search_list);
+        let router = route(self, Self::handle_search_list).merge(route(self, Self::handle_repeat_check));
         match self.identity.party {
             Party::Leader => router,
-            Party::Helper => router.merge(route(self, Self::handle_relay_segment)),
+            Party::Helper => {
+                router.merge(route(self, Self::handle_relay_segment)).merge(route(self, Self::handle_finish_relay))
+            }
         }
     }
 }

@@ -1,79 +1,110 @@
 //! The helper's side of an upload: check it, store it and sign a receipt.
+//!
+//! It takes two calls, so that both operators evaluate the keys at the same time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use duet_ledger::{BlobId, CheckedUpload, Receipt};
-use duet_protocol::{Request, RequestKind, Signed};
+use anyhow::{Context, Result, ensure};
+use duet_control::aggregation::CLAIM_LIFETIME;
+use duet_dpf::CheckState;
+use duet_ledger::{BlobId, CheckedUpload, Receipt, SegmentId};
+use duet_protocol::{DeviceId, Request, RequestKind, Signed};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Ingest;
-use crate::api::{CheckOpening, RelayReply, RelaySegment};
+use crate::api::{CheckOpening, FinishRelay, RelaySegment};
+use crate::worker::aggregation::SegmentKeys;
 use crate::worker::compute::Priority;
-use crate::worker::keyring::Keyring;
+use crate::worker::keyring::OpenedUpload;
 use crate::{Failure, Segment};
 
+/// The stored segments that await the leader's half of their checks.
+#[derive(Default)]
+pub(super) struct PendingRelays(Mutex<BTreeMap<SegmentId, PendingRelay>>);
+
+struct PendingRelay {
+    expiry_time: Instant,
+    keys: SegmentKeys,
+    /// One element for each upload, with `None` for those that did not open.
+    uploads: Vec<Option<(Request, DeviceId, CheckState)>>,
+}
+
 impl Ingest {
-    pub(crate) async fn handle_relay_segment(
+    pub(super) async fn handle_relay_segment(
         self: Arc<Self>,
-        request: RelaySegment,
-    ) -> Result<Result<RelayReply, Failure>> {
+        RelaySegment { segment, tokens, round }: RelaySegment,
+    ) -> Result<Result<Vec<Result<CheckOpening, Failure>>, Failure>> {
         let _slot = match self.admission.admit_relay() {
             Ok(slot) => slot,
             Err(failure) => return Ok(Err(failure)),
         };
-        let RelaySegment { segment, tokens, openings } = request;
         let segment = self.compute.run(Priority::Check, || Segment::from_bytes(segment)).await?;
         let uploads = segment.split_uploads(&self.identity.deployment)?;
-        ensure!(
-            tokens.len() == uploads.len() && openings.len() == uploads.len(),
-            "the segment has {} uploads, {} tokens and {} openings",
-            uploads.len(),
-            tokens.len(),
-            openings.len()
-        );
-        let requests =
-            self.keyring.decode_requests(RequestKind::Upload, uploads.into_iter().zip(tokens).collect()).await;
-        let result = tokio::try_join!(
-            self.check_uploads(requests, openings),
-            self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone())
-        );
-        Ok(result.and_then(|(checked, ())| {
-            let uploads = checked.iter().map(|result| result.as_ref().ok().map(|(upload, _)| upload.clone())).collect();
-            let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
-            Ok(RelayReply {
-                receipt: Signed::new(
-                    &receipt_key,
-                    self.identity.deployment.get_id(),
-                    Receipt { segment: segment.id, uploads },
-                ),
-                openings: checked.into_iter().map(|result| result.map(|(_, opening)| opening)).collect(),
-            })
+        ensure!(tokens.len() == uploads.len(), "the segment has {} uploads and {} tokens", uploads.len(), tokens.len());
+        let check = async {
+            let requests =
+                self.keyring.decode_requests(RequestKind::Upload, uploads.into_iter().zip(tokens).collect()).await;
+            let split = |opened: Result<_, Failure>| match opened {
+                Ok(OpenedUpload { request, device, key }) => (Ok((request, device)), Some(key)),
+                Err(failure) => (Err(failure), None),
+            };
+            let (uploads, keys): (Vec<_>, _) = self.open_uploads(requests).await.into_iter().map(split).unzip();
+            let keys = SegmentKeys::new(keys, &self.faults);
+            let get_version = |upload: &Result<(Request, _), _>| Some(upload.as_ref().ok()?.0.get_header().version);
+            let base_versions: Vec<_> = uploads.iter().map(get_version).collect();
+            let checks = self.start_checks((segment.id, &keys), &base_versions, round).await?;
+            Ok((keys, uploads.into_iter().zip(checks)))
+        };
+        let store = self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone());
+        Ok(tokio::try_join!(check, store).map(|((keys, uploads), ())| {
+            let split = |(upload, check): (Result<(Request, DeviceId), Failure>, Option<CheckState>)| match upload {
+                Ok((request, device)) => {
+                    let check = check.expect("each open key has a check");
+                    (Ok(check.opening()), Some((request, device, check)))
+                }
+                Err(failure) => (Err(failure), None),
+            };
+            let (openings, uploads) = uploads.map(split).unzip();
+            let (now, mut relays) = (Instant::now(), self.pending_relays.0.lock());
+            relays.retain(|_, relay| now < relay.expiry_time);
+            relays.insert(segment.id, PendingRelay { expiry_time: now + CLAIM_LIFETIME, keys, uploads });
+            openings
         }))
     }
 
-    /// Finishes the sparsity check of each upload that opens, and returns the helper's output and opening.
-    async fn check_uploads(
-        self: &Arc<Self>,
-        requests: Vec<Result<(Request, String), Failure>>,
-        leader_openings: Vec<CheckOpening>,
-    ) -> Result<Vec<Result<(CheckedUpload, CheckOpening), Failure>>, Failure> {
-        let mut keys = Vec::new();
-        let mut uploads = Vec::new();
-        for opened in self.keyring.open_requests(requests, Keyring::open_upload).await {
-            uploads.push(opened.map(|upload| {
-                keys.push((upload.base_version, upload.key));
-                (upload.id, upload.device, upload.base_version)
+    pub(super) async fn handle_finish_relay(
+        self: Arc<Self>,
+        FinishRelay { segment, leader_messages }: FinishRelay,
+    ) -> Result<Result<Signed<Receipt>, Failure>> {
+        let relay = self.pending_relays.0.lock().remove(&segment);
+        let PendingRelay { keys, uploads, .. } =
+            relay.with_context(|| format!("no relay of {segment:?} is pending"))?;
+        ensure!(
+            leader_messages.len() == uploads.len(),
+            "the segment has {} uploads, and the leader sent {} checks",
+            uploads.len(),
+            leader_messages.len()
+        );
+        let mut failed_checks = Vec::new();
+        let mut checked_uploads = Vec::new();
+        for (upload, (leader_opening, leader_share)) in uploads.iter().zip(leader_messages) {
+            checked_uploads.push(upload.as_ref().map(|(request, device, check)| {
+                let helper_share = check.finish(&leader_opening);
+                failed_checks.extend((helper_share != leader_share).then_some((request, check, leader_opening)));
+                let base_version = request.get_header().version;
+                CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share }
             }));
         }
-        let mut checks = self.start_checks(keys).await?.into_iter();
-        let finish = |(upload, leader_opening): (Result<_, Failure>, CheckOpening)| {
-            let (id, device, base_version) = upload?;
-            let check = checks.next().expect("each opened upload has a check");
-            Ok((
-                CheckedUpload { id, device, base_version, helper_share: check.finish(&leader_opening) },
-                check.opening(),
+        Ok(self.confirm_checks(failed_checks).await.and_then(|()| {
+            let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
+            self.first_pass.claim_segment(segment, keys);
+            Ok(Signed::new(
+                &receipt_key,
+                self.identity.deployment.get_id(),
+                Receipt { segment, uploads: checked_uploads },
             ))
-        };
-        Ok(uploads.into_iter().zip(leader_openings).map(finish).collect())
+        }))
     }
 }

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_dpf::UpdateKey;
-use duet_ledger::{BlobId, Submission, SubmissionResult};
+use duet_control::WorkerId;
+use duet_dpf::CheckState;
+use duet_dpf::narrow::UpdateKey;
+use duet_ledger::{BlobId, SegmentId, Submission, SubmissionResult};
 use duet_protocol::Request;
 use duet_protocol::http::ErrorCode;
 use duet_transport::{RpcError, Side};
@@ -14,10 +16,10 @@ use tokio::time::{Instant, sleep};
 
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
-use crate::api::{RelayReply, RelaySegment, Submit};
+use crate::api::{CheckOpening, FinishRelay, RelaySegment, Submit};
+use crate::worker::aggregation::SegmentKeys;
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::compute::Priority;
-use crate::worker::keyring::Keyring;
 use crate::worker::storage::create_disk_full_failure;
 use crate::{Failure, Segment};
 
@@ -25,6 +27,8 @@ use crate::{Failure, Segment};
 const MAX_BATCH_UPLOADS: usize = 32;
 /// Enough batches to keep the checks, the disks and the link to the helper busy at once.
 const BATCH_SLOTS: usize = 6;
+/// The helper answers at once, unless it has a failed check confirmed.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Outlasts an election, and stays within the time for which the segment's epoch is open.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -65,7 +69,7 @@ impl Ingest {
 
     async fn process_uploads(self: Arc<Self>, jobs: Vec<Job>, slot: OwnedSemaphorePermit) {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
-        let opened = self.keyring.open_requests(requests, Keyring::open_upload).await;
+        let opened = self.open_uploads(requests).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
         if jobs.is_empty() {
             return;
@@ -95,39 +99,58 @@ impl Ingest {
         futures::future::join_all(responses.collect::<Vec<_>>()).await;
     }
 
-    /// Stores the uploads on this operator while they are checked, relayed and stored on the other.
+    /// Has both operators store, check and evaluate the uploads at the same time.
     async fn store_segment(self: &Arc<Self>, jobs: &[Job], keys: Vec<UpdateKey>) -> Result<StoredSegment, Failure> {
         let helpers = self.network.list_neighbors(Side::Peer, |member| member.has_space);
         if helpers.is_empty() && !self.network.list_neighbors(Side::Peer, |_| true).is_empty() {
             return Err(create_disk_full_failure());
         }
-        let epoch = self.view.get_status()?.epoch;
+        let status = self.view.get_status()?;
         let requests: Vec<Request> = jobs.iter().map(|job| job.request.clone()).collect();
-        let keys = requests.iter().map(|request| request.get_header().version).zip(keys).collect();
+        let base_versions: Vec<_> = requests.iter().map(|request| Some(request.get_header().version)).collect();
+        let (epoch, round) = (status.epoch, status.arrival_round);
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
-        let check_and_relay = async {
-            let checks = self.start_checks(keys).await?;
-            let request = RelaySegment {
-                segment: segment.bytes.clone(),
-                tokens: jobs.iter().map(|job| job.token.clone()).collect(),
-                openings: checks.iter().map(|check| check.opening()).collect(),
-            };
-            let (_, RelayReply { receipt, openings }) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
-            if receipt.value.segment != segment.id || openings.len() != checks.len() {
-                return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another segment"));
-            }
-            let finish = |(check, opening): (&duet_dpf::CheckState, &Result<_, _>)| {
-                opening.as_ref().map(|opening| check.finish(opening)).unwrap_or_default()
-            };
-            let leader_shares = checks.iter().zip(&openings).map(finish).collect();
-            let helper_failures = openings.into_iter().map(Result::err).collect();
-            Ok(StoredSegment { submission: Submission { receipt, leader_shares }, helper_failures })
+        let keys = SegmentKeys::new(keys.into_iter().map(Some).collect(), &self.faults);
+        self.first_pass.claim_segment(segment.id, keys.clone());
+        let tokens = jobs.iter().map(|job| job.token.clone()).collect();
+        let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };
+        let check = async {
+            let (checks, (helper, openings)) = tokio::try_join!(
+                self.start_checks((segment.id, &keys), &base_versions, round),
+                self.network.call_hedged(Side::Peer, &helpers, relay)
+            )?;
+            self.finish_checks(segment.id, jobs, checks.into_iter().flatten().collect(), (helper, openings)).await
         };
-        let (stored, ()) = tokio::try_join!(
-            check_and_relay,
-            self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone())
-        )?;
-        Ok(stored)
+        let store = self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone());
+        Ok(tokio::try_join!(check, store)?.0)
+    }
+
+    /// Exchanges the second half of each check with `helper`, which has sent its `openings`.
+    async fn finish_checks(
+        &self,
+        segment: SegmentId,
+        jobs: &[Job],
+        checks: Vec<CheckState>,
+        (helper, openings): (WorkerId, Vec<Result<CheckOpening, Failure>>),
+    ) -> Result<StoredSegment, Failure> {
+        let finish = |(check, opening): (&CheckState, &Result<_, _>)| {
+            opening.as_ref().map(|opening| (check.opening(), check.finish(opening))).unwrap_or_default()
+        };
+        let leader_messages: Vec<_> = checks.iter().zip(&openings).map(finish).collect();
+        let leader_shares: Vec<_> = leader_messages.iter().map(|(_, share)| *share).collect();
+        let receipt =
+            self.network.call_worker(Side::Peer, helper, FinishRelay { segment, leader_messages }, FINISH_TIMEOUT);
+        let receipt = receipt.await.map_err(|error| Failure::from_outage("a worker is unreachable", error))??;
+        if receipt.value.segment != segment || [openings.len(), receipt.value.uploads.len()] != [jobs.len(); 2] {
+            return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another segment"));
+        }
+        let get_failed_check = |index: usize| {
+            let has_failed = receipt.value.uploads[index].as_ref()?.helper_share != leader_shares[index];
+            has_failed.then_some((&jobs[index].request, &checks[index], *openings[index].as_ref().ok()?))
+        };
+        self.confirm_checks((0..jobs.len()).filter_map(get_failed_check).collect()).await?;
+        let helper_failures = openings.into_iter().map(Result::err).collect();
+        Ok(StoredSegment { submission: Submission { receipt, leader_shares }, helper_failures })
     }
 
     /// Returns the ledger's verdicts. A failure is a refusal only if no call can have reached the ledger.

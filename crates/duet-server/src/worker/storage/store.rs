@@ -45,13 +45,9 @@ pub(crate) struct BlobStore {
 
 #[derive(Default)]
 struct Inventory {
-    entries: BTreeMap<BlobId, Entry>,
+    /// The size of each blob in bytes.
+    entries: BTreeMap<BlobId, u64>,
     total_bytes: u64,
-}
-
-struct Entry {
-    size_bytes: u64,
-    insertion_time: Instant,
 }
 
 impl BlobStore {
@@ -79,11 +75,6 @@ impl BlobStore {
 
     pub(crate) fn contains(&self, id: &BlobId) -> bool {
         self.inventory.lock().entries.contains_key(id)
-    }
-
-    /// Returns the time since this process wrote the blob or found it on the disk.
-    pub(crate) fn get_age(&self, id: &BlobId) -> Option<Duration> {
-        self.inventory.lock().entries.get(id).map(|entry| entry.insertion_time.elapsed())
     }
 
     pub(crate) fn get_stored_bytes(&self) -> u64 {
@@ -198,12 +189,12 @@ impl BlobStore {
 impl Inventory {
     fn insert(&mut self, id: BlobId, size_bytes: u64) {
         self.remove(&id);
-        self.entries.insert(id, Entry { size_bytes, insertion_time: Instant::now() });
+        self.entries.insert(id, size_bytes);
         self.total_bytes += size_bytes;
     }
 
     fn remove(&mut self, id: &BlobId) -> bool {
-        self.entries.remove(id).inspect(|entry| self.total_bytes -= entry.size_bytes).is_some()
+        self.entries.remove(id).inspect(|size_bytes| self.total_bytes -= size_bytes).is_some()
     }
 }
 

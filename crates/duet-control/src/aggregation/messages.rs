@@ -1,0 +1,132 @@
+//! What the scheduler and its workers tell each other about the sums of a round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::{BlobId, SegmentId};
+use duet_protocol::{Digest, Round, encode, hash_bytes};
+
+use super::{MultisetHash, PassKind, RowWidths, TotalQuery, UploadSet};
+use crate::WorkerId;
+
+/// A change in a worker's accumulators or builds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AggregationEvent {
+    /// The worker has this many keys of a new segment in memory, and asks for the segment's batches.
+    Claimed(SegmentId, u32),
+    /// The batch with this index is in the worker's accumulator.
+    Evaluated(Round, u32),
+    /// The worker could not obtain the batch with this index, and has dropped the assignment.
+    EvaluationFailed(Round, u32),
+    /// The worker has discarded its accumulator of the round, with all assignments to it.
+    AccumulatorLost(Round),
+    /// The worker waits for a total that no pass of the current plan yields.
+    TotalRequested(TotalQuery),
+    /// The worker holds the part in an accumulator with this digest or, with `None`, has failed to evaluate it or lost it.
+    PartEnded(PartId, Option<Digest>),
+    /// The worker has computed this shard or serving shard.
+    Built(BlobId),
+}
+
+impl AggregationEvent {
+    /// Returns the round whose first-pass accumulator the event is about.
+    pub fn get_accumulator_round(&self) -> Option<Round> {
+        match self {
+            Self::Evaluated(round, _) | Self::EvaluationFailed(round, _) | Self::AccumulatorLost(round) => Some(*round),
+            Self::Claimed(..) | Self::TotalRequested(_) | Self::PartEnded(..) | Self::Built(_) => None,
+        }
+    }
+}
+
+/// An instruction to one worker about its accumulators.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AggregationCommand {
+    /// Adds a batch to the round's accumulator.
+    Evaluate(Assignment),
+    /// States what the round's accumulator must hold. If it does not, no total could ever match the list, so the worker
+    /// discards it.
+    VerifyAccumulator(Round, MultisetHash),
+    /// Evaluates these uploads in a further pass.
+    EvaluatePart(PartId, Arc<Vec<UploadSet>>),
+}
+
+/// One batch to evaluate in a round's first pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Assignment {
+    /// The round that holds the batch.
+    pub round: Round,
+    /// The batch's index in the round.
+    pub batch_index: u32,
+    /// The batch's uploads.
+    pub uploads: UploadSet,
+}
+
+/// The batches, by their index in the round, that one worker's accumulator holds or will hold.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AccumulatorReport {
+    /// The round that the accumulator sums.
+    pub round: Round,
+    /// The batches that have been added.
+    pub evaluated: Vec<u32>,
+    /// The batches that are queued or being added.
+    pub pending: Vec<u32>,
+}
+
+/// A pass over all uploads of a sealed round, for the rows that an earlier pass has not verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FurtherPass {
+    /// The hash of the other fields.
+    pub id: Digest,
+    /// The sealed round.
+    pub round: Round,
+    /// How the totals are computed.
+    pub kind: PassKind,
+    /// The rows of each shard that has any, by the shard's index.
+    pub shards: BTreeMap<u32, RowWidths>,
+}
+
+impl FurtherPass {
+    /// Returns the pass of `kind` over `shards`.
+    pub fn new(round: Round, kind: PassKind, shards: BTreeMap<u32, RowWidths>) -> Self {
+        Self { id: hash_bytes(&encode(&(round, kind, &shards))), round, kind, shards }
+    }
+
+    /// Returns whether this pass yields the total that `query` asks for.
+    pub fn answers_query(&self, query: &TotalQuery) -> bool {
+        (self.round, self.kind) == (query.round, query.kind)
+            && self.shards.get(&query.shard_index) == Some(&query.widths)
+    }
+}
+
+/// Names the share of a further pass's uploads that goes into one accumulator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartId {
+    /// See [`FurtherPass::id`].
+    pub pass: Digest,
+    /// The part's index in the pass.
+    pub index: u32,
+}
+
+/// Names one accumulator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Source {
+    /// The worker that holds it.
+    pub worker: WorkerId,
+    /// Its digest if it is part of a further pass, or `None` if it is the worker's accumulator of the first pass.
+    pub digest: Option<Digest>,
+}
+
+/// Names the accumulators that together hold each upload of a sealed round exactly once, for each finished pass.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReducePlan {
+    /// The sealed round.
+    pub round: Round,
+    /// What each total must carry. It comes from the co-signed batches.
+    pub multiset_hash: MultisetHash,
+    /// Whether the round holds an upload without a checksum. Only replicated totals are then released, because a
+    /// checksum would cover the other uploads alone, which may be few.
+    pub holds_legacy_uploads: bool,
+    /// The accumulators of each further pass by its ID, and those of the first pass under `None`.
+    pub sources: BTreeMap<Option<Digest>, Vec<Source>>,
+}

@@ -1,0 +1,101 @@
+//! Predicts the width of each row from its published changes. A wrong prediction costs only time.
+//!
+//! The history is stored in the row's annotations in the serving table, which both operators must compute bit for bit
+//! alike. So a change to this file changes a stored format.
+
+use duet_dpf::{EMBEDDING_LANE_COUNT, Row, Width};
+
+/// A score is 0 for a change whose largest lane is up to 5/8 of a width's limit, and full from 10/8 of it. The largest
+/// of 64 normal lanes varies by about a sixth, so this estimates the chance that the row's next change wraps.
+const SCORE_RAMP_EIGHTHS: (u64, u64) = (5, 10);
+const FULL_SCORE: u64 = u8::MAX as u64;
+/// A row is widened at this average score. A row that wraps costs about 25 AES blocks in a further pass, against 4 more
+/// for 16 bits and 13 more for 32.
+const THRESHOLDS: [u8; 2] = [77, 102];
+/// The newest change weighs one in this many, once that many are known.
+const MAX_AVERAGED_ROUNDS: u8 = 4;
+
+/// What version N records about one row, to fix its width in the two rounds that can be unpublished while N is the
+/// latest version. All zeros, as in a table without history, stand for 8 bits in both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WidthHistory {
+    /// The widths in rounds N and N + 1.
+    pub widths: [Width; 2],
+    /// The number of changes in `scores`, up to [`MAX_AVERAGED_ROUNDS`] - 1.
+    round_count: u8,
+    /// The moving averages of the scores against 8 and against 16 bits.
+    scores: [u8; 2],
+}
+
+impl WidthHistory {
+    /// Decodes the annotations of a serving row.
+    pub fn decode([flags, scores @ ..]: [u8; 3]) -> Self {
+        let get_width = |shift: u8| Width::ALL[usize::from(flags >> shift & 3).min(Width::ALL.len() - 1)];
+        Self { widths: [get_width(0), get_width(2)], round_count: flags >> 4 & 3, scores }
+    }
+
+    /// Returns the annotations of a serving row.
+    pub fn encode(self) -> [u8; 3] {
+        let [current, next] = self.widths.map(|width| (width as u8).trailing_zeros() as u8);
+        [current | next << 2 | self.round_count << 4, self.scores[0], self.scores[1]]
+    }
+
+    /// Returns the history in version N + 1, given the row's `change` in round N.
+    pub fn advance(self, change: &Row) -> Self {
+        let find_peak = |lanes: &[i32]| u64::from(lanes.iter().fold(0, |peak, lane| lane.unsigned_abs().max(peak)));
+        let peaks = [find_peak(&change[..EMBEDDING_LANE_COUNT]), find_peak(change)];
+        let new_scores = [compute_score(peaks[0], 1 << 7), compute_score(peaks[1], 1 << 15)];
+        let round_count = u64::from(self.round_count) + 1;
+        let scores: [u8; 2] = std::array::from_fn(|index| {
+            ((u64::from(self.scores[index]) * (round_count - 1) + new_scores[index]) / round_count) as u8
+        });
+        let width = match [scores[0] >= THRESHOLDS[0], scores[1] >= THRESHOLDS[1]] {
+            [_, true] => Width::Bits32,
+            [true, false] => Width::Bits16,
+            [false, false] => Width::Bits8,
+        };
+        Self { widths: [self.widths[1], width], round_count: (round_count as u8).min(MAX_AVERAGED_ROUNDS - 1), scores }
+    }
+}
+
+fn compute_score(peak: u64, limit: u64) -> u64 {
+    let (start, end) = (SCORE_RAMP_EIGHTHS.0 * limit / 8, SCORE_RAMP_EIGHTHS.1 * limit / 8);
+    (peak.clamp(start, end) - start) * FULL_SCORE / (end - start)
+}
+
+#[cfg(test)]
+mod tests {
+    use duet_dpf::LANE_COUNT;
+    use duet_dpf::Width::{Bits8, Bits16, Bits32};
+
+    use super::*;
+
+    /// Returns the width of each round from 0 on, if `lane` changes by `changes` in those rounds.
+    fn predict_widths(lane: usize, changes: &[i32]) -> Vec<Width> {
+        let mut history = WidthHistory::decode([0; 3]);
+        let predict = |&change: &i32| {
+            let mut row = [0; LANE_COUNT];
+            row[lane] = change;
+            let next = WidthHistory::decode(history.advance(&row).encode());
+            assert_eq!(next.widths[0], history.widths[1], "a round's width must not change once it is recorded");
+            std::mem::replace(&mut history, next).widths[0]
+        };
+        changes.iter().map(predict).collect()
+    }
+
+    #[test]
+    fn a_steady_row_has_its_width_from_the_third_round() {
+        for (lane, change, expected) in
+            [(0, 90, Bits8), (0, -130, Bits16), (65, 20_000, Bits8), (65, 70_000, Bits32), (3, i32::MIN, Bits32)]
+        {
+            assert_eq!(predict_widths(lane, &[change; 5]), [Bits8, Bits8, expected, expected, expected], "{change}");
+        }
+    }
+
+    #[test]
+    fn one_spike_widens_no_row_and_a_row_that_calms_down_narrows_again() {
+        assert_eq!(predict_widths(0, &[0, 0, 0, 0, 1 << 20, 0, 0, 0]), [Bits8; 8]);
+        let widths = predict_widths(0, &[&[500; 4][..], &[0; 7]].concat());
+        assert_eq!((widths[5], widths[10]), (Bits16, Bits8));
+    }
+}

@@ -1,0 +1,232 @@
+//! Tests the opened totals of one shard against their checksums, and chooses the rows of each further pass.
+
+use duet_dpf::{Error, LANE_COUNT, Row, RowTotal, Sign, Width, combine_totals};
+
+use super::PassKind;
+
+/// If at most one row in this many fails, the next pass costs little at any width, and 32 bits save a third one.
+const SPARSE_FAILURE_RATIO: usize = 500;
+
+/// Turns both operators' totals of one shard into the exact change of each row.
+///
+/// While [`Self::get_next_pass`] names a pass, the caller obtains its totals and passes them to [`Self::handle_totals`].
+pub struct ShardVerifier {
+    /// The opened totals of all passes so far.
+    totals: Vec<u8>,
+    rows: Vec<RowState>,
+    next_pass: Option<(PassKind, Vec<Option<Width>>)>,
+}
+
+#[derive(Clone, Copy)]
+struct RowState {
+    /// The offset in `totals` and the width of the row's latest total.
+    latest: Option<(u32, Width)>,
+    verdict: Verdict,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Failed,
+    /// A lane wrapped at 32 bits, which leaves only the low 32 bits of the checksum to test.
+    WeaklyVerified,
+    Verified,
+}
+
+impl ShardVerifier {
+    /// Starts with a pass of `kind` over rows with `widths`.
+    pub fn new(kind: PassKind, widths: Vec<Width>) -> Self {
+        Self {
+            totals: Vec::new(),
+            rows: vec![RowState { latest: None, verdict: Verdict::Failed }; widths.len()],
+            next_pass: Some((kind, widths.into_iter().map(Some).collect())),
+        }
+    }
+
+    /// Returns the pass whose totals are needed next, with the width of each row in it.
+    pub fn get_next_pass(&self) -> Option<(PassKind, &[Option<Width>])> {
+        self.next_pass.as_ref().map(|(kind, widths)| (*kind, &widths[..]))
+    }
+
+    /// Opens and tests the totals of the next pass. After an error nothing has changed.
+    ///
+    /// # Panics
+    /// If no pass is needed.
+    pub fn handle_totals(&mut self, leader_total: &[u8], helper_total: &[u8]) -> Result<(), Error> {
+        let (kind, widths) = self.next_pass.clone().expect("a pass is needed");
+        let mut offset = self.totals.len();
+        self.totals.extend_from_slice(leader_total);
+        combine_totals(&widths, &mut self.totals[offset..], Sign::Minus, helper_total)
+            .inspect_err(|_| self.totals.truncate(offset))?;
+        let mut is_contradicted = false;
+        for (row, width) in self.rows.iter_mut().zip(widths).filter_map(|(row, width)| Some((row, width?))) {
+            let total = decode_total(&self.totals, (offset as u32, width));
+            is_contradicted |= row
+                .latest
+                .is_some_and(|earlier| !total.is_congruent(&decode_total(&self.totals, earlier), earlier.1.min(width)));
+            let verdict = match total.compute_residual() {
+                _ if kind == PassKind::Replicated => Verdict::Verified,
+                0 => Verdict::Verified,
+                residual if width == Width::Bits32 && residual as u32 == 0 => Verdict::WeaklyVerified,
+                _ => Verdict::Failed,
+            };
+            *row = RowState { latest: Some((offset as u32, width)), verdict };
+            offset += width.get_total_bytes();
+        }
+        self.plan_next_pass(kind, is_contradicted);
+        Ok(())
+    }
+
+    /// Gives up the first pass, because an operator has evaluated it at other widths. All rows are evaluated again.
+    pub fn skip_predicted_pass(&mut self) {
+        self.plan_next_pass(PassKind::Predicted, false);
+    }
+
+    /// Returns the change of each row.
+    ///
+    /// # Panics
+    /// If a pass is still needed.
+    pub fn list_changes(&self) -> impl Iterator<Item = Row> {
+        assert!(self.next_pass.is_none(), "the shard has rows that are not verified");
+        self.rows.iter().map(|row| row.latest.map_or([0; LANE_COUNT], |total| decode_total(&self.totals, total).lanes))
+    }
+
+    /// Two passes contradict each other only after a hardware error, which may also have hit a weakly verified row.
+    fn plan_next_pass(&mut self, previous_kind: PassKind, is_contradicted: bool) {
+        let (kind, width) = match previous_kind {
+            PassKind::Predicted => (PassKind::Widened, self.choose_wider_width()),
+            PassKind::Widened | PassKind::Replicated => (PassKind::Replicated, Width::Bits32),
+        };
+        let is_needed = |row: &RowState| match row.verdict {
+            Verdict::Failed => true,
+            Verdict::WeaklyVerified => is_contradicted,
+            Verdict::Verified => false,
+        };
+        let get_widths = || self.rows.iter().map(|row| is_needed(row).then_some(width)).collect();
+        self.next_pass = self.rows.iter().any(is_needed).then(|| (kind, get_widths()));
+    }
+
+    /// Returns 16 bits if that saves time and is likely to be enough for the rows that have failed.
+    fn choose_wider_width(&self) -> Width {
+        let get_width = |row: &RowState| row.latest.map(|(_, width)| width);
+        let count_rows = |width| self.rows.iter().filter(|row| get_width(row) == Some(width)).count();
+        let mut failed_rows = self.rows.iter().filter(|row| row.verdict == Verdict::Failed);
+        let is_enough = failed_rows.clone().count() * SPARSE_FAILURE_RATIO > self.rows.len()
+            && count_rows(Width::Bits16) >= count_rows(Width::Bits32)
+            && failed_rows.all(|row| get_width(row) == Some(Width::Bits8));
+        if is_enough { Width::Bits16 } else { Width::Bits32 }
+    }
+}
+
+fn decode_total(totals: &[u8], (offset, width): (u32, Width)) -> RowTotal {
+    RowTotal::decode(width, &totals[offset as usize..][..width.get_total_bytes()])
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::PassKind::{Predicted, Replicated, Widened};
+    use super::*;
+
+    /// The kind of a pass, and the index and the width of each of its rows.
+    type PassRecord = (PassKind, Vec<(usize, Width)>);
+
+    /// Runs a verifier to its end. `corrupt` may change the total of each row in each pass.
+    fn verify_shard(
+        totals: &[RowTotal],
+        widths: Vec<Width>,
+        corrupt: impl Fn(PassKind, usize, &mut RowTotal),
+    ) -> (Vec<Row>, Vec<PassRecord>) {
+        let (mut verifier, mut passes) = (ShardVerifier::new(Predicted, widths), Vec::new());
+        while let Some((kind, widths)) = verifier.get_next_pass() {
+            let rows: Vec<_> = widths.iter().enumerate().filter_map(|(row, width)| Some((row, (*width)?))).collect();
+            let mut leader_total = Vec::new();
+            for &(row, width) in &rows {
+                let mut total = totals[row];
+                corrupt(kind, row, &mut total);
+                total.encode(width, &mut leader_total);
+            }
+            let helper_total: Vec<u8> = (0..leader_total.len()).map(|index| (index * 37 + 11) as u8).collect();
+            combine_totals(widths, &mut leader_total, Sign::Plus, &helper_total).unwrap();
+            assert!(verifier.handle_totals(&leader_total, &helper_total[1..]).is_err());
+            verifier.handle_totals(&leader_total, &helper_total).unwrap();
+            passes.push((kind, rows));
+        }
+        (verifier.list_changes().collect(), passes)
+    }
+
+    /// Returns the total of updates that each add one of `values` to `lane`.
+    fn sum_updates(lane: usize, values: &[i32]) -> RowTotal {
+        values.iter().fold(RowTotal::new([0; LANE_COUNT]), |mut sum, &value| {
+            let update = RowTotal::new(std::array::from_fn(|index| if index == lane { value } else { 0 }));
+            sum.lanes[lane] = sum.lanes[lane].wrapping_add(value);
+            sum.checksum = sum.checksum.wrapping_add(update.checksum);
+            sum
+        })
+    }
+
+    #[test]
+    fn a_row_takes_a_further_pass_exactly_if_it_wraps() {
+        for (width, lane, bit_count) in [(Width::Bits8, 0, 8), (Width::Bits8, 66, 16), (Width::Bits16, 63, 16)] {
+            let limit = 1 << (bit_count - 1);
+            let fitting = [limit - 1, -limit, 0];
+            let wrapping = [limit, -limit - 1, 2 * limit, -4 * limit, 1 << 30, i32::MIN];
+            for value in fitting.into_iter().chain(wrapping) {
+                let total = sum_updates(lane, &[value]);
+                let (changes, passes) = verify_shard(&[total], vec![width], |_, _, _| {});
+                assert_eq!((changes[0], passes.len() == 1), (total.lanes, fitting.contains(&value)), "value={value}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_false_checksum_or_a_second_wrap_needs_the_replicated_pass() {
+        let mut totals = [1, 200, 1 << 20, 5].map(|value| sum_updates(7, &[value]));
+        totals[3].checksum ^= 1;
+        let (changes, passes) = verify_shard(&totals, vec![Width::Bits8; 4], |_, _, _| {});
+        assert_eq!(changes, totals.map(|total| total.lanes));
+        let widened = (Widened, Vec::from([1, 2, 3].map(|row| (row, Width::Bits16))));
+        assert_eq!(passes[1..], [widened, (Replicated, vec![(2, Width::Bits32), (3, Width::Bits32)])]);
+    }
+
+    #[test]
+    fn a_contradiction_has_the_weakly_verified_rows_recomputed() {
+        let totals = [sum_updates(0, &[i32::MAX, 9]), sum_updates(0, &[3])];
+        assert_eq!(verify_shard(&totals, vec![Width::Bits32; 2], |_, _, _| {}).1.len(), 1);
+        // The errors in the top bits of two lanes cancel in the low half of the checksum.
+        let corrupt = |kind, row, total: &mut RowTotal| match (kind, row) {
+            (Predicted, 0) => [1, 2].into_iter().for_each(|lane| total.lanes[lane] ^= i32::MIN),
+            (Predicted, _) => total.lanes[1] ^= 1,
+            _ => {}
+        };
+        let (changes, passes) = verify_shard(&totals, vec![Width::Bits32; 2], corrupt);
+        assert_eq!(changes, totals.map(|total| total.lanes));
+        assert_eq!(passes[1..], [(Widened, vec![(1, Width::Bits32)]), (Replicated, vec![(0, Width::Bits32)])]);
+    }
+
+    #[test]
+    fn a_skipped_first_pass_is_followed_by_all_rows_at_full_width() {
+        let mut verifier = ShardVerifier::new(Predicted, vec![Width::Bits8; 2]);
+        verifier.skip_predicted_pass();
+        assert_eq!(verifier.get_next_pass(), Some((Widened, &[Some(Width::Bits32); 2][..])));
+    }
+
+    proptest! {
+        #[test]
+        fn changes_are_exact_with_a_flipped_bit_in_each_unreplicated_pass(
+            rows in prop::collection::vec(
+                (0..LANE_COUNT, any::<[i32; 3]>(), 0..32, prop::sample::select(&Width::ALL), any::<bool>()),
+                1..8,
+            ),
+            (flipped_lane, flipped_bit) in (0..LANE_COUNT, 0..32),
+        ) {
+            let totals: Vec<_> =
+                rows.iter().map(|(lane, values, shift, ..)| sum_updates(*lane, &values.map(|value| value >> shift))).collect();
+            let corrupt = |kind, row: usize, total: &mut RowTotal| {
+                total.lanes[flipped_lane] ^= i32::from(kind != Replicated && rows[row].4) << flipped_bit;
+            };
+            let (changes, _) = verify_shard(&totals, rows.iter().map(|row| row.3).collect(), corrupt);
+            prop_assert_eq!(changes, Vec::from_iter(totals.iter().map(|total| total.lanes)));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Which rows of a shard a total covers, and how wide.
+
+use std::fmt;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_dpf::Width;
+use duet_protocol::Round;
+
+const BITS_PER_ROW: usize = 2;
+const ROWS_PER_BYTE: usize = u8::BITS as usize / BITS_PER_ROW;
+/// The meaning of each value of a row's bits.
+const CODES: [Option<Width>; 1 << BITS_PER_ROW] = [None, Some(Width::Bits8), Some(Width::Bits16), Some(Width::Bits32)];
+
+/// Asks for one operator's total of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct TotalQuery {
+    /// The sealed round.
+    pub round: Round,
+    /// The shard's index.
+    pub shard_index: u32,
+    /// How the total is computed.
+    pub kind: PassKind,
+    /// The rows and their widths.
+    pub widths: RowWidths,
+}
+
+/// The kinds of pass over a round's uploads, in the order in which a row that keeps failing goes through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum PassKind {
+    /// All rows at their predicted widths, mostly before the seal. The checksum verifies the result.
+    Predicted,
+    /// The rows that failed, at a greater width. The checksum verifies the result.
+    Widened,
+    /// The rows that failed again, at 32 bits. An upload can carry a false checksum, so none is released, and two workers
+    /// must instead compute the same result at each step.
+    Replicated,
+}
+
+/// The width of each row of one shard, or `None` for a row that is not evaluated. It is cheap to clone.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RowWidths(Arc<[u8]>);
+
+impl RowWidths {
+    /// Packs `widths`.
+    pub fn new(widths: &[Option<Width>]) -> Self {
+        let get_code = |width: &Option<Width>| CODES.partition_point(|other| other < width) as u8;
+        let pack_byte =
+            |widths: &[_]| widths.iter().rev().fold(0, |byte, width| byte << BITS_PER_ROW | get_code(width));
+        Self(widths.chunks(ROWS_PER_BYTE).map(pack_byte).collect())
+    }
+
+    /// Returns the widths of the first `row_count` rows. Rows beyond those that were packed are not evaluated.
+    pub fn unpack(&self, row_count: usize) -> Vec<Option<Width>> {
+        let unpack_byte = |byte: &u8| -> [_; ROWS_PER_BYTE] {
+            std::array::from_fn(|index| CODES[usize::from(byte >> (BITS_PER_ROW * index)) % CODES.len()])
+        };
+        let mut widths: Vec<_> = self.0.iter().take(row_count.div_ceil(ROWS_PER_BYTE)).flat_map(unpack_byte).collect();
+        widths.resize(row_count, None);
+        widths
+    }
+
+    /// Returns the number of evaluated rows.
+    pub fn count_rows(&self) -> usize {
+        self.0.iter().map(|byte| ((byte | byte >> 1) & 0b0101_0101).count_ones() as usize).sum()
+    }
+}
+
+impl fmt::Debug for RowWidths {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "RowWidths({} rows)", self.count_rows())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn packed_widths_unpack_to_the_same(widths in prop::collection::vec(prop::sample::select(&CODES), 0..50)) {
+            let packed = RowWidths::new(&widths);
+            prop_assert_eq!(packed.count_rows(), widths.iter().flatten().count());
+            prop_assert_eq!(packed.unpack(widths.len() + 5), [&widths[..], &[None; 5]].concat());
+            prop_assert_eq!(packed.unpack(widths.len() / 2), &widths[..widths.len() / 2]);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Takes each round from its batches to the stored next version: the first pass, the further passes and the builds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_ledger::{BlobId, Chain};
+use duet_protocol::{Round, Version};
+
+use super::build::Build;
+use super::claims::Claims;
+use super::evaluation::Evaluation;
+use super::membership::Membership;
+use super::passes::Passes;
+use super::storage::Storage;
+use crate::aggregation::{AggregationCommand, AggregationEvent, ReducePlan, Source, UploadSet};
+use crate::{WorkerCommand, WorkerId};
+
+pub(super) struct Aggregation {
+    pub(super) claims: Claims,
+    pub(super) evaluation: Evaluation,
+    pub(super) build: Build,
+    /// Those of the round that `build` adds.
+    pub(super) passes: Passes,
+    /// The plan that was last sent to the workers.
+    pub(super) plan: Option<Arc<ReducePlan>>,
+}
+
+impl Default for Aggregation {
+    fn default() -> Self {
+        Self {
+            claims: Claims::default(),
+            evaluation: Evaluation::default(),
+            build: Build::new(Version(0)),
+            passes: Passes::new(Round(0)),
+            plan: None,
+        }
+    }
+}
+
+impl Aggregation {
+    /// Follows the chain, and returns the workers that a publication has proved to have erred.
+    pub(super) fn synchronize(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) -> Vec<WorkerId> {
+        self.evaluation.synchronize_rounds(now, chain, membership);
+        let version = chain.get_next_version();
+        if self.build.get_version() == version {
+            return Vec::new();
+        }
+        (self.passes, self.plan) = (Passes::new(version.get_source_round().unwrap_or_default()), None);
+        Vec::from_iter(std::mem::replace(&mut self.build, Build::new(version)).list_wrong_builders(chain))
+    }
+
+    /// Records an event of `worker`, and returns the workers that it proves to have erred.
+    pub(super) fn handle_event(
+        &mut self,
+        now: Duration,
+        worker: WorkerId,
+        event: AggregationEvent,
+        membership: &mut Membership,
+    ) -> Vec<WorkerId> {
+        match event {
+            AggregationEvent::Claimed(segment, upload_count) => {
+                self.claims.insert_claim(now, worker, segment, upload_count)
+            }
+            AggregationEvent::Evaluated(round, index) => {
+                self.evaluation.end_assignment(now, worker, (round, index), true, membership);
+            }
+            AggregationEvent::EvaluationFailed(round, index) => {
+                self.evaluation.end_assignment(now, worker, (round, index), false, membership);
+            }
+            AggregationEvent::AccumulatorLost(round) => {
+                self.evaluation.remove_accumulators(now, worker, round..=round, membership);
+            }
+            AggregationEvent::TotalRequested(query) => self.passes.handle_request(now, query),
+            AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
+            AggregationEvent::Built(blob) => self.build.record_builder(blob, worker),
+        }
+        Vec::new()
+    }
+
+    /// Has everything in the accumulators of `worker` evaluated again.
+    pub(super) fn remove_worker(&mut self, now: Duration, worker: WorkerId, membership: &mut Membership) {
+        self.evaluation.remove_accumulators(now, worker, .., membership);
+        self.passes.remove_worker(worker);
+    }
+
+    /// Assigns batches, advances the passes of the next version's round if that is sealed, and starts the builds of that
+    /// version once they can get their totals.
+    pub(super) fn step(
+        &mut self,
+        now: Duration,
+        (chain, storage): (&Chain, &Storage),
+        membership: &mut Membership,
+        copy_count: usize,
+    ) {
+        self.evaluation.assign_batches(now, chain, &mut self.claims, storage, membership);
+        let is_imported = chain.get_deployment().get_parameters().initial_model_hash.is_some();
+        let round = self.build.get_version().get_source_round();
+        if round.map_or(is_imported, |round| chain.get_sealed_round(round).is_none()) {
+            return;
+        }
+        let unbuilt_shards = self.build.list_unbuilt_shards(chain, storage);
+        if round.is_none_or(|round| {
+            self.advance_passes(now, (round, &unbuilt_shards), (chain, storage), membership, copy_count)
+        }) {
+            self.build.start_tasks(now, chain, (&unbuilt_shards, &self.passes.list_waiting_shards()), membership);
+        }
+    }
+
+    /// Returns whether the first pass of the sealed `round` has ended, or the round has none.
+    fn advance_passes(
+        &mut self,
+        now: Duration,
+        (round, unbuilt_shards): (Round, &BTreeSet<u32>),
+        (chain, storage): (&Chain, &Storage),
+        membership: &mut Membership,
+        copy_count: usize,
+    ) -> bool {
+        if self.passes.are_passes_due(now, unbuilt_shards)
+            && let Some(partition) = self.partition_batches(round, chain, storage, membership)
+        {
+            membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(self.passes.start_passes(partition))));
+        }
+        self.passes.assign_parts(now, membership, copy_count);
+        let plan = self.update_plan(round, chain, membership);
+        plan.holds_legacy_uploads || plan.sources.contains_key(&None)
+    }
+
+    /// Sends the plan of the sealed `round` if it has changed, and returns it.
+    fn update_plan(&mut self, round: Round, chain: &Chain, membership: &mut Membership) -> Arc<ReducePlan> {
+        let members = self.evaluation.list_members(round);
+        let first_pass = members.map(|members| members.keys().map(|&worker| Source { worker, digest: None }).collect());
+        let further_passes = self.passes.list_sources().map(|(id, sources)| (Some(id), sources));
+        let sources: BTreeMap<_, _> =
+            first_pass.map(|sources| (None, sources)).into_iter().chain(further_passes).collect();
+        let earlier = self.plan.take();
+        if let Some(plan) = earlier.as_ref().filter(|plan| plan.sources == sources) {
+            return self.plan.insert(plan.clone()).clone();
+        }
+        for (&worker, &multiset_hash) in members.into_iter().flatten() {
+            membership.send_now(
+                worker,
+                WorkerCommand::Aggregate(AggregationCommand::VerifyAccumulator(round, multiset_hash)),
+            );
+        }
+        let multiset_hash = earlier.map_or_else(|| list_batches(chain, round).collect(), |plan| plan.multiset_hash);
+        let holds_legacy_uploads = chain.holds_legacy_uploads(round);
+        let plan = Arc::new(ReducePlan { round, multiset_hash, holds_legacy_uploads, sources });
+        membership.broadcast_command(WorkerCommand::SetPlan(plan.clone()));
+        self.plan.insert(plan).clone()
+    }
+
+    /// Groups the batches of `round` by the worker that has them in the first pass or, failing that, by one that stores
+    /// them. Returns `None` if no worker is available.
+    fn partition_batches(
+        &self,
+        round: Round,
+        chain: &Chain,
+        storage: &Storage,
+        membership: &Membership,
+    ) -> Option<BTreeMap<WorkerId, Vec<UploadSet>>> {
+        let workers = membership.list_active_ids();
+        let mut partition = BTreeMap::<WorkerId, Vec<UploadSet>>::new();
+        for (index, uploads) in list_batches(chain, round).enumerate() {
+            let find_holder = || {
+                let holders = storage.get_holders(&BlobId::Segment(uploads.segment));
+                let candidates = if holders.is_empty() { &workers } else { holders };
+                candidates.iter().copied().min_by_key(|worker| partition.get(worker).map(Vec::len))
+            };
+            let worker = self.evaluation.find_worker(round, index).or_else(find_holder)?;
+            partition.entry(worker).or_default().push(uploads);
+        }
+        Some(partition)
+    }
+}
+
+fn list_batches(chain: &Chain, round: Round) -> impl Iterator<Item = UploadSet> {
+    chain.get_batches().get(&round).into_iter().flatten().map(|batch| UploadSet::from(&**batch))
+}

@@ -1,0 +1,55 @@
+//! Which worker has the keys of each new segment, and into which round they are evaluated on arrival.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use duet_ledger::{Chain, SegmentId};
+use duet_protocol::Round;
+
+use crate::WorkerId;
+use crate::aggregation::CLAIM_LIFETIME;
+
+/// An upload that is evaluated into one round and listed in the next costs three evaluations, and one that is checked
+/// first and evaluated later about 1.2. So evaluation on arrival stops when the round has room for only this many times
+/// the uploads in flight, which leaves room for the later ones that overtake them.
+const CLOSING_FACTOR: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Claims {
+    /// The claimed segments that no assigned batch names yet.
+    claims: BTreeMap<SegmentId, Claim>,
+    /// The latest round that has been nearly full.
+    closing_round: Option<Round>,
+}
+
+struct Claim {
+    worker: WorkerId,
+    upload_count: u32,
+    expiry_time: Duration,
+}
+
+impl Claims {
+    pub(super) fn insert_claim(&mut self, now: Duration, worker: WorkerId, segment: SegmentId, upload_count: u32) {
+        self.claims.insert(segment, Claim { worker, upload_count, expiry_time: now + CLAIM_LIFETIME });
+    }
+
+    pub(super) fn find_claimant(&self, segment: &SegmentId) -> Option<WorkerId> {
+        self.claims.get(segment).map(|claim| claim.worker)
+    }
+
+    /// Removes the claims of `segments`, and those that have expired.
+    pub(super) fn remove_claims(&mut self, now: Duration, segments: &[SegmentId]) {
+        segments.iter().for_each(|segment| _ = self.claims.remove(segment));
+        self.claims.retain(|_, claim| now < claim.expiry_time);
+    }
+
+    /// Returns the round that will very likely list an upload that arrives now, if rounds are sealed at `round_size`.
+    pub(super) fn predict_round(&mut self, chain: &Chain, round_size: u32) -> Option<Round> {
+        let round = chain.get_open_round();
+        let in_flight_count: u32 = self.claims.values().map(|claim| claim.upload_count).sum();
+        if chain.get_open_upload_count() + CLOSING_FACTOR * in_flight_count >= round_size {
+            self.closing_round = Some(round);
+        }
+        (self.closing_round != Some(round) && !chain.holds_legacy_uploads(round)).then_some(round)
+    }
+}

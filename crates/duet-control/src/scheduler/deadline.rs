@@ -1,0 +1,23 @@
+//! The time after which a task is late, judged by the times of its peers. A late task also runs elsewhere.
+
+use std::time::Duration;
+
+/// A task is late after this many times the median, so that a saturated cluster repeats no work.
+const MEDIAN_FACTOR: u32 = 3;
+/// Covers the reports and commands around a task that takes no time.
+const SLACK: Duration = Duration::from_secs(2);
+
+/// The durations of the finished tasks of one kind, in ascending order.
+#[derive(Default)]
+pub(super) struct PeerDeadline(Vec<Duration>);
+
+impl PeerDeadline {
+    pub(super) fn record_duration(&mut self, duration: Duration) {
+        self.0.insert(self.0.partition_point(|other| *other < duration), duration);
+    }
+
+    /// Returns the time limit of each of `task_count` tasks. There is none until half of them have finished.
+    pub(super) fn get_time_limit(&self, task_count: usize) -> Duration {
+        self.0.get(task_count.saturating_sub(1) / 2).map_or(Duration::MAX, |median| MEDIAN_FACTOR * *median + SLACK)
+    }
+}

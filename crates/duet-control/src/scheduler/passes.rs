@@ -1,0 +1,184 @@
+//! Runs the further passes of a sealed round.
+//!
+//! Workers ask for the totals that they or the other operator need. A pass reads every upload again however few rows it
+//! has, so the requests of all shards are gathered into one. Its parts follow the first pass's accumulators, whose workers
+//! store most of their segments.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_protocol::{Digest, Round};
+
+use super::deadline::PeerDeadline;
+use super::membership::Membership;
+use crate::aggregation::{AggregationCommand, FurtherPass, PartId, PassKind, Source, TotalQuery, UploadSet, Vote};
+use crate::{WorkerCommand, WorkerId};
+
+/// Requests wait for the other shards' until none has come for this long. Two operators whose shards have reached
+/// different passes would otherwise wait for each other.
+const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between two attempts at one part, once one has failed or two have disagreed.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The further passes of one round.
+pub(super) struct Passes {
+    round: Round,
+    requests: BTreeSet<TotalQuery>,
+    /// When a request last arrived.
+    request_time: Duration,
+    passes: Vec<PassWork>,
+}
+
+struct PassWork {
+    pass: Arc<FurtherPass>,
+    parts: Vec<PartWork>,
+    deadline: PeerDeadline,
+}
+
+struct PartWork {
+    batches: Arc<Vec<UploadSet>>,
+    /// The first attempt goes to this worker, and each further one to the next in the order of the IDs.
+    first_worker: WorkerId,
+    attempt_count: usize,
+    next_attempt_time: Duration,
+    /// The workers that are evaluating the part, and since when.
+    start_times: BTreeMap<WorkerId, Duration>,
+    vote: Vote<Digest>,
+}
+
+impl Passes {
+    pub(super) fn new(round: Round) -> Self {
+        Self { round, requests: BTreeSet::new(), request_time: Duration::ZERO, passes: Vec::new() }
+    }
+
+    pub(super) fn handle_request(&mut self, now: Duration, query: TotalQuery) {
+        let is_new = query.round == self.round
+            && query.kind != PassKind::Predicted
+            && !self.passes.iter().any(|work| work.pass.answers_query(&query));
+        if is_new && self.requests.insert(query) {
+            self.request_time = now;
+        }
+    }
+
+    /// Records the result of a part, and returns the workers that it proves to have erred.
+    pub(super) fn handle_result(
+        &mut self,
+        now: Duration,
+        worker: WorkerId,
+        id: PartId,
+        digest: Option<Digest>,
+    ) -> Vec<WorkerId> {
+        let Some(work) = self.passes.iter_mut().find(|work| work.pass.id == id.pass) else { return Vec::new() };
+        let Some(part) = work.parts.get_mut(id.index as usize) else { return Vec::new() };
+        let start_time = part.start_times.remove(&worker);
+        part.next_attempt_time = now + RETRY_DELAY;
+        let Some(digest) = digest else {
+            part.vote.remove_result(worker);
+            return Vec::new();
+        };
+        // A result that this primary did not ask for may be over other uploads.
+        let Some(start_time) = start_time else { return Vec::new() };
+        work.deadline.record_duration(now - start_time);
+        let contradicts_itself = part.vote.record_result(worker, digest);
+        let wrong_workers: Vec<_> = part.vote.list_wrong_results().map(|(worker, _)| *worker).collect();
+        wrong_workers.iter().for_each(|worker| _ = part.vote.remove_result(*worker));
+        wrong_workers.into_iter().chain(contradicts_itself.then_some(worker)).collect()
+    }
+
+    /// Forgets the parts that `worker` holds or is evaluating.
+    pub(super) fn remove_worker(&mut self, worker: WorkerId) {
+        for part in self.passes.iter_mut().flat_map(|work| &mut work.parts) {
+            part.start_times.remove(&worker);
+            part.vote.remove_result(worker);
+        }
+    }
+
+    /// Returns the shards that wait for a pass to start or to end.
+    pub(super) fn list_waiting_shards(&self) -> BTreeSet<u32> {
+        let running = self.passes.iter().filter(|work| work.list_sources().is_none());
+        let requested = self.requests.iter().map(|query| query.shard_index);
+        running.flat_map(|work| work.pass.shards.keys().copied()).chain(requested).collect()
+    }
+
+    /// Returns whether passes are due, given the shards that are not built yet.
+    pub(super) fn are_passes_due(&self, now: Duration, unbuilt_shards: &BTreeSet<u32>) -> bool {
+        let requested = || self.requests.iter().map(|query| query.shard_index).collect();
+        !self.requests.is_empty()
+            && (now >= self.request_time + GATHER_TIMEOUT || unbuilt_shards.is_subset(&requested()))
+    }
+
+    /// Turns the requests into passes whose parts are `partition`, and returns all passes so far.
+    pub(super) fn start_passes(&mut self, partition: BTreeMap<WorkerId, Vec<UploadSet>>) -> Vec<Arc<FurtherPass>> {
+        let partition: Vec<_> = partition.into_iter().map(|(worker, batches)| (worker, Arc::new(batches))).collect();
+        while let Some(kind) = self.requests.first().map(|query| query.kind) {
+            // Two requests for one shard differ only after a hardware error, and go into separate passes.
+            let mut shards = BTreeMap::new();
+            self.requests.retain(|query| {
+                query.kind != kind || *shards.entry(query.shard_index).or_insert(query.widths.clone()) != query.widths
+            });
+            let create_part = |(first_worker, batches): &(WorkerId, Arc<Vec<UploadSet>>)| PartWork {
+                batches: batches.clone(),
+                first_worker: *first_worker,
+                attempt_count: 0,
+                next_attempt_time: Duration::ZERO,
+                start_times: BTreeMap::new(),
+                vote: Vote::new(usize::MAX),
+            };
+            self.passes.push(PassWork {
+                pass: Arc::new(FurtherPass::new(self.round, kind, shards)),
+                parts: partition.iter().map(create_part).collect(),
+                deadline: PeerDeadline::default(),
+            });
+        }
+        self.passes.iter().map(|work| work.pass.clone()).collect()
+    }
+
+    /// Starts each part on as many workers as could decide it. An attempt that is late does not count.
+    pub(super) fn assign_parts(&mut self, now: Duration, membership: &mut Membership, copy_count: usize) {
+        let workers = membership.list_active_ids();
+        for work in self.passes.iter_mut().filter(|_| !workers.is_empty()) {
+            // An operator that has lost all workers but one must wait for another, as it must for a second copy.
+            let voter_count = if work.pass.kind == PassKind::Replicated { workers.len().max(copy_count) } else { 1 };
+            let time_limit = work.deadline.get_time_limit(work.parts.len());
+            for (index, part) in (0..).zip(&mut work.parts) {
+                part.vote.set_worker_count(voter_count);
+                let timely_count = part.start_times.values().filter(|time| now - **time < time_limit).count();
+                for _ in (timely_count..part.vote.count_missing_results()).filter(|_| now >= part.next_attempt_time) {
+                    let first_index = workers.partition_point(|worker| *worker < part.first_worker);
+                    let worker = workers[(first_index + part.attempt_count) % workers.len()];
+                    part.attempt_count += 1;
+                    if part.start_times.contains_key(&worker) {
+                        continue;
+                    }
+                    part.start_times.insert(worker, now);
+                    let command =
+                        AggregationCommand::EvaluatePart(PartId { pass: work.pass.id, index }, part.batches.clone());
+                    membership.send_now(worker, WorkerCommand::Aggregate(command));
+                }
+            }
+        }
+    }
+
+    /// Returns the accumulators of each pass whose parts are all decided.
+    pub(super) fn list_sources(&self) -> impl Iterator<Item = (Digest, Vec<Source>)> {
+        self.passes.iter().filter_map(|work| Some((work.pass.id, work.list_sources()?)))
+    }
+
+    /// Returns whether workers have computed a part several times, and no two of them agree.
+    pub(super) fn has_disagreement(&self) -> bool {
+        let is_disputed = |part: &PartWork| part.vote.list_results().len() > 1 && part.vote.find_winner().is_none();
+        self.passes.iter().flat_map(|work| &work.parts).any(is_disputed)
+    }
+}
+
+impl PassWork {
+    fn list_sources(&self) -> Option<Vec<Source>> {
+        let get_source = |part: &PartWork| {
+            let winner = part.vote.find_winner()?;
+            let (worker, _) = part.vote.list_results().iter().find(|(_, digest)| digest == winner)?;
+            Some(Source { worker: *worker, digest: Some(*winner) })
+        };
+        self.parts.iter().map(get_source).collect()
+    }
+}

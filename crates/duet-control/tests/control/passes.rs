@@ -1,0 +1,156 @@
+//! The scheduler's claims, further passes and disagreements between the operators.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use duet_control::aggregation::{AggregationCommand, AggregationEvent, PartId, PassKind, RowWidths, TotalQuery};
+use duet_control::{Event, Registration, Task, WorkerCommand};
+use duet_dpf::Width;
+use duet_ledger::{BlobId, BlockBody, SegmentId};
+use duet_protocol::{Round, Version};
+
+use crate::fixture::{create_digest, create_upload};
+use crate::scheduler::{
+    Commands, Harness, SETTLING_MS, STEP_MS, create_next_manifest, create_registration, list_assignments, list_builds,
+    list_manifest_blobs,
+};
+
+/// Returns a harness whose sealed round is in the accumulator of worker 0, and whose two shards are being built.
+fn start_builds(worker_count: u64) -> Harness {
+    let mut harness = Harness::new(1);
+    (0..worker_count).for_each(|number| _ = harness.add_holder(number, if number == 0 { &[0] } else { &[] }));
+    assert_eq!(list_builds(&harness.run_for(SETTLING_MS)).len(), 2);
+    harness
+}
+
+fn request_total(harness: &mut Harness, shard_index: u32, kind: PassKind) {
+    let query = TotalQuery { round: Round(0), shard_index, kind, widths: RowWidths::new(&[Some(Width::Bits32)]) };
+    harness.report_event(0, AggregationEvent::TotalRequested(query));
+}
+
+fn list_parts(commands: &Commands) -> Vec<(u64, PartId)> {
+    let get_part = |(number, command): &(u64, WorkerCommand)| match command {
+        WorkerCommand::Aggregate(AggregationCommand::EvaluatePart(id, _)) => Some((*number, *id)),
+        _ => None,
+    };
+    commands.iter().filter_map(get_part).collect()
+}
+
+/// Reports `digest` as the result of `part`, and returns the commands of the next second.
+fn end_part(harness: &mut Harness, (number, id): (u64, PartId), digest: Option<u64>) -> Commands {
+    harness.report_event(number, AggregationEvent::PartEnded(id, digest.map(create_digest)));
+    harness.run_for(1000)
+}
+
+fn count_finished_passes(harness: &Harness) -> usize {
+    harness.scheduler.get_plan().unwrap().sources.keys().flatten().count()
+}
+
+#[test]
+fn a_claimed_batch_goes_to_its_claimant_at_once_however_long_its_queue() {
+    let mut harness = Harness::new(6);
+    harness.add_holder(0, &[]);
+    harness.add_worker(1, create_registration(1));
+    for batch in harness.pair.get_chain().get_batches()[&Round(0)].clone() {
+        harness.report_event(1, AggregationEvent::Claimed(batch.segment, 32));
+    }
+    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), Vec::from_iter((0..6).map(|index| (1, index))));
+    assert_eq!(harness.scheduler.get_status().unwrap().first_unassigned_round, Round(1));
+}
+
+#[test]
+fn evaluation_on_arrival_stops_for_the_rest_of_a_round_that_is_nearly_full() {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[0]);
+    let get_arrival_round = |harness: &mut Harness, duration_ms| {
+        harness.run_for(duration_ms);
+        harness.scheduler.get_status().unwrap().arrival_round
+    };
+    assert_eq!(get_arrival_round(&mut harness, SETTLING_MS), Some(Round(1)));
+    harness.pair.submit_uploads(&Vec::from_iter((100..120).map(|number| create_upload(number, 0))));
+    let segment = |number| SegmentId { epoch: 0, hash: create_digest(number) };
+    harness.report_event(0, AggregationEvent::Claimed(segment(1), 5));
+    assert_eq!(get_arrival_round(&mut harness, STEP_MS), Some(Round(1)));
+    harness.report_event(0, AggregationEvent::Claimed(segment(2), 1));
+    assert_eq!(get_arrival_round(&mut harness, STEP_MS), None);
+    assert_eq!(get_arrival_round(&mut harness, 20_000), None, "the claims have expired");
+}
+
+#[test]
+fn the_requests_of_all_shards_share_one_pass_and_a_repeated_request_adds_none() {
+    let mut harness = start_builds(2);
+    request_total(&mut harness, 0, PassKind::Widened);
+    assert_eq!(list_parts(&harness.run_for(1000)), []);
+    request_total(&mut harness, 1, PassKind::Widened);
+    let [part] = list_parts(&harness.run_for(STEP_MS))[..] else { panic!("expected one part") };
+    assert_eq!((part.0, count_finished_passes(&harness)), (0, 0));
+    request_total(&mut harness, 1, PassKind::Widened);
+    assert_eq!(list_parts(&end_part(&mut harness, part, Some(1))), []);
+    assert_eq!((list_parts(&harness.run_for(SETTLING_MS)), count_finished_passes(&harness)), (Vec::new(), 1));
+}
+
+#[test]
+fn a_request_does_not_wait_for_ever_and_a_lost_part_moves_to_another_worker() {
+    let mut harness = start_builds(2);
+    request_total(&mut harness, 0, PassKind::Widened);
+    let part = list_parts(&harness.run_for(SETTLING_MS))[0];
+    end_part(&mut harness, part, Some(1));
+    assert_eq!(list_parts(&end_part(&mut harness, part, None)), [(1, part.1)]);
+    assert_eq!(count_finished_passes(&harness), 0);
+}
+
+#[test]
+fn a_third_worker_decides_a_replicated_part_and_the_wrong_one_is_named() {
+    let mut harness = start_builds(3);
+    (0..2).for_each(|shard_index| request_total(&mut harness, shard_index, PassKind::Replicated));
+    let [first, second] = list_parts(&harness.run_for(STEP_MS))[..] else { panic!("expected two workers") };
+    assert_eq!(list_parts(&end_part(&mut harness, first, Some(1))), []);
+    let [third] = list_parts(&end_part(&mut harness, second, Some(2)))[..] else { panic!("expected a third worker") };
+    assert_eq!(BTreeSet::from([first.0, second.0, third.0]).len(), 3);
+    let has_disagreement =
+        |harness: &Harness| harness.scheduler.get_progress(harness.pair.get_chain()).has_disagreement;
+    assert_eq!((count_finished_passes(&harness), has_disagreement(&harness)), (0, true));
+    end_part(&mut harness, third, Some(2));
+    assert_eq!((count_finished_passes(&harness), has_disagreement(&harness)), (1, false));
+    assert_eq!(harness.wrong_workers, [format!("worker-{}", first.0)]);
+}
+
+#[test]
+fn a_shard_that_the_other_operator_lacks_is_built_again_and_its_builder_is_named() {
+    let mut harness = start_builds(2);
+    let manifest = create_next_manifest();
+    let right_blobs = list_manifest_blobs(&manifest);
+    let wrong_blob = BlobId::Shard { version: Version(1), index: 0, hash: create_digest(999) };
+    let list = harness.pair.get_chain().list_required_blobs().next().unwrap();
+    let own_blobs = [&[wrong_blob, list][..], &right_blobs[1..]].concat();
+    for number in 0..2 {
+        let Registration { blobs, accumulators, .. } = harness.workers[&number].clone();
+        let blobs = [blobs, own_blobs.clone()].concat();
+        harness.add_worker(number, Registration { blobs, accumulators, ..create_registration(number) });
+    }
+    harness.report_event(1, AggregationEvent::Built(wrong_blob));
+    assert_eq!(list_builds(&harness.run_for(SETTLING_MS)), []);
+
+    harness.conditions.peer_blobs = Arc::new(right_blobs.clone());
+    let builds = list_builds(&harness.run_for(STEP_MS));
+    assert!(matches!(builds[..], [(_, Task::Build { index: 0, .. })]), "{builds:?}");
+    assert_eq!(harness.scheduler.find_stored_manifest(harness.pair.get_chain()), None);
+    harness.report_event(0, AggregationEvent::Built(right_blobs[0]));
+    (0..2).for_each(|number| harness.report_events(number, vec![Event::Stored(right_blobs[0])]));
+    assert_eq!(harness.scheduler.find_stored_manifest(harness.pair.get_chain()), Some(manifest.clone()));
+    let publication = harness.pair.keys.sign_publication(harness.pair.get_chain(), manifest);
+    harness.pair.commit_block(BlockBody { publication, ..harness.pair.create_body() });
+    harness.run_for(STEP_MS);
+    assert_eq!(harness.wrong_workers, ["worker-1"]);
+}
+
+#[test]
+fn a_build_that_is_late_against_its_peers_also_runs_elsewhere() {
+    let mut harness = start_builds(2);
+    assert_eq!(list_builds(&harness.run_for(2 * SETTLING_MS)), [], "no build has ended that could set a deadline");
+    let blobs = list_manifest_blobs(&create_next_manifest());
+    harness.report_events(0, vec![Event::Stored(blobs[0]), Event::Stored(blobs[2])]);
+    assert_eq!(list_builds(&harness.run_for(5 * SETTLING_MS)), []);
+    let builds = list_builds(&harness.run_for(SETTLING_MS));
+    assert!(matches!(builds[..], [(_, Task::Build { index: 1, .. })]), "{builds:?}");
+}

@@ -1,0 +1,277 @@
+//! One in-memory accumulator for each round, with every row at its predicted width.
+//!
+//! An upload is evaluated when it arrives, in the same tree expansion as its sparsity check, unless its round cannot be
+//! predicted. It is then only checked, and its key is kept for a later pass. Accumulators are never stored. If one is lost,
+//! the primary assigns its batches again.
+
+mod passes;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use duet_control::Event;
+use duet_control::aggregation::{
+    AccumulatorReport, AccumulatorState, AggregationEvent, Assignment, CLAIM_LIFETIME, MultisetHash, UploadSet,
+    WidthHistory,
+};
+use duet_dpf::{Challenge, CheckState, Evaluator, Layout};
+use duet_ledger::SegmentId;
+use duet_protocol::{Round, Version};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use super::segment_keys::{KeyLoader, LoadedKeys, SegmentKeys};
+use super::sum::Sum;
+use super::throughput::Throughput;
+use crate::monitor::WorkerMetrics;
+use crate::worker::Shared;
+use crate::worker::compute::{Compute, Priority};
+use crate::worker::events::EventQueue;
+use crate::worker::memory_faults::MemoryFaults;
+use crate::worker::view::View;
+
+/// Locked for writing during a pass, and `None` before the first. Its address tells an accumulator from a discarded one.
+pub(super) type SharedSum = Arc<RwLock<Option<Sum>>>;
+
+pub(crate) struct FirstPass {
+    evaluator: Arc<Evaluator>,
+    compute: Arc<Compute>,
+    view: Arc<View>,
+    events: Arc<EventQueue>,
+    metrics: Arc<WorkerMetrics>,
+    faults: Arc<MemoryFaults>,
+    loader: Arc<KeyLoader>,
+    start_time: Instant,
+    state: Mutex<State>,
+    /// Wakes the loop that runs the passes.
+    work_signal: Notify,
+    /// Wakes those who wait for an accumulator to be complete.
+    completion_signal: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    layouts: BTreeMap<Round, Arc<Layout>>,
+    rounds: BTreeMap<Round, RoundAccumulator>,
+    arrivals: VecDeque<Arrival>,
+    /// The keys of the segments that this worker has claimed, each until its expiry.
+    claimed_keys: BTreeMap<SegmentId, (Instant, SegmentKeys)>,
+    throughput: Throughput,
+}
+
+#[derive(Default)]
+struct RoundAccumulator {
+    state: AccumulatorState<SegmentKeys>,
+    sum: SharedSum,
+    is_in_pass: bool,
+}
+
+/// Uploads that wait for their sparsity check.
+struct Arrival {
+    /// The round that is expected to list them.
+    round: Option<Round>,
+    challenge: Arc<Challenge>,
+    uploads: UploadSet,
+    keys: SegmentKeys,
+    response: oneshot::Sender<Vec<CheckState>>,
+}
+
+impl FirstPass {
+    pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>) -> Self {
+        Self {
+            evaluator: shared.evaluator.clone(),
+            compute: shared.compute.clone(),
+            view: shared.view.clone(),
+            events: shared.events.clone(),
+            metrics: shared.metrics.clone(),
+            faults: shared.faults.clone(),
+            loader,
+            start_time: Instant::now(),
+            state: Mutex::default(),
+            work_signal: Notify::new(),
+            completion_signal: Notify::new(),
+        }
+    }
+
+    /// Starts the sparsity check of each of `uploads`, and adds them to the accumulator of `round` if that is still open.
+    pub(crate) async fn check_uploads(
+        &self,
+        round: Option<Round>,
+        challenge: Arc<Challenge>,
+        uploads: UploadSet,
+        keys: SegmentKeys,
+    ) -> Result<Vec<CheckState>> {
+        let (response, receiver) = oneshot::channel();
+        self.state.lock().arrivals.push_back(Arrival { round, challenge, uploads, keys, response });
+        self.work_signal.notify_one();
+        receiver.await.context("the worker is stopping")
+    }
+
+    /// Asks the primary for the batches of `segment`, and keeps its `keys` for them.
+    pub(crate) fn claim_segment(&self, segment: SegmentId, keys: SegmentKeys) {
+        self.push_event(AggregationEvent::Claimed(segment, keys.get_mask().count_ones()), false);
+        self.state.lock().claimed_keys.insert(segment, (Instant::now() + CLAIM_LIFETIME, keys));
+    }
+
+    /// See [`Throughput::get_rate`].
+    pub(crate) fn get_rate(&self) -> u32 {
+        self.state.lock().throughput.get_rate()
+    }
+
+    /// Takes the widths of the rounds `version` and `version + 1` from the `annotations` of that version's serving table.
+    pub(super) async fn prepare_layouts(self: &Arc<Self>, version: Version, annotations: Vec<[u8; 3]>) {
+        let create_layouts = move |first_pass: &Self| {
+            for (offset, round) in [version.0, version.0 + 1].map(Round).into_iter().enumerate() {
+                if !first_pass.state.lock().layouts.contains_key(&round) {
+                    let widths =
+                        annotations.iter().map(|row| Some(WidthHistory::decode(*row).widths[offset])).collect();
+                    let layout = Arc::new(first_pass.evaluator.create_layout(widths));
+                    first_pass.state.lock().layouts.insert(round, layout);
+                }
+            }
+        };
+        self.compute.run_with(self, Priority::Evaluation, create_layouts).await;
+        self.work_signal.notify_one();
+    }
+
+    pub(super) fn handle_assignment(self: &Arc<Self>, assignment: Assignment) {
+        let Assignment { round, batch_index, uploads } = assignment;
+        let mut state = self.state.lock();
+        let claimed_keys = state.take_claimed_keys(uploads);
+        let accumulator = state.rounds.entry(round).or_default();
+        if accumulator.state.handle_assignment(batch_index, uploads) {
+            match claimed_keys {
+                Some(keys) => accumulator.state.handle_load(batch_index, uploads, Some(keys)),
+                None => _ = tokio::spawn(self.clone().load_batch(assignment, accumulator.sum.clone())),
+            }
+        } else if accumulator.state.get_evaluated().contains(&batch_index) {
+            self.push_event(AggregationEvent::Evaluated(round, batch_index), self.is_sealed(round));
+        }
+        self.work_signal.notify_one();
+    }
+
+    /// Drops the accumulators of published rounds, and has the passes that the new status allows run.
+    pub(super) fn handle_status(&self, next_version: Version) {
+        let is_published = |round: Round| round.get_output_version() < next_version;
+        self.state.lock().layouts.retain(|round, _| !is_published(*round));
+        self.discard_rounds(is_published);
+        self.work_signal.notify_one();
+    }
+
+    /// Drops the accumulators of the rounds that satisfy `predicate`, and the events about them.
+    pub(crate) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
+        let mut state = self.state.lock();
+        state
+            .rounds
+            .extract_if(.., |round, _| predicate(*round))
+            .for_each(|(round, _)| self.events.discard_round(round));
+        self.completion_signal.notify_waiters();
+    }
+
+    /// Returns the state of each accumulator, and under the same lock drops the events that this state covers. A stale
+    /// failure could otherwise free a batch that the new session has assigned again.
+    pub(crate) fn take_reports(&self) -> Vec<AccumulatorReport> {
+        let get_report = |(&round, accumulator): (&Round, &RoundAccumulator)| {
+            self.events.discard_round(round);
+            AccumulatorReport {
+                round,
+                evaluated: accumulator.state.get_evaluated().iter().copied().collect(),
+                pending: accumulator.state.get_pending().iter().copied().collect(),
+            }
+        };
+        self.state.lock().rounds.iter().map(get_report).collect()
+    }
+
+    /// Discards the accumulator of `round` unless it holds exactly the uploads of `expected` once it is complete.
+    pub(super) fn verify_accumulator(
+        self: &Arc<Self>,
+        round: Round,
+        expected: MultisetHash,
+    ) -> impl Future<Output = ()> + use<> {
+        let count_batches = move |state: &State| state.rounds.get(&round).map(RoundAccumulator::count_batches);
+        let (this, batch_count) = (self.clone(), count_batches(&self.state.lock()));
+        async move {
+            let sum = this.wait_for_sum(round).await.ok();
+            let actual = sum.and_then(|sum| sum.try_read()?.as_ref().map(|sum| sum.multiset_hash));
+            // After a further assignment the primary sends another hash, and after a publication it needs none.
+            let is_current = count_batches(&this.state.lock()) == batch_count;
+            if is_current && actual != Some(expected) {
+                tracing::warn!(%round, "discarding an accumulator that does not hold the assigned uploads");
+                this.discard_rounds(|other| other == round);
+                this.push_event(AggregationEvent::AccumulatorLost(round), true);
+            }
+        }
+    }
+
+    /// Returns the accumulator of `round` once nothing remains to be added to it or subtracted from it.
+    pub(super) async fn wait_for_sum(&self, round: Round) -> Result<SharedSum> {
+        loop {
+            let completion = self.completion_signal.notified();
+            {
+                let state = self.state.lock();
+                let accumulator = state
+                    .rounds
+                    .get(&round)
+                    .with_context(|| format!("this worker has no accumulator for round {round}"))?;
+                if accumulator.state.is_complete() && !accumulator.is_in_pass {
+                    return Ok(accumulator.sum.clone());
+                }
+            }
+            completion.await;
+        }
+    }
+
+    /// Returns the accumulator of `round`, complete or not.
+    pub(super) fn find_sum(&self, round: Round) -> Option<SharedSum> {
+        self.state.lock().rounds.get(&round).map(|accumulator| accumulator.sum.clone())
+    }
+
+    async fn load_batch(self: Arc<Self>, assignment: Assignment, sum: SharedSum) {
+        let Assignment { round, batch_index, uploads } = assignment;
+        let keys = self.loader.load_keys(uploads).await.and_then(|keys| match keys {
+            LoadedKeys::Current(keys) => Ok(keys),
+            LoadedKeys::Legacy(_) => anyhow::bail!("a legacy upload has no first pass"),
+        });
+        if let Some(accumulator) = self.state.lock().find_accumulator(round, &sum) {
+            if let Err(error) = &keys {
+                tracing::warn!(%round, batch_index, error = format!("{error:#}"), "cannot load a batch");
+                self.push_event(AggregationEvent::EvaluationFailed(round, batch_index), true);
+            }
+            accumulator.state.handle_load(batch_index, uploads, keys.ok());
+        }
+        self.work_signal.notify_one();
+        self.completion_signal.notify_waiters();
+    }
+
+    fn is_sealed(&self, round: Round) -> bool {
+        self.view.get_status().is_ok_and(|status| round < status.open_round)
+    }
+
+    fn push_event(&self, event: AggregationEvent, is_urgent: bool) {
+        self.events.push(Event::Aggregation(event), is_urgent);
+    }
+}
+
+impl State {
+    /// Returns the accumulator `sum` unless it has been discarded.
+    fn find_accumulator(&mut self, round: Round, sum: &SharedSum) -> Option<&mut RoundAccumulator> {
+        self.rounds.get_mut(&round).filter(|accumulator| Arc::ptr_eq(&accumulator.sum, sum))
+    }
+
+    /// Returns the claimed keys that cover `uploads`. They stay claimed if the next round may list their last upload.
+    fn take_claimed_keys(&mut self, uploads: UploadSet) -> Option<SegmentKeys> {
+        let keys = self.claimed_keys.get(&uploads.segment)?.1.clone();
+        if keys.get_mask().leading_zeros() == uploads.mask.leading_zeros() {
+            self.claimed_keys.remove(&uploads.segment);
+        }
+        (uploads.mask & !keys.get_mask() == 0).then_some(keys)
+    }
+}
+
+impl RoundAccumulator {
+    fn count_batches(&self) -> usize {
+        self.state.get_evaluated().len() + self.state.get_pending().len()
+    }
+}

@@ -1,0 +1,199 @@
+//! Evaluates this worker's parts of the further passes, from the stored segments.
+//!
+//! A part's digest is all that the primary sees of it. In a replicated pass it covers every total, and each read is verified
+//! against it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use duet_control::aggregation::{AggregationEvent, FurtherPass, PartId, PassKind, UploadSet};
+use duet_control::{Event, Fault};
+use duet_dpf::{Evaluator, Layout, Sign, UPDATE_BATCH_SIZE, Width};
+use duet_protocol::{Digest, Round, encode, hash_bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::sync::watch;
+
+use super::first_pass::FirstPass;
+use super::segment_keys::{KeyLoader, LoadedKeys};
+use super::sum::Sum;
+use crate::monitor::WorkerMetrics;
+use crate::worker::compute::{Compute, Priority};
+use crate::worker::events::EventQueue;
+use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
+use crate::worker::{Identity, Shared};
+
+/// The segments that are read and opened while a batch of keys is evaluated.
+const LOAD_CONCURRENCY: usize = 4;
+
+pub(super) struct FurtherPasses {
+    identity: Arc<Identity>,
+    evaluator: Arc<Evaluator>,
+    compute: Arc<Compute>,
+    events: Arc<EventQueue>,
+    metrics: Arc<WorkerMetrics>,
+    faults: Arc<MemoryFaults>,
+    loader: Arc<KeyLoader>,
+    first_pass: Arc<FirstPass>,
+    /// The passes that the primary has announced.
+    pub(super) passes: watch::Sender<Arc<Vec<Arc<FurtherPass>>>>,
+    /// The evaluated parts, by their digests.
+    parts: Mutex<BTreeMap<Digest, Arc<Part>>>,
+}
+
+/// An accumulator of a further pass.
+pub(super) struct Part {
+    id: PartId,
+    pub(super) pass: Arc<FurtherPass>,
+    pub(super) sum: Sum,
+    /// In a replicated pass, the hash of each shard's totals.
+    pub(super) shard_hashes: BTreeMap<u32, Digest>,
+}
+
+impl FurtherPasses {
+    pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>, first_pass: Arc<FirstPass>) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            evaluator: shared.evaluator.clone(),
+            compute: shared.compute.clone(),
+            events: shared.events.clone(),
+            metrics: shared.metrics.clone(),
+            faults: shared.faults.clone(),
+            loader,
+            first_pass,
+            passes: watch::Sender::default(),
+            parts: Mutex::default(),
+        }
+    }
+
+    /// Evaluates `batches` and reports the result, unless the pass is withdrawn first.
+    pub(super) async fn run_part(self: Arc<Self>, id: PartId, batches: Arc<Vec<UploadSet>>) {
+        let mut passes = self.passes.subscribe();
+        let pass = passes.borrow().iter().find(|pass| pass.id == id.pass).cloned();
+        let evaluate = async { self.evaluate_part(id, pass.context("the pass is unknown")?, &batches).await };
+        let result = tokio::select! {
+            biased;
+            result = evaluate => result,
+            _ = passes.wait_for(|passes| passes.iter().all(|pass| pass.id != id.pass)) => return,
+        };
+        let result = result
+            .inspect_err(|error| tracing::warn!(id.index, error = format!("{error:#}"), "cannot evaluate a part"));
+        self.events.push(Event::Aggregation(AggregationEvent::PartEnded(id, result.ok())), true);
+    }
+
+    pub(super) fn get_part(&self, digest: Digest) -> Result<Arc<Part>> {
+        self.parts.lock().get(&digest).cloned().with_context(|| format!("this worker has no part with digest {digest}"))
+    }
+
+    /// Drops a part whose memory has changed since it was evaluated.
+    pub(super) fn discard_damaged_part(&self, digest: Digest) {
+        if let Some(part) = self.parts.lock().remove(&digest) {
+            self.events.report_fault(self.identity.id, Fault::WrongResult);
+            self.events.push(Event::Aggregation(AggregationEvent::PartEnded(part.id, None)), true);
+        }
+    }
+
+    /// Drops the parts of the rounds that satisfy `predicate`.
+    pub(super) fn discard_parts(&self, predicate: impl Fn(Round) -> bool) {
+        self.parts.lock().retain(|_, part| !predicate(part.pass.round));
+    }
+
+    /// Drops the passes of the rounds that satisfy `predicate`, with their parts.
+    pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
+        self.discard_parts(&predicate);
+        self.passes.send_if_modified(|passes| {
+            let is_discarded = passes.iter().any(|pass| predicate(pass.round));
+            if is_discarded {
+                *passes = Arc::default();
+            }
+            is_discarded
+        });
+    }
+
+    async fn evaluate_part(
+        self: &Arc<Self>,
+        id: PartId,
+        pass: Arc<FurtherPass>,
+        batches: &[UploadSet],
+    ) -> Result<Digest> {
+        let layout_pass = pass.clone();
+        let create_sum = move |passes: &Self| Sum::new(Arc::new(passes.create_layout(&layout_pass)));
+        let mut sum = self.compute.run_with(self, Priority::Evaluation, create_sum).await?;
+        let load = |uploads: &UploadSet| {
+            let (loader, uploads) = (self.loader.clone(), *uploads);
+            // A task keeps loading while this function waits for the kernel.
+            tokio::spawn(async move { anyhow::Ok((uploads, loader.load_keys(uploads).await?)) })
+        };
+        let mut loads = stream::iter(batches).map(load).buffer_unordered(LOAD_CONCURRENCY);
+        let (mut loaded, mut key_count) = (Vec::new(), 0);
+        while let Some((uploads, keys)) = loads.try_next().await?.transpose()? {
+            if key_count + uploads.count_uploads() > UPDATE_BATCH_SIZE {
+                (sum, key_count) = (self.add_batches(sum, std::mem::take(&mut loaded)).await, 0);
+            }
+            key_count += uploads.count_uploads();
+            loaded.push((uploads, keys));
+        }
+        let sum = self.add_batches(sum, loaded).await;
+        Ok(self.compute.run_with(self, Priority::Evaluation, move |passes| passes.finish_part(id, pass, sum)).await)
+    }
+
+    fn create_layout(&self, pass: &FurtherPass) -> Layout {
+        let parameters = self.identity.deployment.get_parameters();
+        let mut widths: Vec<Option<Width>> = vec![None; parameters.catalog_rows as usize];
+        for (&index, shard_widths) in &pass.shards {
+            let rows = parameters.get_shard_rows(index);
+            widths[rows.start as usize..rows.end as usize].copy_from_slice(&shard_widths.unpack(rows.len()));
+        }
+        self.evaluator.create_layout(widths)
+    }
+
+    async fn add_batches(self: &Arc<Self>, mut sum: Sum, batches: Vec<(UploadSet, LoadedKeys)>) -> Sum {
+        let add = move |passes: &Self| {
+            let mut current = Vec::new();
+            for (uploads, keys) in &batches {
+                match keys {
+                    LoadedKeys::Current(keys) => current.push((*uploads, keys)),
+                    LoadedKeys::Legacy(keys) => {
+                        sum.multiset_hash.update(Sign::Plus, *uploads);
+                        keys.iter().for_each(|key| passes.evaluator.accumulate_legacy(key, &mut sum.accumulator));
+                    }
+                }
+            }
+            let keys = sum.record_batches(Sign::Plus, current);
+            passes.evaluator.accumulate(&keys, Sign::Plus, &mut sum.accumulator);
+            passes.metrics.record_batch("further", keys.len());
+            sum
+        };
+        self.compute.run_with(self, Priority::Evaluation, add).await
+    }
+
+    /// Stores the part under its digest, and returns that.
+    fn finish_part(&self, id: PartId, pass: Arc<FurtherPass>, mut sum: Sum) -> Digest {
+        self.faults.corrupt_bytes(MemoryRegion::Accumulator, sum.accumulator.as_bytes_mut());
+        if self.contradicts_earlier_sums(&pass, &sum) {
+            self.events.report_fault(self.identity.id, Fault::WrongResult);
+        }
+        let parameters = self.identity.deployment.get_parameters();
+        let hash_shard =
+            |(&index, _)| (index, hash_bytes(&sum.accumulator.read_totals(parameters.get_shard_rows(index))));
+        let shard_hashes =
+            pass.shards.par_iter().filter(|_| pass.kind == PassKind::Replicated).map(hash_shard).collect();
+        let digest = hash_bytes(&encode(&(id, sum.multiset_hash, &shard_hashes)));
+        self.parts.lock().insert(digest, Arc::new(Part { id, pass, sum, shard_hashes }));
+        digest
+    }
+
+    /// Two evaluations of the same uploads on one worker differ only if that worker has erred.
+    fn contradicts_earlier_sums(&self, pass: &FurtherPass, sum: &Sum) -> bool {
+        let parameters = self.identity.deployment.get_parameters();
+        let contradicts_sum = |earlier: &Sum| {
+            pass.shards.keys().any(|&index| sum.contradicts_sum(earlier, parameters.get_shard_rows(index)))
+        };
+        let parts: Vec<_> = self.parts.lock().values().cloned().collect();
+        let first_sum = self.first_pass.find_sum(pass.round);
+        first_sum.is_some_and(|first| first.try_read().is_some_and(|first| first.as_ref().is_some_and(contradicts_sum)))
+            || parts.iter().any(|part| contradicts_sum(&part.sum))
+    }
+}

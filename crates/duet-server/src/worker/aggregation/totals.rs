@@ -1,0 +1,250 @@
+//! This operator's total for one shard, which is the only sum that the other operator gets.
+//!
+//! Whatever the plan, a total is released only if its multiset hash matches the co-signed list.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use duet_control::aggregation::{
+    AggregationEvent, PassKind, ReducePlan, RowWidths, Source, SumNode, SumTrees, TotalQuery,
+};
+use duet_control::{Event, Fault, WorkerId};
+use duet_dpf::{RowTotal, Width};
+use duet_model::NoiseSampler;
+use duet_protocol::Round;
+use duet_transport::Side;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::timeout;
+
+use super::further_passes::FurtherPasses;
+use super::reduce::{Reducer, SUM_TIMEOUT, ShardQuery};
+use crate::api::{ComputeTotal, GetTotal, SumError, Total};
+use crate::worker::compute::{Compute, Priority};
+use crate::worker::events::EventQueue;
+use crate::worker::keyring::Keyring;
+use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
+use crate::worker::network::Network;
+use crate::worker::view::{View, wait_for_value};
+use crate::worker::voting::Voting;
+use crate::worker::{Identity, Shared};
+
+/// How long a request for a total waits for its pass. The next request asks the primary again.
+const PLAN_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Totals {
+    identity: Arc<Identity>,
+    compute: Arc<Compute>,
+    keyring: Arc<Keyring>,
+    view: Arc<View>,
+    events: Arc<EventQueue>,
+    faults: Arc<MemoryFaults>,
+    network: Arc<Network>,
+    voting: Voting,
+    reducer: Arc<Reducer>,
+    further_passes: Arc<FurtherPasses>,
+    /// The primary sends a plan only for a round whose seal both operators have signed.
+    pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
+    /// The totals that this worker was asked for, which both operators need.
+    cells: Mutex<BTreeMap<TotalQuery, Arc<OnceCell<Total>>>>,
+}
+
+impl Totals {
+    pub(super) fn new(
+        shared: &Shared,
+        network: Arc<Network>,
+        reducer: Arc<Reducer>,
+        further_passes: Arc<FurtherPasses>,
+    ) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
+            keyring: shared.keyring.clone(),
+            view: shared.view.clone(),
+            events: shared.events.clone(),
+            faults: shared.faults.clone(),
+            network,
+            voting: Voting::new(shared),
+            reducer,
+            further_passes,
+            plan: watch::Sender::default(),
+            cells: Mutex::default(),
+        }
+    }
+
+    pub(super) async fn handle_get_total(
+        self: Arc<Self>,
+        request: GetTotal,
+    ) -> anyhow::Result<Result<Total, SumError>> {
+        let shard = ShardQuery::new(&self.identity, request.query);
+        ensure!(
+            shard.widths.iter().any(Option::is_some) && RowWidths::new(&shard.widths) == shard.query.widths,
+            "the widths are not those of shard {}",
+            shard.query.shard_index
+        );
+        Ok(self.get_total(shard.query).await)
+    }
+
+    pub(super) async fn handle_compute_total(
+        self: Arc<Self>,
+        ComputeTotal { query, inputs }: ComputeTotal,
+    ) -> anyhow::Result<Result<Total, SumError>> {
+        Ok(self.compute_total(query, &inputs).await)
+    }
+
+    pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
+        self.cells.lock().retain(|query, _| !predicate(query.round));
+    }
+
+    pub(super) async fn wait_for_plan(&self, round: Round) -> Arc<ReducePlan> {
+        wait_for_value(&self.plan, |plan| plan.clone().filter(|plan| plan.round == round)).await
+    }
+
+    /// Returns the total that `query` asks for, or [`SumError::Pending`] while its pass has not ended.
+    pub(super) async fn get_total(self: &Arc<Self>, query: TotalQuery) -> Result<Total, SumError> {
+        if let Some(total) = self.find_intact_total(&query) {
+            return Ok(total);
+        }
+        let sources = timeout(PLAN_TIMEOUT, self.wait_for_sources(&query)).await.map_err(|_| SumError::Pending)??;
+        let cell = self.cells.lock().entry(query.clone()).or_default().clone();
+        // The task outlives its caller, so that the other caller and a retry find the result.
+        let totals = self.clone();
+        let task = async move { cell.get_or_try_init(|| totals.sum_sources(&query, &sources)).await.cloned() };
+        tokio::spawn(task).await.context("the worker is stopping")?
+    }
+
+    fn find_intact_total(&self, query: &TotalQuery) -> Option<Total> {
+        let total = self.cells.lock().get(query)?.get()?.clone();
+        if !total.is_intact() {
+            self.events.report_fault(self.identity.id, Fault::WrongResult);
+            self.cells.lock().remove(query);
+            return None;
+        }
+        Some(total)
+    }
+
+    async fn wait_for_sources(&self, query: &TotalQuery) -> anyhow::Result<Vec<Source>> {
+        let plan = self.wait_for_plan(query.round).await;
+        let is_full_width =
+            || ShardQuery::new(&self.identity, query.clone()).widths.iter().all(|width| *width == Some(Width::Bits32));
+        ensure!(
+            !plan.holds_legacy_uploads || query.kind == PassKind::Replicated && is_full_width(),
+            "round {} holds legacy uploads, so only its replicated total of all rows is released",
+            query.round
+        );
+        if query.kind != PassKind::Predicted && self.find_sources(Some(&plan), query).is_none() {
+            self.events.push(Event::Aggregation(AggregationEvent::TotalRequested(query.clone())), true);
+        }
+        Ok(wait_for_value(&self.plan, |plan| self.find_sources(plan.as_deref(), query)).await)
+    }
+
+    /// The primary announces a pass before any plan that names it.
+    fn find_sources(&self, plan: Option<&ReducePlan>, query: &TotalQuery) -> Option<Vec<Source>> {
+        let sources = &plan.filter(|plan| plan.round == query.round)?.sources;
+        if query.kind == PassKind::Predicted {
+            return sources.get(&None).cloned();
+        }
+        let passes = self.further_passes.passes.borrow();
+        passes.iter().filter(|pass| pass.answers_query(query)).find_map(|pass| sources.get(&Some(pass.id))).cloned()
+    }
+
+    async fn sum_sources(self: &Arc<Self>, query: &TotalQuery, sources: &[Source]) -> Result<Total, SumError> {
+        let workers = self.view.get_directory(Side::Own).list_active().iter().map(|member| member.id).collect();
+        let trees = SumTrees::new(workers, self.identity.id);
+        let compute = async {
+            match query.kind {
+                PassKind::Replicated => Ok(self.compute_replicated_total(query, &trees, sources).await?),
+                _ => self.compute_total(query.clone(), &trees.list_inputs(self.identity.id, sources)).await,
+            }
+        };
+        let is_replaced = |plan: &Option<Arc<ReducePlan>>| {
+            (self.find_sources(plan.as_deref(), query).as_deref() != Some(sources)).then_some(())
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_value(&self.plan, is_replaced) => Err(SumError::Pending),
+            total = compute => total,
+        }
+    }
+
+    /// Has the total computed by trees with no adder in common until two agree, and reports the adder that made one differ.
+    async fn compute_replicated_total(
+        &self,
+        query: &TotalQuery,
+        trees: &SumTrees,
+        sources: &[Source],
+    ) -> anyhow::Result<Total> {
+        let compute_total = async |root: WorkerId| {
+            let request = ComputeTotal { query: query.clone(), inputs: trees.list_inputs(root, sources) };
+            let total = self.network.call_worker(Side::Own, root, request, 2 * SUM_TIMEOUT).await??;
+            ensure!(total.hash.is_some() && total.is_intact(), "the total from {root:?} does not have its hash");
+            Ok(total)
+        };
+        let find_wrong_adder = |root: WorkerId, wrong: &Total, right: &Total| {
+            let index = wrong.input_hashes.iter().zip(&right.input_hashes).position(|(wrong, right)| wrong != right);
+            index.map_or(root, |index| trees.list_inputs(root, sources)[index].adder)
+        };
+        let roots = trees.list_disjoint_roots(self.identity.id);
+        let total = self.voting.decide_result(None, &roots, compute_total, find_wrong_adder).await?;
+        // The hashes of partial sums would let the other operator test guesses about a few uploads.
+        Ok(Total { input_hashes: Vec::new(), ..total })
+    }
+
+    /// Adds up `inputs` as the root of a tree, and prepares the sum for its release.
+    async fn compute_total(self: &Arc<Self>, query: TotalQuery, inputs: &[SumNode]) -> Result<Total, SumError> {
+        let shard = ShardQuery::new(&self.identity, query);
+        let round = shard.query.round;
+        let (sum, input_hashes) = self.reducer.sum_inputs(&shard, inputs).await?;
+        if sum.multiset_hash != self.wait_for_plan(round).await.multiset_hash {
+            return Err(anyhow!("the accumulators do not hold exactly the uploads of round {round}").into());
+        }
+        let sampler = self.create_sampler(round, shard.query.shard_index)?;
+        if sampler.is_none() && shard.query.kind != PassKind::Replicated {
+            return Ok(Total { totals: sum.totals, hash: None, input_hashes: Vec::new() });
+        }
+        let finish = move |this: &Self| {
+            let totals = this.finish_rows(&shard, sampler.as_ref(), &sum.totals)?;
+            Ok(Total { hash: shard.hash_totals(&totals), totals: totals.into(), input_hashes })
+        };
+        self.compute.run_with(self, Priority::Evaluation, finish).await
+    }
+
+    /// In the differential-privacy mode, returns noise that depends only on the operator's secret, the round and the row.
+    fn create_sampler(&self, round: Round, shard_index: u32) -> anyhow::Result<Option<NoiseSampler>> {
+        let deployment = &self.identity.deployment;
+        let Some(settings) = &deployment.get_parameters().learning.noise else { return Ok(None) };
+        let seed = self.keyring.get_secrets()?.derive_noise_seed(deployment, round, shard_index);
+        Ok(Some(NoiseSampler::new(settings, seed.0)))
+    }
+
+    /// Adds the noise of `sampler`, and erases the checksums of a replicated pass. The lanes and the checksum each get a
+    /// sample of their own, so that an error in one fails the checksum.
+    fn finish_rows(
+        &self,
+        shard: &ShardQuery,
+        sampler: Option<&NoiseSampler>,
+        mut sum: &[u8],
+    ) -> anyhow::Result<Vec<u8>> {
+        let mut totals = Vec::with_capacity(sum.len());
+        for (row, width) in shard.rows.clone().zip(&shard.widths).filter_map(|(row, width)| Some((row, (*width)?))) {
+            let mut total =
+                RowTotal::decode(width, sum.split_off(..width.get_total_bytes()).context("the sum is short")?);
+            if let Some(sampler) = sampler {
+                let mut noise = sampler.sample_row(row);
+                if totals.is_empty() {
+                    self.faults.corrupt_bytes(MemoryRegion::Noise, bytemuck::bytes_of_mut(&mut noise[0]));
+                }
+                total.lanes.iter_mut().zip(noise).for_each(|(lane, noise)| *lane = lane.wrapping_add(noise));
+                total.checksum =
+                    total.checksum.wrapping_add(RowTotal::new(sampler.sample_row(std::hint::black_box(row))).checksum);
+            }
+            if shard.query.kind == PassKind::Replicated {
+                total.checksum = 0;
+            }
+            total.encode(width, &mut totals);
+        }
+        Ok(totals)
+    }
+}

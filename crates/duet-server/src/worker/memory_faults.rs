@@ -1,0 +1,56 @@
+//! Flips bits in a worker's memory on request, to test that no such error reaches a version or a phone.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The data in which a bit is flipped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemoryRegion {
+    /// A decoded update key.
+    Key,
+    /// An accumulator of any pass.
+    Accumulator,
+    /// A sum of accumulators.
+    PartialSum,
+    /// The operator's noise in the differential-privacy mode.
+    Noise,
+    /// A shard that has been built and not yet hashed.
+    Shard,
+    /// A loaded serving table.
+    ServingTable,
+}
+
+/// A simulated memory error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemoryFault {
+    /// The data that it hits.
+    pub region: MemoryRegion,
+    /// The flipped bit, modulo the number of bits in the data.
+    pub bit_index: u64,
+    /// Whether it hits every time that the worker produces such data, or only the next time.
+    pub is_persistent: bool,
+}
+
+/// The simulated memory error of one worker, which has none unless a test sets one.
+#[derive(Default)]
+pub struct MemoryFaults(Mutex<(Option<MemoryFault>, u64)>);
+
+impl MemoryFaults {
+    /// Replaces the fault, and returns the number of bits that have been flipped so far.
+    pub fn set_fault(&self, fault: Option<MemoryFault>) -> u64 {
+        let (current, flip_count) = &mut *self.0.lock();
+        *current = fault;
+        *flip_count
+    }
+
+    /// Flips a bit of `bytes` if the fault is in `region`.
+    pub(crate) fn corrupt_bytes(&self, region: MemoryRegion, bytes: &mut [u8]) {
+        let (current, flip_count) = &mut *self.0.lock();
+        let Some(fault) = current.filter(|fault| fault.region == region && !bytes.is_empty()) else { return };
+        bytes[(fault.bit_index / 8) as usize % bytes.len()] ^= 1 << (fault.bit_index % 8);
+        *flip_count += 1;
+        current.take_if(|fault| !fault.is_persistent);
+    }
+}
