@@ -13,8 +13,8 @@ use duet_control::{
     WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
 use duet_ledger::{
-    BlobId, Change, CheckShare, SegmentId, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, Submission,
-    SubmissionResult,
+    BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, SegmentId,
+    Submission, SubmissionResult,
 };
 use duet_protocol::{
     Digest, InclusionProof, MaskedAnswer, Payload, Round, SealingKeyId, Secret, Signed, SignedVersion, UploadId,

@@ -10,7 +10,7 @@ mod status;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_ledger::{Chain, Policy, Publication, Settings};
+use duet_ledger::{Attestation, Chain, Policy, Publication, Settings};
 use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 pub use status::{PeerStatus, WorkerShortage};
@@ -113,10 +113,7 @@ impl Cosigner {
 
     /// Leader: returns whether to report now that the operators have stored different contents for the next version.
     pub fn poll_mismatch(&mut self, now: Duration) -> bool {
-        let peer = self.get_peer_status(now).filter(|status| status.is_synchronized && self.is_synchronized);
-        let attestations = peer.and_then(|status| status.attestation.as_ref()).zip(self.stored_version.as_ref());
-        let attestations = attestations.map(|(peer, own)| [own.attestation.value.clone(), peer.value.clone()]);
-        self.mismatch_detector.record_attestations(now, attestations)
+        self.mismatch_detector.record_attestations(now, self.get_attestations(now))
     }
 
     /// Leader: returns the delay before the next exchange. It is short while a publication awaits the helper.
@@ -138,6 +135,7 @@ impl Cosigner {
             sealing_keys: last_status.map(get_keys),
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
+            peer_blobs: last_status.map(|status| status.next_blobs.clone()).unwrap_or_default(),
             draining_addresses: settings.draining_addresses.clone(),
         }
     }
@@ -153,6 +151,8 @@ impl Cosigner {
         let directory = scheduler.get_directory();
         let is_known =
             self.get_peer_status(now).is_some_and(|status| status.known_directory_hash == hash_directory(directory));
+        let is_disputed =
+            scheduler.is_version_disputed() || self.get_attestations(now).is_some_and(|[own, peer]| own != peer);
         PeerStatus {
             is_synchronized: self.is_synchronized,
             is_paused: settings.is_paused,
@@ -162,10 +162,19 @@ impl Cosigner {
             loaded_version: scheduler.get_loaded_version(),
             sealing_key,
             attestation: self.stored_version.as_ref().map(|stored| stored.attestation.clone()),
+            next_blobs: Arc::new(if is_disputed { scheduler.list_next_blobs() } else { Vec::new() }),
             // A new primary's directory is empty until its workers have registered.
             directory: (!is_known && !directory.members.is_empty()).then(|| directory.clone()),
             known_directory_hash: self.peer_directory.as_ref().map(|(hash, _)| *hash).unwrap_or_default(),
         }
+    }
+
+    /// Returns this operator's attestation and the other's, if both have one and neither ledger may be behind.
+    fn get_attestations(&self, now: Duration) -> Option<[Attestation; 2]> {
+        let peer = self.get_peer_status(now).filter(|status| status.is_synchronized && self.is_synchronized)?;
+        Some(
+            [&self.stored_version.as_ref()?.attestation, peer.attestation.as_ref()?].map(|signed| signed.value.clone()),
+        )
     }
 }
 

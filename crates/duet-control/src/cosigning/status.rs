@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::Attestation;
+use duet_ledger::{Attestation, BlobId};
 use duet_protocol::{Digest, SealingKey, Signed, Version};
 use serde::Serialize;
 
@@ -28,6 +28,8 @@ pub struct PeerStatus {
     pub sealing_key: Signed<SealingKey>,
     /// Set once the next version is stored durably.
     pub attestation: Option<Signed<Attestation>>,
+    /// See [`Scheduler::list_next_blobs`](crate::Scheduler::list_next_blobs). Empty unless the operators disagree.
+    pub next_blobs: Arc<Vec<BlobId>>,
     /// The workers, unless the receiver already has this directory.
     pub directory: Option<Arc<WorkerDirectory>>,
     /// The hash of the receiver's directory as the sender has it.

@@ -16,6 +16,9 @@ use super::storage::Storage;
 use crate::aggregation::{AggregationCommand, AggregationEvent, ReducePlan, Source, UploadSet};
 use crate::{WorkerCommand, WorkerId};
 
+/// One error shows in each pass that it affects, so a worker's wrong results for one version count once in this time.
+const INCIDENT_DURATION: Duration = Duration::from_secs(30);
+
 pub(super) struct Aggregation {
     pub(super) claims: Claims,
     pub(super) evaluation: Evaluation,
@@ -24,6 +27,8 @@ pub(super) struct Aggregation {
     pub(super) passes: Passes,
     /// The plan that was last sent to the workers.
     pub(super) plan: Option<Arc<ReducePlan>>,
+    /// When each worker's last wrong result for the next version was counted.
+    incident_times: BTreeMap<WorkerId, Duration>,
 }
 
 impl Default for Aggregation {
@@ -34,6 +39,7 @@ impl Default for Aggregation {
             build: Build::new(Version(0)),
             passes: Passes::new(Round(0)),
             plan: None,
+            incident_times: BTreeMap::new(),
         }
     }
 }
@@ -47,6 +53,7 @@ impl Aggregation {
             return Vec::new();
         }
         (self.passes, self.plan) = (Passes::new(version.get_source_round().unwrap_or_default()), None);
+        self.incident_times.clear();
         Vec::from_iter(std::mem::replace(&mut self.build, Build::new(version)).list_wrong_builders(chain))
     }
 
@@ -76,6 +83,13 @@ impl Aggregation {
             AggregationEvent::Built(blob) => self.build.record_builder(blob, worker),
         }
         Vec::new()
+    }
+
+    /// Returns whether a wrong result of `worker` is a new incident.
+    pub(super) fn record_wrong_result(&mut self, now: Duration, worker: WorkerId) -> bool {
+        let is_new = self.incident_times.get(&worker).is_none_or(|time| now >= *time + INCIDENT_DURATION);
+        self.incident_times.extend(is_new.then_some((worker, now)));
+        is_new
     }
 
     /// Has everything in the accumulators of `worker` evaluated again.

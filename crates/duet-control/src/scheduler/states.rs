@@ -24,10 +24,13 @@ impl Scheduler {
     /// Records that the worker `reporter` has observed `fault` in the worker `target`. The scheduler names the target as
     /// the reporter of what it has found itself.
     pub(super) fn record_fault(&mut self, now: Duration, reporter: WorkerId, target: WorkerId, fault: Fault) {
-        self.health.record_report(now, reporter, target, fault);
         if fault == Fault::WrongResult {
+            if !self.aggregation.record_wrong_result(now, target) {
+                return;
+            }
             self.add_notice(target, Notice::WrongResult);
         }
+        self.health.record_report(now, reporter, target, fault);
     }
 
     /// Records the `workers` that the scheduler itself has proved to have erred.
