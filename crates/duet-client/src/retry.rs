@@ -1,8 +1,6 @@
-//! Exponential backoff with jitter.
+//! When a phone repeats a request.
 
 use std::time::Duration;
-
-use tokio::time::{Instant, sleep_until};
 
 use crate::Error;
 
@@ -32,28 +30,22 @@ impl Default for RetryPolicy {
 
 /// The retry state of one request.
 pub(crate) struct Backoff {
-    policy: RetryPolicy,
-    started_at: Instant,
-    bound: Duration,
+    delays: duet_io::Backoff,
+    max_retry_after: Duration,
 }
 
 impl Backoff {
     pub(crate) fn new(policy: RetryPolicy) -> Self {
-        Self { policy, started_at: Instant::now(), bound: policy.initial_backoff }
+        let delays = duet_io::Backoff::new(policy.initial_backoff, policy.max_backoff).with_timeout(policy.timeout);
+        Self { delays, max_retry_after: policy.max_retry_after }
     }
 
     /// Waits until the next attempt is due, or returns `error` if there is to be none.
     pub(crate) async fn wait_after(&mut self, error: Error) -> Result<(), Error> {
         let retry_after = match &error {
-            Error::Server { retry_after: Some(delay), .. } => self.policy.max_retry_after.min(*delay),
+            Error::Server { retry_after: Some(delay), .. } => self.max_retry_after.min(*delay),
             _ => Duration::ZERO,
         };
-        let retry_at = Instant::now() + retry_after + rand::random_range(self.bound / 2..=self.bound);
-        if !error.is_transient() || retry_at - self.started_at >= self.policy.timeout {
-            return Err(error);
-        }
-        self.bound = self.policy.max_backoff.min(self.bound * 2);
-        sleep_until(retry_at).await;
-        Ok(())
+        if error.is_transient() && self.delays.wait(retry_after).await { Ok(()) } else { Err(error) }
     }
 }

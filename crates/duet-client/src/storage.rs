@@ -50,7 +50,7 @@ impl FileStorage {
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
         let lock_directory = || {
-            create_durable_directory(&directory)?;
+            duet_io::create_directory(&directory)?;
             let lock_file = create_private_file(&directory.join("lock"))?;
             lock_file.try_lock().map_err(|error| match error {
                 fs::TryLockError::WouldBlock => io::Error::new(io::ErrorKind::WouldBlock, "in use by another phone"),
@@ -82,19 +82,15 @@ impl FileStorage {
     }
 
     fn write_state(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let temporary_path = self.directory.join("state.tmp");
-        let mut file = create_private_file(&temporary_path)?;
-        file.write_all(bytes)?;
-        file.write_all(&hash_bytes(bytes).0)?;
-        file.sync_all()?;
-        self.is_synced = false;
-        fs::rename(temporary_path, self.get_state_path())?;
-        self.sync_rename()
+        let write = |file: &mut File| file.write_all(bytes).and_then(|()| file.write_all(&hash_bytes(bytes).0));
+        let result = duet_io::replace_file(&self.get_state_path(), &self.directory.join("state.tmp"), write);
+        self.is_synced = result.is_ok();
+        result
     }
 
     fn sync_rename(&mut self) -> io::Result<()> {
         if !self.is_synced {
-            sync_directory(&self.directory)?;
+            duet_io::sync_directory(&self.directory)?;
             self.is_synced = true;
         }
         Ok(())
@@ -111,27 +107,11 @@ impl Storage for FileStorage {
     }
 }
 
-fn create_durable_directory(directory: &Path) -> io::Result<()> {
-    let Some(parent) = directory.parent() else { return Ok(()) };
-    if directory.is_dir() {
-        // An earlier call may have ended before its sync. A parent that is unreadable does not hold a new entry.
-        let _ = sync_directory(parent);
-        return Ok(());
-    }
-    create_durable_directory(parent)?;
-    fs::create_dir_all(directory)?;
-    sync_directory(parent)
-}
-
 fn create_private_file(path: &Path) -> io::Result<File> {
     let mut options = OpenOptions::new();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     options.write(true).create(true).truncate(true).open(path)
-}
-
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    if cfg!(unix) { File::open(directory)?.sync_all() } else { Ok(()) }
 }
 
 fn add_path(path: &Path, error: io::Error) -> io::Error {

@@ -1,6 +1,6 @@
 //! Durable replacement of small files, and the permission check on private ones.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
@@ -32,18 +32,16 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub(crate) fn write_public(path: &Path, text: &str) -> Result<()> {
-    write_durably(path, |directory, path| {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().set_permissions(Permissions::from_mode(PUBLIC_MODE))?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(())
+    write_in_directory(path, |_, path| {
+        duet_io::replace_file(path, &path.with_added_extension(format!("{}.new", std::process::id())), |file| {
+            file.write_all(text.as_bytes())?;
+            file.set_permissions(Permissions::from_mode(PUBLIC_MODE))
+        })
     })
 }
 
 pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
-    write_durably(path, |directory, path| write_private_file(directory, path, text))
+    write_in_directory(path, |directory, path| write_private_file(directory, path, text))
 }
 
 pub(crate) fn read_private(path: &Path) -> Result<String> {
@@ -97,14 +95,13 @@ pub fn check_format_version(actual: u32, expected: u32) -> Result<()> {
     Ok(())
 }
 
-/// Creates the directory of `path`, calls `write_file(directory, path)`, and syncs the directory.
-fn write_durably(path: &Path, write_file: impl FnOnce(&Path, &Path) -> io::Result<()>) -> Result<()> {
+/// Creates the directory of `path`, and calls `write_file(directory, path)`.
+fn write_in_directory(path: &Path, write_file: impl FnOnce(&Path, &Path) -> io::Result<()>) -> Result<()> {
     let replace = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no file name")?;
-        fs::create_dir_all(directory)?;
-        write_file(directory, &path)?;
-        Ok(File::open(directory)?.sync_all()?)
+        duet_io::create_directory(directory)?;
+        Ok(write_file(directory, &path)?)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }

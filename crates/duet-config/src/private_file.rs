@@ -1,13 +1,10 @@
 //! Durable writing of a private key, such that a killed process leaves no stray copy.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-const PRIVATE_MODE: u32 = 0o600;
-
-/// Atomically creates or replaces `path`, a file in `directory`.
+/// Atomically and durably creates or replaces `path`, a file in `directory`.
 ///
 /// The file has no name until it is complete and synced. A link cannot replace a file, so a replacement is named
 /// `PATH.new` between two system calls, as is any file on a file system without `O_TMPFILE`, such as NFS. The next write
@@ -18,14 +15,14 @@ pub(crate) fn write_private_file(directory: &Path, path: &Path, text: &str) -> i
         .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
     let is_replacement = path.symlink_metadata().is_ok();
     match link_unnamed_file(directory, if is_replacement { &staging_path } else { path }, text) {
-        Ok(()) if !is_replacement => return Ok(()),
-        Ok(()) => {}
+        Ok(()) if !is_replacement => {}
+        Ok(()) => fs::rename(staging_path, path)?,
         Err(error) if error.kind() == ErrorKind::Unsupported => {
-            write_synced(&File::options().write(true).create_new(true).mode(PRIVATE_MODE).open(&staging_path)?, text)?;
+            return duet_io::replace_file(path, &staging_path, |file| file.write_all(text.as_bytes()));
         }
         Err(error) => return Err(error),
     }
-    fs::rename(staging_path, path)
+    duet_io::sync_directory(directory)
 }
 
 #[cfg(target_os = "linux")]
@@ -34,19 +31,15 @@ fn link_unnamed_file(directory: &Path, path: &Path, text: &str) -> io::Result<()
 
     use rustix::fs::{AtFlags, CWD, OFlags, linkat, open};
 
-    let file = File::from(open(directory, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, PRIVATE_MODE.into())?);
-    write_synced(&file, text)?;
+    let mut file = fs::File::from(open(directory, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, 0o600.into())?);
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
     Ok(linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
 }
 
 #[cfg(not(target_os = "linux"))]
 fn link_unnamed_file(_directory: &Path, _path: &Path, _text: &str) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
-}
-
-fn write_synced(mut file: &File, text: &str) -> io::Result<()> {
-    file.write_all(text.as_bytes())?;
-    file.sync_all()
 }
 
 #[cfg(test)]

@@ -78,13 +78,9 @@ impl DataDirectory {
         let slot = options.get_slot()?;
         let path = std::path::absolute(&options.directory)?;
         let lock = || {
-            fs::create_dir_all(&path)?;
+            duet_io::create_directory(&path)?;
             let file = File::create(path.join(LOCK_FILE))?;
             file.try_lock().context("a running coordinator is using it")?;
-            // An earlier process may have ended between a rename and its sync.
-            record::sync_directory(&path)?;
-            // Any ancestor may be new. One that cannot be synced, such as an unreadable one, was not created here.
-            path.ancestors().skip(1).for_each(|ancestor| _ = record::sync_directory(ancestor));
             anyhow::Ok(file)
         };
         let lock = lock().with_context(|| format!("cannot lock the directory {}", path.display()))?;
@@ -141,7 +137,7 @@ impl DataDirectory {
         }
         Store::create(&new_path, Identity { group, node_id, slot: self.slot }, voters.map(Membership::from))?;
         fs::rename(new_path, self.get_store_path())?;
-        record::sync_directory(&self.path)?;
+        duet_io::sync_directory(&self.path)?;
         self.remove_recreate_request()
     }
 
@@ -158,7 +154,7 @@ impl DataDirectory {
             }
             let destination = self.path.join(format!("{prefix}{}", get_unix_time().as_micros()));
             fs::rename(self.get_store_path(), &destination)?;
-            record::sync_directory(&self.path)?;
+            duet_io::sync_directory(&self.path)?;
             tracing::warn!(path = %destination.display(), "set the store aside");
         }
         Ok(())
@@ -181,7 +177,7 @@ impl DataDirectory {
         let path = self.path.join(RECREATE_FILE);
         if path.try_exists()? {
             fs::remove_file(path)?;
-            record::sync_directory(&self.path)?;
+            duet_io::sync_directory(&self.path)?;
         }
         Ok(())
     }

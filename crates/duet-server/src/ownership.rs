@@ -47,9 +47,9 @@ pub(crate) fn bind_directory(
         if !names.contains(&own_marker) {
             check_blob_directories(&names, &deployment_id)?;
             verify_contents()?;
-            fs::create_dir_all(directory)?;
+            duet_io::create_directory(directory)?;
             File::create(directory.join(&own_marker))?.sync_all()?;
-            File::open(directory)?.sync_all()?;
+            duet_io::sync_directory(directory)?;
         }
         Ok(())
     };

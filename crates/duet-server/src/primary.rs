@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use duet_control::TIMING;
+use duet_io::{Backoff, retry};
 use duet_transport::{Client, RpcError, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,8 +17,6 @@ use crate::api::{PrimaryMethod, WaitForPrimacy};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter than an election, so that its winner is found as soon as there is one.
 const SUSPICION_DELAY: Duration = Duration::from_millis(700);
-/// The delay before a failed call is repeated.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Finds an operator's primary, and finds it again after a failure.
 pub struct PrimaryClient {
@@ -107,8 +107,9 @@ impl PrimaryClient {
 
     async fn search_coordinators(&self, excluded_index: Option<usize>) -> usize {
         let probe = async |index: usize| {
+            let mut backoff = create_backoff();
             while !self.probe_coordinator(index).await {
-                sleep(RETRY_DELAY).await;
+                backoff.wait(Duration::ZERO).await;
             }
             index
         };
@@ -142,12 +143,11 @@ where
     F: Future<Output = Result<T, RpcError>>,
 {
     let deadline = Instant::now() + total_timeout;
-    loop {
-        match call(deadline - Instant::now()).await {
-            Err(RpcError::NotSent(_) | RpcError::NoAnswer(_)) if Instant::now() + RETRY_DELAY < deadline => {
-                sleep(RETRY_DELAY).await;
-            }
-            result => return result,
-        }
-    }
+    let is_unanswered = |error: &RpcError| !matches!(error, RpcError::Failed(_));
+    retry(create_backoff().with_timeout(total_timeout), || call(deadline - Instant::now()), is_unanswered).await
+}
+
+/// Its bound stays far below the time of an election, so that the winner is found as soon as there is one.
+fn create_backoff() -> Backoff {
+    Backoff::new(TIMING.retry_delay, 4 * TIMING.retry_delay)
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use duet_config::{Operator, PARTIES};
+use duet_io::{Backoff, retry};
 use duet_protocol::{Deployment, Party, Round, Version};
 use duet_server::{Admin, MissingVersionError};
 use duet_transport::{Client, Role};
@@ -117,14 +118,8 @@ impl Operators {
 /// Repeats `request` until it succeeds, and returns its last error after [`PROGRESS_TIMEOUT`]. A
 /// [`MissingVersionError`] is returned at once, because only published versions are requested.
 pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(request: impl Fn() -> F) -> Result<T> {
-    let started_at = Instant::now();
-    loop {
-        match request().await {
-            Err(error) if error.is::<MissingVersionError>() => return Err(error),
-            Err(_) if started_at.elapsed() < PROGRESS_TIMEOUT => sleep(RETRY_INTERVAL).await,
-            result => return result,
-        }
-    }
+    let backoff = Backoff::new(RETRY_INTERVAL, RETRY_INTERVAL).with_timeout(PROGRESS_TIMEOUT);
+    retry(backoff, request, |error| !error.is::<MissingVersionError>()).await
 }
 
 #[cfg(test)]

@@ -39,13 +39,13 @@ impl Store {
             writes.extend([Write::Vote(Vote::new(identity.group.first_term, NO_NODE)), Write::Append(vec![entry])]);
         }
         database::create(&path.join(DATABASE_FILE), writes)?;
-        Ok(record::sync_directory(path)?)
+        Ok(duet_io::sync_directory(path)?)
     }
 
     /// Reads and verifies the whole store. The error is [`Corrupt`] if any part of it is damaged or missing.
     pub(crate) fn open(path: &Path) -> Result<Self> {
         // A snapshot whose rename was never synced must be durable before the log is purged up to it.
-        record::sync_directory(path)?;
+        duet_io::sync_directory(path)?;
         let snapshot = Arc::new(SnapshotFile::open(path.join(SNAPSHOT_FILE))?);
         let (database, identity, contents) = database::open(&path.join(DATABASE_FILE))?;
         ensure!(

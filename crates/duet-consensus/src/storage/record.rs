@@ -1,7 +1,7 @@
 //! The format of everything stored: a format version, the content, and the BLAKE3 hash of both.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, Write},
     path::Path,
 };
@@ -52,14 +52,15 @@ pub(crate) fn verify(record: &[u8]) -> Result<&[u8]> {
 
 /// Replaces the file at `path`, atomically and durably.
 pub(crate) fn write_file(path: &Path, record: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    for step in record.chunks(SYNC_STEP_BYTES) {
-        file.write_all(step)?;
-        file.sync_data()?;
-    }
-    fs::rename(temporary_path, path)?;
-    path.parent().map_or(Ok(()), sync_directory)
+    duet_io::replace_file(path, &path.with_extension("tmp"), |file| {
+        for step in record.chunks(SYNC_STEP_BYTES) {
+            file.write_all(step)?;
+            if step.len() == SYNC_STEP_BYTES {
+                file.sync_data()?;
+            }
+        }
+        Ok(())
+    })
 }
 
 /// Returns `None` if there is no file at `path`.
@@ -68,10 +69,6 @@ pub(crate) fn read_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 #[cfg(test)]

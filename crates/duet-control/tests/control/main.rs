@@ -7,6 +7,7 @@ mod decoding;
 mod fixture;
 #[path = "../../../duet-ledger/tests/ledger/fuzzer.rs"]
 mod fuzzer;
+mod health;
 mod leadership;
 mod passes;
 mod scheduler;

@@ -7,11 +7,12 @@ use anyhow::Result;
 use duet_control::{
     Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad,
 };
+use duet_io::Backoff;
 use duet_protocol::Party;
 use duet_transport::Side;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::aggregation::Aggregator;
 use super::events::EventQueue;
@@ -73,6 +74,8 @@ impl PrimarySession {
     pub(super) async fn run_sessions(self: Arc<Self>) -> Result<()> {
         let mut contact_time = Instant::now();
         let mut logged_error = String::new();
+        let create_backoff = || Backoff::new(TIMING.retry_delay, TIMING.report_interval);
+        let mut backoff = create_backoff();
         loop {
             let session = Session { worker: self.identity.id, nonce: rand::random() };
             let refuse_after_delay = async {
@@ -92,6 +95,7 @@ impl PrimarySession {
                 Ok(()) => {
                     contact_time = Instant::now();
                     logged_error.clear();
+                    backoff = create_backoff();
                     let Err(error) = tokio::select! {
                         result = self.send_reports(session, &mut contact_time) => result,
                         result = self.receive_commands(session) => result,
@@ -106,7 +110,7 @@ impl PrimarySession {
             }
             self.uplink.handle_session_end();
             // Hundreds of workers lose their sessions at the same moment, so they spread their registrations.
-            sleep(TIMING.retry_delay + self.view.get_batch_interval().mul_f64(rand::random())).await;
+            backoff.wait(self.view.get_batch_interval().mul_f64(rand::random())).await;
         }
     }
 

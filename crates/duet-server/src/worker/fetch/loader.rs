@@ -10,12 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use duet_control::{ModelLocations, WorkerId};
 use duet_dpf::ServingTable;
+use duet_io::Backoff;
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, Version};
 use duet_transport::{Router, Side};
 use futures::{StreamExt, stream};
 use tokio::sync::{RwLock, Semaphore, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::ServingTables;
 use super::table::Table;
@@ -34,7 +35,6 @@ const LOAD_CONCURRENCY: usize = 12;
 const MAX_UNGROUPED_WORKERS: usize = 12;
 /// After this long a shard is read from its holders instead of from the group.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
-pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Fills the [`ServingTables`], and keeps them intact.
 pub(crate) struct TableLoader {
@@ -134,10 +134,11 @@ impl TableLoader {
         let load_with_retry = async |index: u32| {
             let mut relay =
                 relays.get(index as usize % relays.len().max(1)).copied().filter(|relay| *relay != self.identity.id);
+            let mut backoff = create_backoff();
             while let Err(error) = self.load_shard(table, index, relay).await {
                 tracing::warn!(index, error = format!("{error:#}"), "cannot load a shard");
                 if relay.take().is_none() {
-                    sleep(RETRY_DELAY).await;
+                    backoff.wait(Duration::ZERO).await;
                 }
             }
         };
@@ -175,4 +176,9 @@ impl TableLoader {
             None => self.storage.load_blob(id, &table.locations.holders[index as usize]).await,
         }
     }
+}
+
+/// Returns the delays between the attempts to load one shard.
+pub(super) fn create_backoff() -> Backoff {
+    Backoff::new(Duration::from_millis(250), Duration::from_secs(1))
 }

@@ -11,7 +11,7 @@ use duet_protocol::Version;
 use tokio::time::sleep;
 
 use super::TableLoader;
-use super::loader::RETRY_DELAY;
+use super::loader::create_backoff;
 
 /// Verifying a row takes about 70 ns, so this pause keeps it under 1% of a core. A table of 2,000,000 rows takes 20 s.
 const PAUSE_PER_ROW: Duration = Duration::from_micros(10);
@@ -55,13 +55,14 @@ impl TableLoader {
         drop(table);
         tracing::error!(%version, index, "a shard of the serving table is damaged in memory, and is loaded again");
         self.metrics.damaged_serving_shards.inc();
+        let mut backoff = create_backoff();
         while let Ok(table) = self.tables.get_table(version) {
             let reload =
                 async { table.write_shard(&self.compute, index, self.read_source(&table, index, None).await?).await };
             let Err(error) = reload.await else { return };
             tracing::warn!(%version, index, error = format!("{error:#}"), "cannot load a damaged shard again");
             drop(table);
-            sleep(RETRY_DELAY).await;
+            backoff.wait(Duration::ZERO).await;
         }
     }
 }

@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use duet_protocol::{Digest, Payload};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
 /// The name of the directory that holds the blobs of one deployment starts with this. The number is the format version.
@@ -74,12 +73,9 @@ impl Disk for FileSystemDisk {
 
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
         self.run_operation(name, move |path| {
-            let directory = path.parent().expect("the path is in the directory");
-            let mut file = NamedTempFile::new_in(directory)?;
-            file.write_all(&bytes)?;
-            file.as_file().sync_data()?;
-            file.persist(path)?;
-            File::open(directory)?.sync_all()
+            // Two hedged calls can write the same blob at once.
+            let staging_path = path.with_file_name(format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>()));
+            duet_io::replace_file(path, &staging_path, |file| file.write_all(&bytes))
         })
     }
 
@@ -93,15 +89,9 @@ impl Disk for FileSystemDisk {
 }
 
 fn open_directory(path: &Path) -> Result<File> {
-    fs::create_dir_all(path)?;
+    duet_io::create_directory(path)?;
     let directory = File::open(path)?;
     directory.try_lock().context("another worker uses the directory")?;
-    // An earlier process may have ended between a rename and its sync.
-    directory.sync_all()?;
-    // Any ancestor may be new. One that cannot be synced, such as an unreadable one, was not created here.
-    for ancestor in path.canonicalize()?.ancestors().skip(1) {
-        let _ = File::open(ancestor).and_then(|ancestor| ancestor.sync_all());
-    }
     for entry in fs::read_dir(path)? {
         let entry = entry?;
         if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX) {

@@ -1,0 +1,235 @@
+//! The failure detector's verdicts and the route selector's choices, on times and reports that the test makes up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use duet_control::{
+    FailureDetector, Fault, LinkState, Member, Route, RouteSelector, TIMING, WorkerId, WorkerInfo, WorkerLoad,
+    WorkerState,
+};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Harness {
+    detector: FailureDetector,
+    now: Duration,
+    workers: BTreeSet<WorkerId>,
+}
+
+impl Harness {
+    fn new(worker_count: u64) -> Self {
+        let workers = (0..worker_count).map(WorkerId).collect();
+        Self { detector: FailureDetector::default(), now: Duration::ZERO, workers }
+    }
+
+    /// Calls `report` for each worker in each report interval.
+    fn run_for(&mut self, duration: Duration, mut report: impl FnMut(&mut FailureDetector, Duration, WorkerId)) {
+        let end_time = self.now + duration;
+        while self.now < end_time {
+            self.now += TIMING.report_interval;
+            self.workers.iter().for_each(|id| report(&mut self.detector, self.now, *id));
+            self.detector.update(self.now, &self.workers);
+        }
+    }
+
+    fn run_with_loads(&mut self, duration: Duration, mut get_load: impl FnMut(u64) -> WorkerLoad) {
+        self.run_for(duration, |detector, now, id| detector.record_load(now, id, &get_load(id.0)));
+    }
+
+    fn list_faults(&self) -> Vec<(u64, Fault)> {
+        self.workers.iter().filter_map(|id| Some((id.0, self.detector.get_fault(*id)?))).collect()
+    }
+
+    /// Returns the time until no worker is cordoned, while all pass their probes.
+    fn measure_recovery(&mut self) -> Duration {
+        let start_time = self.now;
+        while !self.list_faults().is_empty() {
+            self.run_for(SECOND, |detector, now, id| detector.record_probe(now, id));
+        }
+        self.now - start_time
+    }
+}
+
+fn create_load(disk_time_ms: u32, stall_ms: u32) -> WorkerLoad {
+    WorkerLoad { disk_time_ms, stall_ms, ..WorkerLoad::default() }
+}
+
+#[test]
+fn a_time_far_above_the_peers_cordons_a_worker_once_it_persists() {
+    let mut harness = Harness::new(5);
+    let get_load = |number| create_load(if number == 1 { 1500 } else { 20 }, if number == 3 { 2000 } else { 5 });
+    harness.run_with_loads(TIMING.fault_confirmation_time, get_load);
+    assert_eq!(harness.list_faults(), []);
+    harness.run_with_loads(TIMING.report_interval, get_load);
+    assert_eq!(harness.list_faults(), [(1, Fault::SlowDisk), (3, Fault::Stalled)]);
+}
+
+#[test]
+fn a_saturated_operator_with_random_stalls_cordons_nobody() {
+    for seed in 0..50 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut harness = Harness::new(rng.random_range(2..40));
+        let mut step = 0;
+        for _ in 0..200 {
+            // The common level jumps between 1 ms and 30 s. Each worker is within a factor of 3 of it, apart from
+            // outliers that last up to 3 reports.
+            let level_ms = 1 << rng.random_range(0..16);
+            let mut draw = |is_outlier| level_ms * if is_outlier { 1000 } else { rng.random_range(1..=3) };
+            for _ in 0..4 {
+                step += 1;
+                let is_outlier = |number: u64| step % 4 != 0 && (number + step / 4) % 7 == 0;
+                harness.run_with_loads(TIMING.report_interval, |number| {
+                    create_load(draw(is_outlier(number)), draw(is_outlier(number)))
+                });
+                assert_eq!(harness.list_faults(), [], "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_slow_rate_counts_once_for_each_pass() {
+    let mut harness = Harness::new(3);
+    let get_load = |slow_rate| {
+        move |number| WorkerLoad { uploads_per_second: if number == 0 { slow_rate } else { 500 }, ..create_load(0, 0) }
+    };
+    harness.run_with_loads(60 * SECOND, get_load(5));
+    assert_eq!(harness.list_faults(), []);
+    harness.run_with_loads(SECOND, get_load(4));
+    assert_eq!(harness.list_faults(), [(0, Fault::SlowEvaluation)]);
+    assert_eq!(harness.measure_recovery(), TIMING.min_cordon_duration);
+}
+
+#[test]
+fn a_cordon_ends_only_with_a_probe_and_without_evidence() {
+    let mut harness = Harness::new(3);
+    harness.run_for(60 * SECOND, |detector, now, id| {
+        detector.record_fault(now, WorkerId(0), Fault::DiskFailed);
+        detector.record_probe(now, id);
+    });
+    assert_eq!(harness.list_faults(), [(0, Fault::DiskFailed)]);
+    harness.run_for(60 * SECOND, |detector, now, id| {
+        if now < 61 * SECOND {
+            detector.record_fault(now, WorkerId(0), Fault::DiskFailed);
+        }
+        detector.record_load(now, id, &create_load(0, 0));
+    });
+    assert_eq!(harness.list_faults(), [(0, Fault::DiskFailed)]);
+    assert_eq!(harness.measure_recovery(), SECOND);
+}
+
+#[test]
+fn each_further_cordon_lasts_twice_as_long_until_the_worker_has_been_healthy_for_long() {
+    let mut harness = Harness::new(3);
+    let measure_cordon = |harness: &mut Harness| {
+        harness.detector.start_cordon(harness.now, WorkerId(0), Fault::SlowDisk);
+        harness.measure_recovery().as_secs()
+    };
+    assert_eq!([(); 9].map(|()| measure_cordon(&mut harness)), [4, 8, 16, 32, 64, 128, 256, 300, 300]);
+    harness.run_for(2 * TIMING.max_cordon_duration, |_, _, _| {});
+    assert_eq!(measure_cordon(&mut harness), 4);
+}
+
+#[test]
+fn a_repeated_wrong_result_cordons_a_worker_whatever_its_probes_show() {
+    let mut harness = Harness::new(3);
+    for (pause, expected) in [(TIMING.rare_evidence_lifetime, None), (SECOND, None), (SECOND, Some(Fault::WrongResult))]
+    {
+        harness.detector.record_fault(harness.now, WorkerId(2), Fault::WrongResult);
+        harness.run_for(pause, |_, _, _| {});
+        assert_eq!(harness.detector.get_fault(WorkerId(2)), expected);
+    }
+    assert_eq!(harness.measure_recovery(), TIMING.wrong_result_cordon_duration);
+}
+
+#[test]
+fn failed_tasks_cordon_a_worker_only_if_its_peers_tasks_succeed() {
+    for (failing_count, expected) in [(1, vec![(0, Fault::TaskFailed)]), (4, Vec::new())] {
+        let mut harness = Harness::new(5);
+        harness.run_for(10 * SECOND, |detector, now, id| {
+            if id.0 < failing_count {
+                detector.record_fault(now, id, Fault::TaskFailed);
+            }
+        });
+        assert_eq!(harness.list_faults(), expected);
+    }
+}
+
+#[test]
+fn the_least_harmful_cordons_are_deferred_to_keep_enough_workers() {
+    let mut harness = Harness::new(4);
+    for (number, fault) in [(0, Fault::Stalled), (1, Fault::DiskFailed), (2, Fault::PeerUnreachable)] {
+        harness.detector.start_cordon(Duration::ZERO, WorkerId(number), fault);
+    }
+    let select = |count| Vec::from_iter(harness.detector.select_cordons(&harness.workers, count).iter().map(|id| id.0));
+    assert_eq!([1, 2, 3, 4, 5].map(select), [vec![0, 1, 2], vec![0, 1], vec![1], vec![], vec![]]);
+}
+
+/// Each worker probes as the server's do: its two active successors, the first worker that is cut off, and whatever has
+/// not answered since. It reports only with a neighbor on its own side as a witness.
+#[test]
+fn of_any_split_exactly_one_side_remains() {
+    for seed in 0..300 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (worker_count, side_count) = (rng.random_range(4..40), rng.random_range(2..=3));
+        let sides: Vec<u32> =
+            (0..worker_count).map(|index| rng.random_range(0..side_count) * u32::from(index > 1)).collect();
+        let mut harness = Harness::new(worker_count);
+        let mut start_times = BTreeMap::new();
+        harness.run_for(60 * SECOND, |detector, now, id| {
+            let others = (1..worker_count).map(|offset| WorkerId((id.0 + offset) % worker_count));
+            let active: Vec<_> = others.filter(|other| detector.get_fault(*other).is_none()).collect();
+            let cut_off = (0..worker_count).map(WorkerId).find(|other| detector.get_fault(*other).is_some());
+            let is_across = |other: &WorkerId| sides[other.0 as usize] != sides[id.0 as usize];
+            for target in active.iter().copied().take(2).chain(cut_off).filter(is_across) {
+                start_times.entry((id, target)).or_insert(now + rng.random_range(2..4) * SECOND);
+            }
+            let has_witness = !active.iter().all(is_across);
+            for (&(reporter, target), &start_time) in &start_times {
+                if reporter == id && has_witness && now >= start_time {
+                    detector.record_report(now, id, target, Fault::Unreachable);
+                }
+            }
+        });
+        let is_cordoned = |number: usize| harness.detector.get_fault(WorkerId(number as u64)).is_some();
+        let survivor = (0..sides.len()).find(|number| !is_cordoned(*number)).unwrap();
+        for (number, side) in sides.iter().enumerate() {
+            assert_eq!(is_cordoned(number), *side != sides[survivor], "seed {seed}, worker {number} of {sides:?}");
+        }
+    }
+}
+
+#[test]
+fn the_hedge_delay_follows_the_usual_latency_and_ignores_a_few_outliers() {
+    let mut routes = RouteSelector::default();
+    let mut measure_delay = |latency_ms, count| {
+        (0..count).for_each(|_| routes.record_latency("Method", Duration::from_millis(latency_ms)));
+        routes.get_hedge_delay("Method").as_millis()
+    };
+    assert_eq!(
+        [(1, 64), (7000, 12), (500, 64), (60_000, 64)].map(|(ms, count)| measure_delay(ms, count)),
+        [400, 400, 2000, 4000]
+    );
+}
+
+#[test]
+fn workers_are_ranked_by_link_then_by_suspicion_then_by_load() {
+    let mut routes = RouteSelector::default();
+    routes.set_state(WorkerId(0), LinkState::Broken);
+    routes.set_state(WorkerId(1), LinkState::Rerouted(Route::Proxy(WorkerId(4))));
+    routes.record_suspicion(Duration::ZERO, WorkerId(2));
+    routes.start_call(WorkerId(3));
+    let rank_workers = |now| {
+        let mut numbers = [0, 1, 2, 3, 4];
+        numbers.sort_by_key(|&number| {
+            let (info, state) = (WorkerInfo::default(), WorkerState::Active);
+            let member = Member { id: WorkerId(number), info, weight: Member::MEDIAN_WEIGHT, state, has_space: true };
+            routes.rank_member(now, &member, 0.5)
+        });
+        numbers
+    };
+    assert_eq!(rank_workers(SECOND), [4, 3, 2, 1, 0]);
+    assert_eq!(rank_workers(TIMING.suspicion_duration), [2, 4, 3, 1, 0]);
+}
