@@ -36,6 +36,9 @@ tests:
       - {series: 'duet_published_version{job="duet"}', values: 5x30}
       - {series: 'duet_underreplicated_blobs{job="duet"}', values: 3x30}
       - {series: 'duet_has_space{job="duet"}', values: 0x30}
+      - {series: 'duet_worker_fault{job="duet", worker="a:1", reason="slow_disk", cordoned="true"}', values: 1x30}
+      - {series: 'duet_worker_fault{job="duet", worker="b:1", reason="stalled", cordoned="false"}', values: 1x30}
+      - {series: 'duet_faulty_links{job="duet"}', values: 1x30}
       - {series: 'duet_corrupt_blobs_total{job="duet"}', values: 0x10 1x19}
       - {series: 'duet_loaded_version{job="duet"}', values: 3x30}
       - {series: 'duet_credential_expiry_timestamp_seconds{job="duet"}', values: 900000x30}
@@ -51,6 +54,9 @@ tests:
           - {labels: '{alertname="DuetPeerUnreachable"}', value: 1}
           - {labels: '{alertname="DuetUploadsRefused"}', value: 1}
           - {labels: '{alertname="DuetPublicationStalled"}', value: 1}
+          - {labels: '{alertname="DuetWorkerCordoned"}', value: 1}
+          - {labels: '{alertname="DuetFaultyWorkerNeeded"}', value: 1}
+          - {labels: '{alertname="DuetLinkBroken"}', value: 1}
           - {labels: '{alertname="DuetCopiesMissing"}', value: 1}
           - {labels: '{alertname="DuetDiskFull"}', value: 1}
           - {labels: '{alertname="DuetCorruptFiles"}', value: 1}

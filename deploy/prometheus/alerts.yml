@@ -42,6 +42,21 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "A sealed round is not being published."}
+      - alert: DuetWorkerCordoned
+        expr: max by (job, worker, reason) (duet_worker_fault{cordoned="true"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.worker }} is cordoned: {{ $labels.reason }}."}
+      - alert: DuetFaultyWorkerNeeded
+        expr: max by (job, worker, reason) (duet_worker_fault{cordoned="false"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.worker }} has the fault {{ $labels.reason }}, and no worker can replace it."}
+      - alert: DuetLinkBroken
+        expr: duet_faulty_links > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot call {{ $value }} workers directly."}
       - alert: DuetCopiesMissing
         expr: max by (job) (duet_underreplicated_blobs) > 0
         for: 10m
