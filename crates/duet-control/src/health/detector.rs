@@ -179,22 +179,26 @@ impl FailureDetector {
     /// on only those who cannot reach a cordoned worker are believed. So the workers that remain can reach each other.
     fn cordon_unreachable(&mut self, now: Duration, workers: &BTreeSet<WorkerId>, accusations: &[Accusation]) {
         loop {
-            let is_cordoned = |id: WorkerId| self.get_fault(id).is_some_and(|fault| fault <= Fault::Unreachable);
             let is_cut_off = |accusation: &&Accusation| self.get_fault(accusation.target) == Some(Fault::Unreachable);
-            let believed: BTreeSet<_> =
-                self.evidence.keys().filter(is_cut_off).filter_map(|accusation| accusation.reporter).collect();
-            let mut counts = BTreeMap::<WorkerId, u32>::new();
-            for Accusation { target, reporter, .. } in accusations {
-                let is_believed = |id: WorkerId| {
-                    workers.contains(&id) && !is_cordoned(id) && (believed.is_empty() || believed.contains(&id))
-                };
-                if reporter.is_some_and(is_believed) && !is_cordoned(*target) {
-                    *counts.entry(*target).or_default() += 1;
-                }
-            }
-            let Some((target, _)) = counts.into_iter().max_by_key(|(_, count)| *count) else { return };
+            let reporters = self.evidence.keys().filter(is_cut_off).filter_map(|accusation| accusation.reporter);
+            let believed: BTreeSet<_> = reporters.filter(|id| !self.is_disqualified(*id)).collect();
+            let is_believed = |id: WorkerId| {
+                workers.contains(&id) && !self.is_disqualified(id) && (believed.is_empty() || believed.contains(&id))
+            };
+            let count_accusers = |target: &WorkerId| {
+                let first = Accusation { target: *target, fault: Fault::Unreachable, reporter: None };
+                self.evidence.range(first..=Accusation { reporter: Some(WorkerId(u64::MAX)), ..first }).count()
+            };
+            let targets = accusations.iter().filter(|accusation| accusation.reporter.is_some_and(is_believed));
+            let targets = targets.map(|accusation| accusation.target).filter(|id| !self.is_disqualified(*id));
+            let Some(target) = targets.max_by_key(count_accusers) else { return };
             self.start_cordon(now, target, Fault::Unreachable);
         }
+    }
+
+    /// Returns whether the worker `id` is cordoned for being unreachable or for worse, so that its links do not matter.
+    fn is_disqualified(&self, id: WorkerId) -> bool {
+        self.get_fault(id).is_some_and(|fault| fault <= Fault::Unreachable)
     }
 
     fn end_cordons(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
@@ -204,7 +208,9 @@ impl FailureDetector {
             let cordon = self.cordons.get(&accusation.target);
             !is_about_work(accusation.fault) || cordon.is_none_or(|cordon| accusation.fault < cordon.fault)
         });
-        let accused = self.evidence.keys().filter(|accusation| !is_about_work(accusation.fault));
+        let accused = self.evidence.keys().filter(|accusation| {
+            !is_about_work(accusation.fault) && accusation.reporter.is_none_or(|id| !self.is_disqualified(id))
+        });
         let accused: BTreeSet<WorkerId> = accused.map(|accusation| accusation.target).collect();
         let ended = self.cordons.extract_if(.., |id, cordon| {
             let has_passed = cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);

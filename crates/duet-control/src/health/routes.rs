@@ -9,6 +9,8 @@ use crate::{Member, TIMING, WorkerId};
 const HEDGE_FACTOR: u32 = 4;
 /// The usual latency is the third quartile of this many, so that the calls that outlast one fault do not raise it.
 const LATENCY_SAMPLE_COUNT: usize = 64;
+const MIN_PROBE_COUNT: usize = 2;
+const MAX_PROBE_COUNT: usize = 32;
 
 /// How a call reaches its target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +91,12 @@ impl RouteSelector {
     /// Returns the number of links whose direct route does not work.
     pub fn count_faulty_links(&self) -> usize {
         self.links.values().filter(|link| !link.state.is_working()).count()
+    }
+
+    /// Returns how many of the workers after this one in the directory it should probe. Broken links come in groups, so
+    /// each one that is found widens the search.
+    pub fn choose_probe_count(&self) -> usize {
+        (MIN_PROBE_COUNT * (1 + self.count_faulty_links())).min(MAX_PROBE_COUNT)
     }
 
     /// Counts a call to `id` as in progress.

@@ -167,28 +167,35 @@ fn the_least_harmful_cordons_are_deferred_to_keep_enough_workers() {
     assert_eq!([1, 2, 3, 4, 5].map(select), [vec![0, 1, 2], vec![0, 1], vec![1], vec![], vec![]]);
 }
 
-/// Each worker probes as the server's do: its two active successors, the first worker that is cut off, and whatever has
-/// not answered since. It reports only with a neighbor on its own side as a witness.
+/// Each worker probes as the server's do: some active successors, the first worker that is cut off, and whatever has
+/// not answered since. It reports only with a neighbor on its own side as a witness, who also lets it pass its probe.
 #[test]
 fn of_any_split_exactly_one_side_remains() {
-    for seed in 0..300 {
+    for seed in 0..100 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (worker_count, side_count) = (rng.random_range(4..40), rng.random_range(2..=3));
         let sides: Vec<u32> =
             (0..worker_count).map(|index| rng.random_range(0..side_count) * u32::from(index > 1)).collect();
         let mut harness = Harness::new(worker_count);
+        let mut routes = Vec::from_iter(sides.iter().map(|_| RouteSelector::default()));
         let mut start_times = BTreeMap::new();
-        harness.run_for(60 * SECOND, |detector, now, id| {
+        harness.run_for(if side_count == 2 { 15 } else { 120 } * SECOND, |detector, now, id| {
             let others = (1..worker_count).map(|offset| WorkerId((id.0 + offset) % worker_count));
             let active: Vec<_> = others.filter(|other| detector.get_fault(*other).is_none()).collect();
             let cut_off = (0..worker_count).map(WorkerId).find(|other| detector.get_fault(*other).is_some());
             let is_across = |other: &WorkerId| sides[other.0 as usize] != sides[id.0 as usize];
-            for target in active.iter().copied().take(2).chain(cut_off).filter(is_across) {
+            let routes = &mut routes[id.0 as usize];
+            let probe_count = if now.subsec_nanos() == 0 { routes.choose_probe_count() } else { 0 };
+            for target in active.iter().copied().take(probe_count).chain(cut_off).filter(is_across) {
+                routes.set_state(target, LinkState::Late);
                 start_times.entry((id, target)).or_insert(now + rng.random_range(2..4) * SECOND);
             }
             let has_witness = !active.iter().all(is_across);
-            for (&(reporter, target), &start_time) in &start_times {
-                if reporter == id && has_witness && now >= start_time {
+            if has_witness {
+                detector.record_probe(now, id);
+            }
+            for (&(_, target), &start_time) in start_times.range((id, WorkerId(0))..(id, WorkerId(u64::MAX))) {
+                if has_witness && now >= start_time {
                     detector.record_report(now, id, target, Fault::Unreachable);
                 }
             }

@@ -13,9 +13,6 @@ use super::links::ProxySearch;
 use crate::Failure;
 use crate::api::Ping;
 
-/// Each worker probes this many of the active workers after it in the directory.
-const PROBED_WORKER_COUNT: usize = 2;
-
 impl Network {
     /// Checks the links that calls have found in doubt, and a few others periodically. Without those, an operator that
     /// gets no uploads would find an isolated worker only when a round waits for it.
@@ -67,7 +64,8 @@ impl Network {
         let successors = others.filter(|member| member.id != self.identity.id && member.is_active());
         let cut_off = directory.members.iter().find(|member| member.state == WorkerState::Cordoned(Fault::Unreachable));
         let cut_off = cut_off.filter(|member| member.id != self.identity.id);
-        for member in successors.take(PROBED_WORKER_COUNT).chain(cut_off) {
+        let probe_count = self.own_routes.borrow().choose_probe_count();
+        for member in successors.take(probe_count).chain(cut_off) {
             self.request_check((Side::Own, member.id));
         }
     }
