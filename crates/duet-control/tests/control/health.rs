@@ -71,7 +71,7 @@ fn a_saturated_operator_with_random_stalls_cordons_nobody() {
     for seed in 0..50 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut harness = Harness::new(rng.random_range(2..40));
-        let mut step = 0;
+        let mut step = 0_u64;
         for _ in 0..200 {
             // The common level jumps between 1 ms and 30 s. Each worker is within a factor of 3 of it, apart from
             // outliers that last up to 3 reports.
@@ -79,7 +79,7 @@ fn a_saturated_operator_with_random_stalls_cordons_nobody() {
             let mut draw = |is_outlier| level_ms * if is_outlier { 1000 } else { rng.random_range(1..=3) };
             for _ in 0..4 {
                 step += 1;
-                let is_outlier = |number: u64| step % 4 != 0 && (number + step / 4) % 7 == 0;
+                let is_outlier = |number: u64| !step.is_multiple_of(4) && (number + step / 4).is_multiple_of(7);
                 harness.run_with_loads(TIMING.report_interval, |number| {
                     create_load(draw(is_outlier(number)), draw(is_outlier(number)))
                 });

@@ -11,3 +11,4 @@ mod health;
 mod leadership;
 mod passes;
 mod scheduler;
+mod states;

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use duet_control::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, MultisetHash, UploadSet};
 use duet_control::{
-    AddressInUse, Conditions, Event, Fault, Notice, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId,
-    WorkerInfo, WorkerLoad, WorkerState,
+    Conditions, Event, Notice, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad,
 };
 use duet_ledger::{BlobId, BlockBody, Manifest, Policy};
 use duet_protocol::http::ErrorCode;
@@ -38,7 +37,7 @@ pub struct Harness {
     pub pair: LedgerPair,
     pub scheduler: Scheduler,
     pub conditions: Conditions,
-    now: Duration,
+    pub now: Duration,
     /// The workers that report on every step.
     pub workers: BTreeMap<u64, Registration>,
     /// The address in each notice of a wrong result.
@@ -114,7 +113,7 @@ pub fn list_assignments(commands: &Commands) -> Vec<(u64, u32)> {
     commands.iter().filter_map(get_assignment).collect()
 }
 
-fn list_restores(commands: &Commands) -> Vec<(u64, BlobId)> {
+pub fn list_restores(commands: &Commands) -> Vec<(u64, BlobId)> {
     let get_restore = |(number, command): &(u64, WorkerCommand)| {
         if let WorkerCommand::Run(Task::Restore(blob)) = command { Some((*number, *blob)) } else { None }
     };
@@ -129,7 +128,7 @@ pub fn list_builds(commands: &Commands) -> Vec<(u64, Task)> {
     commands.iter().filter_map(get_build).collect()
 }
 
-fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
+pub fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
     let plan = commands.iter().rev().find_map(|(_, command)| match command {
         WorkerCommand::SetPlan(plan) => Some(plan),
         _ => None,
@@ -147,7 +146,7 @@ pub fn list_manifest_blobs(manifest: &Manifest) -> Vec<BlobId> {
     BlobId::list_shards(Version(1), &manifest.shards).chain(serving_shards).collect()
 }
 
-fn get_ids(numbers: &[u64]) -> Option<BTreeSet<WorkerId>> {
+pub fn get_ids(numbers: &[u64]) -> Option<BTreeSet<WorkerId>> {
     Some(numbers.iter().map(|number| create_registration(*number).session.worker).collect())
 }
 
@@ -470,57 +469,4 @@ fn old_lists_are_repaired_in_the_background_and_a_drain_waits_for_them() {
     assert!(restored.len() == 2 && restored.iter().all(|(number, blob)| *number == 2 && is_rare(blob)), "{restored:?}");
     assert!(is_drained(&harness));
     assert_eq!(harness.scheduler.get_progress(harness.pair.get_chain()).underreplicated_blob_count, 0);
-}
-
-#[test]
-fn a_cordoned_worker_loses_its_work_and_its_copies_are_restored_until_it_is_needed() {
-    let mut harness = Harness::new(1);
-    harness.add_holder(0, &[0]);
-    harness.add_holder(1, &[]);
-    harness.add_worker(2, create_registration(2));
-    assert_eq!(find_plan_members(&harness.run_for(SETTLING_MS)), get_ids(&[0]));
-    let sick = harness.workers.get_mut(&0).unwrap();
-    sick.load.disk_time_ms = 5000;
-    let (id, blobs) = (sick.session.worker, sick.blobs.clone());
-    let get_state = |harness: &Harness| harness.scheduler.get_directory().get_member(id).unwrap().state;
-
-    let commands = harness.run_for(2 * SETTLING_MS);
-    assert_eq!(get_state(&harness), WorkerState::Cordoned(Fault::SlowDisk));
-    assert!(commands.iter().any(|command| matches!(command, (0, WorkerCommand::DiscardWork))));
-    assert_eq!(list_assignments(&commands), [(1, 0)]);
-    assert_eq!(list_restores(&commands), Vec::from_iter(blobs.iter().map(|blob| (2, *blob))));
-    assert_eq!(harness.add_holder(0, &[0]), [Round(0)]);
-
-    harness.workers.remove(&2);
-    harness.run_for(2 * SETTLING_MS);
-    assert_eq!(get_state(&harness), WorkerState::Active);
-    assert_eq!(
-        Vec::from_iter(harness.scheduler.list_workers().iter().filter_map(|worker| worker.deferred_fault)),
-        [Fault::SlowDisk]
-    );
-}
-
-#[test]
-fn a_new_primary_keeps_a_cordon_until_the_worker_passes_a_probe() {
-    let mut harness = Harness::new(0);
-    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
-    harness.add_worker(2, Registration { cordon: Some(Fault::Unreachable), ..create_registration(2) });
-    harness.run_for(10 * SETTLING_MS);
-    assert_eq!(harness.scheduler.get_directory().list_active().len(), 2);
-    harness.report_events(2, vec![Event::ProbePassed]);
-    harness.run_for(STEP_MS);
-    assert_eq!(harness.scheduler.get_directory().list_active().len(), 3);
-}
-
-#[test]
-fn a_second_process_gets_an_address_only_after_the_first_has_disconnected() {
-    let mut harness = Harness::new(0);
-    harness.add_holder(0, &[]);
-    let register_second = |harness: &mut Harness| {
-        let registration = Registration { incarnation: 1, ..create_registration(0) };
-        harness.scheduler.handle_registration(harness.now, harness.pair.get_chain(), registration).err()
-    };
-    assert_eq!(register_second(&mut harness), Some(AddressInUse("worker-0".into())));
-    harness.scheduler.handle_disconnect(harness.now, harness.workers[&0].session);
-    assert_eq!(register_second(&mut harness), None);
 }

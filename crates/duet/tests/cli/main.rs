@@ -13,3 +13,4 @@ mod standalone;
 mod status;
 mod support;
 mod train;
+mod worker_faults;
