@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::fetch::{Answer, SELECTION_BYTES, count_packed_bytes};
-use crate::narrow::PAYLOAD_BYTES;
 use crate::positions::LeafOrder;
 use crate::prg::Seed;
 use crate::proof::PROOF_BYTES;
@@ -12,7 +11,8 @@ use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
 use crate::slots::{SLOT_COUNT, SlotHash};
 use crate::tree::{Arity, Shape};
-use crate::{Error, Party, ROW_BYTES};
+use crate::update::PAYLOAD_BYTES;
+use crate::{Error, Party};
 
 /// The largest catalog. Its model takes 18 GB, and the error of the sparsity check is about 2^26 / 2^63.
 pub const MAX_CATALOG_ROWS: u32 = 1 << 26;
@@ -25,7 +25,6 @@ struct Parameters {
     row_count: u32,
     slot_hash: SlotHash,
     update_shape: Shape,
-    narrow_shape: Shape,
     leaf_order: LeafOrder,
     fetch_shape: Shape,
 }
@@ -39,8 +38,7 @@ impl Catalog {
         Ok(Self(Arc::new(Parameters {
             row_count,
             slot_hash: SlotHash::new(&slot_seed),
-            update_shape: Shape::new(row_count as usize, Arity::Four),
-            narrow_shape: Shape::with_bottom_arities(row_count as usize, &[Arity::Four; 2]),
+            update_shape: Shape::with_bottom_arities(row_count as usize, &[Arity::Four; 2]),
             leaf_order: LeafOrder::new(row_count, &slot_seed),
             fetch_shape: Shape::new((row_count as usize).div_ceil(ROWS_PER_LEAF), Arity::Two),
         })))
@@ -53,12 +51,7 @@ impl Catalog {
 
     /// Returns the size of an update key's public share.
     pub fn update_public_bytes(&self) -> usize {
-        HEADER_BYTES + self.update_shape().encoded_bytes() + SLOT_COUNT * ROW_BYTES
-    }
-
-    /// Returns the size of the public share of a [`narrow::UpdateKey`](crate::narrow::UpdateKey).
-    pub fn narrow_public_bytes(&self) -> usize {
-        HEADER_BYTES + self.narrow_shape().encoded_bytes() + SLOT_COUNT * PAYLOAD_BYTES
+        HEADER_BYTES + self.update_shape().encoded_bytes() + SLOT_COUNT * PAYLOAD_BYTES
     }
 
     /// Returns the size of the secret share of an update key for `party`.
@@ -90,10 +83,6 @@ impl Catalog {
 
     pub(crate) fn get_leaf_order(&self) -> &LeafOrder {
         &self.0.leaf_order
-    }
-
-    pub(crate) fn narrow_shape(&self) -> &Shape {
-        &self.0.narrow_shape
     }
 
     pub(crate) fn update_shape(&self) -> &Shape {

@@ -4,17 +4,17 @@ use std::fmt;
 
 use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
-use crate::kernels::{CheckTerms, ComputeWeights, EvaluateProof, TILE_LEAVES};
+use crate::kernels::{ComputeWeights, EvaluateProof, TILE_LEAVES};
 use crate::prg::{Block, context, derive_bytes};
 use crate::proof::{DEGREE, Proof};
-use crate::{Backend, Party, UpdateKey};
+use crate::{Backend, Party};
 
 /// The secret point at which proofs are tested, with its table of 8 bytes a row. Phones must never learn it.
 pub struct Challenge {
     /// Combines the low and the high half of a state.
     folding_coefficient: u64,
     /// The point `z` to the powers 0 through [`DEGREE`].
-    pub(crate) powers: Vec<u64>,
+    powers: Vec<u64>,
     row_count: usize,
     /// Two weights in each block.
     weights: MappedBlocks,
@@ -32,11 +32,6 @@ impl Challenge {
             &mut bytemuck::cast_slice_mut(weights.reserve(row_count.next_multiple_of(TILE_LEAVES) / 2))[..row_count];
         backend.run_kernel(ComputeWeights { point, weights: row_weights });
         Self { folding_coefficient: elements[1], powers, row_count, weights }
-    }
-
-    /// Returns `1 / (z - row)` for each row.
-    pub(crate) fn get_weights(&self) -> &[u64] {
-        &bytemuck::cast_slice(&self.weights)[..self.row_count]
     }
 
     pub(crate) fn get_row_count(&self) -> usize {
@@ -88,20 +83,6 @@ pub struct CheckState {
 }
 
 impl CheckState {
-    pub(crate) fn new(challenge: &Challenge, key: &UpdateKey, terms: &CheckTerms) -> Self {
-        let leading_term = if key.party == Party::Leader { challenge.powers[DEGREE] } else { 0 };
-        let triple = key.proof.triple;
-        Self {
-            party: key.party,
-            masked_factors: [
-                challenge.fold_halves(terms.leaf_sums) ^ triple[0],
-                terms.denominator ^ leading_term ^ triple[1],
-            ],
-            numerator: challenge.fold_halves(terms.numerators),
-            triple,
-        }
-    }
-
     /// Returns the message for the other operator.
     pub fn opening(&self) -> [u8; 16] {
         bytemuck::cast(self.masked_factors)

@@ -85,3 +85,46 @@ impl LeafOrder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::slots::assign_slots;
+
+    #[test]
+    fn every_row_has_its_own_position() {
+        for row_count in [MIN_STRATIFIED_ROWS - 1, MIN_STRATIFIED_ROWS, MIN_STRATIFIED_ROWS + 1, 257 * 257 - 1] {
+            let mut positions: Vec<u32> = (0..row_count).collect();
+            LeafOrder::new(row_count, &[1; 32]).permute_rows(&mut positions);
+            assert_eq!(positions.is_sorted(), row_count < MIN_STRATIFIED_ROWS);
+            positions.sort_unstable();
+            assert!(positions.into_iter().eq(0..row_count), "row_count={row_count}");
+        }
+    }
+
+    /// With 300 rows no failure could be observed. With 342, many sets of independent slots fail.
+    #[test]
+    fn overloaded_runs_of_rows_fail_no_more_often_than_with_independent_slots() {
+        const TRIAL_COUNT: u32 = 1000;
+        for (row_count, stride, leaves_per_node) in
+            [(1 << 16, 1, 1), (1 << 16, 128, 1), (200_000, 1, 4), (1 << 26, 1, 1)]
+        {
+            let (mut stratified_failures, mut independent_failures) = (0, 0);
+            for trial in 0..TRIAL_COUNT {
+                let order = LeafOrder::new(row_count, &bytemuck::cast([trial; 8]));
+                let mut nodes: Vec<u32> = (0..342).map(|index| trial + index * stride).collect();
+                let independent_slots = order.slot_hash.hash_indices(nodes.iter().copied());
+                independent_failures += u32::from(assign_slots(&nodes, &independent_slots).is_err());
+                order.permute_rows(&mut nodes);
+                nodes.iter_mut().for_each(|node| *node /= leaves_per_node);
+                nodes.sort_unstable();
+                nodes.dedup();
+                let slots = order.hash_nodes(leaves_per_node as usize, &nodes);
+                stratified_failures += u32::from(assign_slots(&nodes, &slots).is_err());
+            }
+            let counts = format!("{stratified_failures} against {independent_failures} at row_count={row_count}");
+            assert!(independent_failures > TRIAL_COUNT / 20, "{counts}");
+            assert!(stratified_failures < independent_failures + TRIAL_COUNT / 20, "{counts}");
+        }
+    }
+}

@@ -3,9 +3,8 @@
 use aes::Aes128Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 
-use crate::ROW_BYTES;
-use crate::narrow::LEAF_BLOCKS;
 use crate::slots::TABLE_COUNT;
+use crate::update::LEAF_BLOCKS;
 
 /// An AES block as a little-endian integer. A node state is a block: control bits and a seed.
 pub(crate) type Block = u128;
@@ -18,7 +17,6 @@ pub(crate) type RoundKeys<T = Block> = [T; ROUND_COUNT + 1];
 
 pub(crate) const ROUND_COUNT: usize = 10;
 pub(crate) const BLOCK_BYTES: usize = size_of::<Block>();
-pub(crate) const ROW_BLOCKS: usize = ROW_BYTES / BLOCK_BYTES;
 /// The control bits of a node state: the sign bit of 32-bit lane `table`, for each table.
 pub(crate) const CONTROL_MASK: Block = spread_bits((1 << TABLE_COUNT) - 1);
 

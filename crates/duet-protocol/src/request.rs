@@ -5,8 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use duet_dpf::narrow::UpdateKey;
-use duet_dpf::{Catalog, FetchKey, KeyShares, LegacyUpdateKey};
+use duet_dpf::{Catalog, FetchKey, KeyShares, LegacyUpdateKey, UpdateKey};
 
 use crate::codec::{check_length, read_wire_version};
 use crate::sealing::SEALING_OVERHEAD_BYTES;
@@ -258,7 +257,7 @@ impl Layout {
                 catalog.fetch_secret_bytes() + size_of::<Secret>(),
             ),
             RequestKind::Upload => (
-                catalog.narrow_public_bytes(),
+                catalog.update_public_bytes(),
                 catalog.update_secret_bytes(Party::Leader),
                 catalog.update_secret_bytes(Party::Helper),
             ),

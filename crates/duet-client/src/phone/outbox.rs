@@ -35,7 +35,7 @@ impl Draft {
         mut rows: Vec<(u32, Row)>,
         pending: PendingUpdate,
     ) -> Result<Self, Error> {
-        let (shares, dropped_rows) = duet_dpf::narrow::generate_update(catalog, &rows, &mut create_secret_rng())?;
+        let (shares, dropped_rows) = duet_dpf::generate_update(catalog, &rows, &mut create_secret_rng())?;
         rows.retain(|(row, _)| !dropped_rows.contains(row));
         Ok(Self { shares, rows, dropped_rows, pending })
     }

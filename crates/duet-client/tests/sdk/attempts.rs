@@ -91,8 +91,7 @@ async fn the_differential_privacy_mode_refuses_app_supplied_updates() {
     let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
     let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });
     let (mut phone, rows) = (cluster.create_phone().0, vec![(7, [5_000; 68])]);
-    let (shares, _) =
-        duet_dpf::narrow::generate_update(cluster.deployment.get_catalog(), &rows, &mut rand::rng()).unwrap();
+    let (shares, _) = duet_dpf::generate_update(cluster.deployment.get_catalog(), &rows, &mut rand::rng()).unwrap();
     for error in
         [phone.prepare_rows(Version(0), rows).await.err(), phone.prepare_shares(Version(0), shares).await.err()]
     {

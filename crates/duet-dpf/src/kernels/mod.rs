@@ -9,26 +9,21 @@
 
 mod aes_floor;
 mod backends;
-mod check;
 mod fetch;
-mod narrow;
 mod polynomial;
-mod sort;
 mod tree;
 mod update;
 mod vector;
 
 pub(crate) use aes_floor::EncryptBlocks;
 pub use backends::Backend;
-pub(crate) use check::{CheckTerms, ComputeCheckTerms};
 pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan};
-pub(crate) use narrow::{
+pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
+pub(crate) use tree::MAX_GROUP_NODES;
+pub(crate) use update::{
     Chunk, Entry, EvaluateChunk, GroupFormat, Location, MAX_CHUNK_LEAVES, PackKeys, ReadTotals, TILE_LEAVES,
     list_word_pairs,
 };
-pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
-pub(crate) use tree::{MAX_GROUP_NODES, TreeExpander};
-pub(crate) use update::{AccumulateUpdates, UpdateScratch};
 use vector::Vector;
 
 /// A computation with its arguments, which [`Backend::run_kernel`] runs on the back end's vector type.

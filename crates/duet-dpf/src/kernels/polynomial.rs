@@ -81,7 +81,7 @@ impl Kernel for EvaluateProof<'_> {
 
 /// Evaluates a polynomial at the point whose `powers` are given.
 #[inline(always)]
-pub(super) fn evaluate_polynomial<V: Vector>(coefficients: &[u64], powers: &[u64]) -> u64 {
+fn evaluate_polynomial<V: Vector>(coefficients: &[u64], powers: &[u64]) -> u64 {
     let mut sum = 0;
     for (&coefficient, &power) in coefficients.iter().zip(powers) {
         sum ^= V::multiply_carryless(coefficient, power);

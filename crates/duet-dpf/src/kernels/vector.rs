@@ -3,8 +3,6 @@
 use bytemuck::Pod;
 
 use super::fetch::BitMatrices;
-use crate::ROW_BYTES;
-use crate::blocks::CACHE_LINE_BYTES;
 use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, RoundKeys};
 
 /// Blocks in the widest vector.
@@ -13,22 +11,15 @@ pub(crate) const MAX_WIDTH: usize = 4;
 /// [`WIDTH`](Self::WIDTH) blocks, each of four 32-bit lanes. No operation's timing depends on a secret operand.
 pub(crate) trait Vector: Pod {
     const WIDTH: usize = size_of::<Self>() / BLOCK_BYTES;
-    const LANE_COUNT: usize = 4 * Self::WIDTH;
-    /// Bits in the index of a lookup: 2 if lookups stay within a block, or 4 if they span four blocks.
-    const LOOKUP_BITS: usize = 2;
-    /// A set of lanes.
-    type Mask: Copy;
     /// How the fetch kernel multiplies.
     type Matrices: BitMatrices<Self>;
 
     /// Repeats `block`.
     fn splat(block: Block) -> Self;
-    /// Concatenates the first `RUN` blocks of as many `sources` as fill a vector. `RUN` is 1, 2 or 4.
+    /// Concatenates the first `RUN` blocks of as many `sources` as fill a vector. `RUN` is 1 or 2.
     fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self;
     /// Loads one of `elements` into the low half of each block.
     fn load_elements(elements: &[u64]) -> Self;
-    /// Transposes the blocks of the first [`WIDTH`](Self::WIDTH) vectors.
-    fn transpose_blocks(vectors: [Self; MAX_WIDTH]) -> [Self; MAX_WIDTH];
 
     /// Returns the vector unchanged, at no cost, but makes the compiler compute pinned values in program order.
     /// Left alone, it runs the AES rounds of one block back to back to save registers, which stalls the AES units.
@@ -42,22 +33,10 @@ pub(crate) trait Vector: Pod {
     /// Shifts each 64-bit half of a block.
     fn shift_right(self, bit_count: u32) -> Self;
 
-    fn add_lanes(self, other: Self) -> Self;
     /// Fills each lane with its sign bit.
     fn extend_signs(self) -> Self;
     /// Fills each block with its lane `lane`.
     fn broadcast_lane(self, lane: usize) -> Self;
-    /// Returns the lanes that have the single bit of `bit` set.
-    fn test_lanes(self, bit: Self) -> Self::Mask;
-    /// Adds `other` to the lanes in `mask`. `mask` must be public, because it may also mask the load of `other`.
-    fn add_masked(self, other: Self, mask: Self::Mask) -> Self;
-
-    /// Converts the low [`LOOKUP_BITS`](Self::LOOKUP_BITS) of each lane to the indices of a lookup.
-    fn prepare_lookup(self) -> Self;
-    /// Returns the lanes of `self` that `indices` name.
-    fn look_up_lanes(self, indices: Self) -> Self;
-    /// Within each block, alternates the lanes of both vectors: first of their low halves, then of their high halves.
-    fn interleave_lanes(self, other: Self) -> [Self; 2];
 
     /// Prepares a plaintext for the first round.
     ///
@@ -97,14 +76,6 @@ pub(crate) trait Vector: Pod {
         Self::prefetch_line(address.cast());
     }
 
-    /// Prefetches the row that starts at `address`.
-    #[inline(always)]
-    fn prefetch_row<T>(address: *const T) {
-        for offset in (0..ROW_BYTES).step_by(CACHE_LINE_BYTES) {
-            Self::prefetch(address.wrapping_byte_add(offset));
-        }
-    }
-
     #[inline(always)]
     fn splat_lane(lane: u32) -> Self {
         Self::splat(bytemuck::cast([lane; 4]))
@@ -138,8 +109,9 @@ pub(crate) trait Vector: Pod {
     /// Transposes 4 by 4 lanes at each block position.
     #[inline(always)]
     fn transpose_lanes([a, b, c, d]: [Self; 4]) -> [Self; 4] {
-        let ([ac_low, ac_high], [bd_low, bd_high]) = (a.interleave_lanes(c), b.interleave_lanes(d));
-        let ([first, second], [third, fourth]) = (ac_low.interleave_lanes(bd_low), ac_high.interleave_lanes(bd_high));
+        let ([ac_low, ac_high], [bd_low, bd_high]) = (a.interleave_integers::<4>(c), b.interleave_integers::<4>(d));
+        let ([first, second], [third, fourth]) =
+            (ac_low.interleave_integers::<4>(bd_low), ac_high.interleave_integers::<4>(bd_high));
         [first, second, third, fourth]
     }
 
@@ -165,20 +137,6 @@ pub(crate) trait Vector: Pod {
         vectors
     }
 
-    /// Adds the lanes to those at the start of `destination`.
-    #[inline(always)]
-    fn add_to<T: Pod>(self, destination: &mut [T]) {
-        Self::load(destination).add_lanes(self).store(destination);
-    }
-
-    /// Adds the lanes of `block` to those at the start of `destination`.
-    #[inline(always)]
-    fn add_block_to<T: Pod>(block: Block, destination: &mut [T]) {
-        let lanes: &mut [u32] = bytemuck::cast_slice_mut(&mut destination[..BLOCK_BYTES / size_of::<T>()]);
-        let sum = Self::splat(bytemuck::cast([lanes[0], lanes[1], lanes[2], lanes[3]])).add_lanes(Self::splat(block));
-        lanes.copy_from_slice(&bytemuck::cast::<_, [u32; 4]>(sum.to_blocks()[0]));
-    }
-
     #[inline(always)]
     fn splat_keys(keys: &RoundKeys) -> RoundKeys<Self> {
         let mut vectors = [Self::zeroed(); ROUND_COUNT + 1];
@@ -192,12 +150,6 @@ pub(crate) trait Vector: Pod {
     #[inline(always)]
     fn apply_round(self, keys: &RoundKeys<Self>, round: usize) -> Self {
         self.apply_aes_round(keys[round - 1], keys[round]).pin()
-    }
-
-    /// Applies the last AES round and XORs `offset` into the ciphertext, by way of the round key.
-    #[inline(always)]
-    fn finish_aes(self, keys: &RoundKeys<Self>, offset: Self) -> Self {
-        self.apply_last_aes_round(keys[ROUND_COUNT - 1], keys[ROUND_COUNT].xor(offset)).pin()
     }
 }
 

@@ -12,7 +12,7 @@ mod plan;
 use std::ops::Range;
 
 pub(crate) use generate::{StatePair, generate_tree};
-pub(crate) use plan::{TreePlan, assign_levels, check_rows, plan_key, plan_tree};
+pub(crate) use plan::{TreePlan, assign_levels, check_rows, plan_tree};
 
 use crate::blocks::AlignedBlocks;
 use crate::prg::{

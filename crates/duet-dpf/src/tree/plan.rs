@@ -23,18 +23,6 @@ impl TreePlan {
     }
 }
 
-/// Checks `requested_rows`, and plans a tree whose levels all use the catalog's slot hash.
-pub(crate) fn plan_key(
-    catalog: &Catalog,
-    shape: &Shape,
-    requested_rows: &[u32],
-    rng: &mut dyn CryptoRng,
-) -> Result<TreePlan, Error> {
-    check_rows(catalog, requested_rows)?;
-    let hash_nodes = |_, nodes: &[u32]| catalog.slot_hash().hash_indices(nodes.iter().copied());
-    Ok(plan_tree(catalog.row_count(), shape, requested_rows, &hash_nodes, rng))
-}
-
 /// Fails unless one key can hold `requested_rows`.
 pub(crate) fn check_rows(catalog: &Catalog, requested_rows: &[u32]) -> Result<(), Error> {
     let row_count = catalog.row_count();

@@ -6,12 +6,12 @@ use duet_dpf::{
 use rand::RngExt;
 
 use crate::fetch::Operators;
-use crate::support::{Fixture, PARTIES};
+use crate::support::{Fixture, PARTIES, create_accumulator};
 
 #[test]
 fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
-    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (180_673, 55_537));
+    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (188_769, 55_537));
     assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7336, 16]);
     assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 56_328));
 }
@@ -56,16 +56,16 @@ fn backend_names_round_trip() {
 
 #[test]
 fn each_spare_bit_and_other_versions_are_rejected() {
-    // 3,000 rows give 375 top nodes, a binary level and the bottom level.
-    let mut fixture = Fixture::new(3000);
+    // 12,000 rows give 375 top nodes, a binary level and two levels of arity 4.
+    let mut fixture = Fixture::new(12_000);
     let shares = fixture.generate_random_update();
     let decode_modified = |offset: usize, mask: u8| {
         let mut public_share = shares.public_share.clone();
         public_share[offset] ^= mask;
         UpdateKey::decode(&fixture.catalog, Party::Helper, &public_share, &shares.helper_share).err()
     };
-    assert_eq!(decode_modified(0, 3), Some(Error::UnsupportedVersion { expected: 1, actual: 2 }));
-    for (level, level_offset, word_bytes) in [(1, 17 + 375 * 16, 17), (2, 17 + 375 * 16 + 352 * 17, 49)] {
+    assert_eq!(decode_modified(0, 3), Some(Error::UnsupportedVersion { expected: 2, actual: 1 }));
+    for (level, level_offset, word_bytes) in [(1, 6017, 17), (2, 6017 + 352 * 17, 49), (3, 6017 + 352 * 66, 49)] {
         for slot in 0..352 {
             let offset = level_offset + (slot + 1) * word_bytes - 1;
             assert_eq!(decode_modified(offset, 0x10 << (slot % 4)), Some(Error::NonzeroSpareBits { level }));
@@ -79,6 +79,7 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
     let mut fixture = Fixture::new(100);
     let (evaluator, operators) = (fixture.build_fastest_evaluator(), Operators::new(&mut fixture));
     let challenge = evaluator.prepare_challenge(&[0; 32]);
+    let mut accumulator = create_accumulator(&evaluator, &fixture.sample_widths(1.0));
     let valid_shares =
         [fixture.generate_random_update(), generate_fetch(&fixture.catalog, &[], &mut fixture.rng).unwrap().0];
     let Fixture { catalog, mut rng, .. } = fixture;
@@ -95,11 +96,8 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
         }
         let is_resized = part.len() != length;
         let result = if case % 2 == 0 {
-            UpdateKey::decode(&catalog, party, &parts[0], &parts[1]).map(|key| {
-                let keys = [key];
-                evaluator.accumulate_updates(&keys, 0, &mut [[0; LANE_COUNT]; 100]);
-                evaluator.start_checks(&challenge, &keys).len()
-            })
+            UpdateKey::decode(&catalog, party, &parts[0], &parts[1])
+                .map(|key| evaluator.accumulate_and_check(&challenge, &[&key], &mut accumulator).len())
         } else {
             FetchKey::decode(&catalog, party, &parts[0], &parts[1]).map(|key| operators.answer_fetches(&[key]).len())
         };
@@ -137,6 +135,13 @@ fn debug_output_holds_no_secret() {
     let mut fixture = Fixture::new(10);
     let (shares, decoder) = generate_fetch(&fixture.catalog, &[1], &mut fixture.rng).unwrap();
     let key = fixture.decode_fetch(Party::Leader, &shares);
+    let update_shares = fixture.generate_random_update();
+    let update_key = fixture.decode_update(Party::Leader, &update_shares);
+    let accumulator = create_accumulator(&fixture.build_fastest_evaluator(), &[None; 10]);
+    assert_eq!(
+        format!("{update_key:?} {accumulator:?}"),
+        "UpdateKey { party: Leader, .. } Accumulator { layout: Layout { row_count: 10, .. }, .. }"
+    );
     assert_eq!(
         format!("{shares:?} {decoder:?} {key:?}"),
         "KeyShares { public_bytes: 12881, .. } FetchDecoder { .. } FetchKey { .. }"

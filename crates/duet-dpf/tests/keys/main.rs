@@ -3,6 +3,7 @@
 mod decoding;
 mod evaluation;
 mod fetch;
+mod legacy;
 mod reference;
 mod sparsity;
 mod support;

@@ -1,6 +1,6 @@
 //! The sparsity check accepts up to 304 changed rows with a matching proof, and nothing else.
 
-use duet_dpf::{KeyShares, LANE_COUNT, Party, corrupt_update};
+use duet_dpf::{KeyShares, LANE_COUNT, Party, RowTotal, corrupt_update};
 use rand::RngExt;
 
 use crate::reference::{derive_bytes, multiply, xor_bytes};
@@ -10,10 +10,11 @@ const DEGREE: usize = 304;
 
 #[test]
 fn keys_that_do_not_cancel_fail_at_each_level() {
-    for (row_count, level_count) in [(305, 2), (2817, 3), (23_000, 6)] {
+    for (row_count, level_count) in [(305, 2), (2817, 3), (23_000, 5), (65_537, 6)] {
         let mut fixture = Fixture::new(row_count);
         let valid_shares = fixture.generate_random_update();
         for evaluator in fixture.list_evaluators() {
+            assert!(fixture.run_check(&evaluator, &valid_shares), "{evaluator:?}");
             for level in 0..=level_count {
                 let mut shares = valid_shares.clone();
                 corrupt_update(&fixture.catalog, &mut shares, level, &mut fixture.rng);
@@ -31,7 +32,7 @@ fn a_bit_flip_in_the_tree_fails_exactly_if_it_changes_a_difference() {
     let mut rejected_count = 0;
     for _ in 0..100 {
         let mut shares = valid_shares.clone();
-        let offset = fixture.rng.random_range(1..shares.public_share.len() - 352 * 272);
+        let offset = fixture.rng.random_range(1..shares.public_share.len() - 352 * 280);
         shares.public_share[offset] ^= 1 << fixture.rng.random_range(0..4);
         let is_unchanged = list_differences(&fixture, &shares) == valid_differences;
         assert_eq!(fixture.run_check(&evaluator, &shares), is_unchanged, "offset={offset}");
@@ -75,15 +76,15 @@ fn the_limit_is_304_rows() {
 fn arbitrary_payloads_change_only_the_proven_rows() {
     let mut fixture = Fixture::new(5000);
     let (evaluator, (mut shares, _)) = (fixture.build_fastest_evaluator(), fixture.generate_update(&[]));
-    let payload_offset = shares.public_share.len() - 352 * 272;
+    let payload_offset = shares.public_share.len() - 352 * 280;
     fixture.rng.fill(&mut shares.public_share[payload_offset..]);
     assert!(fixture.run_check(&evaluator, &shares));
     let table = fixture.reconstruct_update(&evaluator, &shares);
-    let changed_rows = (0..table.len()).filter(|&row| table[row] != [0; LANE_COUNT]);
+    let changed_rows = (0..table.len()).filter(|&row| table[row] != RowTotal::new([0; LANE_COUNT]));
     assert!(changed_rows.eq(list_differences(&fixture, &shares).into_iter().map(|(row, _)| row)));
 }
 
-/// Returns each row whose leaf states differ, with their XOR.
+/// Returns each position whose leaf states differ, with their XOR.
 fn list_differences(fixture: &Fixture, shares: &KeyShares) -> Vec<(usize, u128)> {
     let [leader, helper] = PARTIES
         .map(|party| fixture.reference.list_leaf_states(party, &shares.public_share, shares.secret_share(party)));
@@ -105,7 +106,7 @@ fn replace_proof(shares: &mut KeyShares, differences: &[(usize, u128)]) {
     let elements: Vec<u64> =
         polynomials.iter().flat_map(|polynomial| &polynomial[..DEGREE]).chain(&[0; 3]).copied().collect();
     let helper_input = [&shares.public_share[1..17], shares.secret_share(Party::Helper)].concat();
-    let mut proof_share = derive_bytes("proof share", &helper_input, 8 * elements.len());
+    let mut proof_share = derive_bytes("v1 proof share", &helper_input, 8 * elements.len());
     xor_bytes(&mut proof_share, bytemuck::cast_slice(&elements));
     shares.leader_share[16..].copy_from_slice(&proof_share);
 }

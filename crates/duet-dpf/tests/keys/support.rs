@@ -1,11 +1,14 @@
 //! A catalog with every back end, and operations on both parties' keys.
 
+use std::sync::Arc;
+
 use duet_dpf::{
-    Backend, Catalog, Evaluator, FetchKey, KeyShares, LANE_COUNT, MAX_ROWS, Party, ROW_BYTES, Row, UpdateKey,
-    generate_update,
+    Accumulator, Backend, Catalog, Evaluator, FetchKey, KeyShares, LANE_COUNT, MAX_ROWS, Party, Row, RowTotal, Sign,
+    UpdateKey, Width, generate_update,
 };
 use rand::rngs::ChaCha8Rng;
-use rand::{Rng, RngExt, SeedableRng};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::reference::Reference;
 
@@ -46,19 +49,19 @@ impl Fixture {
         sample.iter().map(|row| row as u32).collect()
     }
 
-    pub fn generate_model(&mut self) -> Vec<u8> {
-        let mut model = vec![0; self.row_count * ROW_BYTES];
-        self.rng.fill_bytes(&mut model);
-        model
+    /// Selects each row with `probability`, at a random width.
+    pub fn sample_widths(&mut self, probability: f64) -> Vec<Option<Width>> {
+        let sample_width = |_| Width::ALL.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(probability));
+        (0..self.row_count).map(sample_width).collect()
     }
 
     /// Returns a key with random values for `rows`, and the table that it adds.
-    pub fn generate_update(&mut self, rows: &[u32]) -> (KeyShares, Vec<Row>) {
+    pub fn generate_update(&mut self, rows: &[u32]) -> (KeyShares, Vec<RowTotal>) {
         let values: Vec<(u32, Row)> = rows.iter().map(|&row| (row, self.rng.random())).collect();
         let (shares, dropped_rows) = generate_update(&self.catalog, &values, &mut self.rng).unwrap();
-        let mut table = vec![[0; LANE_COUNT]; self.row_count];
+        let mut table = vec![RowTotal::new([0; LANE_COUNT]); self.row_count];
         for (row, value) in values.into_iter().filter(|(row, _)| !dropped_rows.contains(row)) {
-            table[row as usize] = value;
+            table[row as usize] = RowTotal::new(value);
         }
         (shares, table)
     }
@@ -76,19 +79,47 @@ impl Fixture {
         FetchKey::decode(&self.catalog, party, &shares.public_share, shares.secret_share(party)).unwrap()
     }
 
-    /// Returns the leader's share minus the helper's.
-    pub fn reconstruct_update(&self, evaluator: &Evaluator, shares: &KeyShares) -> Vec<Row> {
-        let mut table = vec![[0_i32; LANE_COUNT]; self.row_count];
-        evaluator.accumulate_updates(&[self.decode_update(Party::Helper, shares)], 0, &mut table);
-        table.as_flattened_mut().iter_mut().for_each(|lane| *lane = lane.wrapping_neg());
-        evaluator.accumulate_updates(&[self.decode_update(Party::Leader, shares)], 0, &mut table);
-        table
+    /// Returns the leader's share minus the helper's, at full width.
+    pub fn reconstruct_update(&self, evaluator: &Evaluator, shares: &KeyShares) -> Vec<RowTotal> {
+        let keys = PARTIES.map(|party| self.decode_update(party, shares));
+        decode_full_totals(&open_totals(evaluator, &vec![Some(Width::Bits32); self.row_count], &keys))
     }
 
     /// Returns whether the key passes the sparsity check under a fresh verify key.
     pub fn run_check(&mut self, evaluator: &Evaluator, shares: &KeyShares) -> bool {
         let challenge = evaluator.prepare_challenge(&self.rng.random());
-        let states = evaluator.start_checks(&challenge, &PARTIES.map(|party| self.decode_update(party, shares)));
+        let keys = PARTIES.map(|party| self.decode_update(party, shares));
+        let states = evaluator.start_checks(&challenge, &keys.each_ref());
         states[0].finish(&states[1].opening()) == states[1].finish(&states[0].opening())
     }
+}
+
+pub fn create_accumulator(evaluator: &Evaluator, widths: &[Option<Width>]) -> Accumulator {
+    Accumulator::new(Arc::new(evaluator.create_layout(widths.to_vec()))).unwrap()
+}
+
+pub fn read_all_totals(accumulator: &Accumulator) -> Vec<u8> {
+    accumulator.read_totals(0..accumulator.get_layout().get_widths().len() as u32)
+}
+
+/// Returns the encoding of the leader's share minus the helper's.
+pub fn open_totals(evaluator: &Evaluator, widths: &[Option<Width>], [leader, helper]: &[UpdateKey; 2]) -> Vec<u8> {
+    let mut accumulator = create_accumulator(evaluator, widths);
+    evaluator.accumulate(&[leader], Sign::Plus, &mut accumulator);
+    evaluator.accumulate(&[helper], Sign::Minus, &mut accumulator);
+    read_all_totals(&accumulator)
+}
+
+pub fn encode_totals(widths: &[Option<Width>], table: &[RowTotal]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (width, total) in widths.iter().zip(table) {
+        if let Some(width) = *width {
+            total.encode(width, &mut bytes);
+        }
+    }
+    bytes
+}
+
+pub fn decode_full_totals(bytes: &[u8]) -> Vec<RowTotal> {
+    bytes.chunks(Width::Bits32.get_total_bytes()).map(|total| RowTotal::decode(Width::Bits32, total)).collect()
 }

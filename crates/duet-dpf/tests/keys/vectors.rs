@@ -6,22 +6,22 @@ use std::fs;
 use std::path::PathBuf;
 
 use duet_dpf::{
-    Backend, Catalog, Evaluator, FetchEvaluator, FetchKey, KeyShares, LANE_COUNT, Row, ServingRow, ServingTable,
-    UpdateKey, generate_fetch, generate_update,
+    Backend, Catalog, Evaluator, FetchEvaluator, FetchKey, KeyShares, LANE_COUNT, Row, RowTotal, ServingRow,
+    ServingTable, Sign, UpdateKey, Width, combine_totals, generate_fetch, generate_update,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::reference::{Reference, xor_bytes};
-use crate::support::PARTIES;
+use crate::support::{PARTIES, create_accumulator, decode_full_totals, read_all_totals};
 
-/// The fetch tree has two binary levels, the update tree has six, and neither is full.
-const ROW_COUNT: u32 = 90_111;
-const SLOT_SEED: [u8; 32] = [0x11; 32];
+/// The fetch tree has two binary levels, the update tree has four, and neither is full.
+pub const ROW_COUNT: u32 = 90_111;
+pub const SLOT_SEED: [u8; 32] = [0x11; 32];
 const VERIFY_KEY: [u8; 32] = [0x22; 32];
 const RECORD_HASH: [u8; 32] = [0x33; 32];
-const ROWS: [u32; 5] = [0, 1, 31, 4242, ROW_COUNT - 1];
+pub const ROWS: [u32; 5] = [0, 1, 31, 4242, ROW_COUNT - 1];
 const KEY_NAMES: [&str; 2] = ["update", "fetch"];
 
 #[test]
@@ -50,7 +50,7 @@ fn write_vectors() {
     }
 }
 
-fn get_path(file_name: &str) -> PathBuf {
+pub fn get_path(file_name: &str) -> PathBuf {
     [env!("CARGO_MANIFEST_DIR"), "tests", "vectors", file_name].iter().collect()
 }
 
@@ -59,7 +59,7 @@ fn list_share_paths(key_name: &str) -> [PathBuf; 3] {
 }
 
 /// The model's row, and the update's value for it.
-fn get_value(row: u32) -> Row {
+pub fn get_value(row: u32) -> Row {
     std::array::from_fn(|lane| 100 * row as i32 - lane as i32)
 }
 
@@ -70,35 +70,47 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     let model: Vec<_> = (0..ROW_COUNT).map(|row| ServingRow::new(&get_value(row), [0; 3])).collect();
     let serving_table = ServingTable::from_rows(&catalog, &RECORD_HASH, &model).unwrap();
     let fetch_evaluator = FetchEvaluator::new(catalog.clone(), Backend::detect());
+    let (widths, challenge) = (vec![Some(Width::Bits32); model.len()], evaluator.prepare_challenge(&VERIFY_KEY));
     let [(leader_table, leader_answer, leader_check), (helper_table, helper_answer, helper_check)] =
         PARTIES.map(|party| {
-            let update_keys =
-                [UpdateKey::decode(&catalog, party, &update.public_share, update.secret_share(party)).unwrap()];
+            let update_key =
+                UpdateKey::decode(&catalog, party, &update.public_share, update.secret_share(party)).unwrap();
             let fetch_keys =
                 [FetchKey::decode(&catalog, party, &fetch.public_share, fetch.secret_share(party)).unwrap()];
-            let mut table = vec![[0; LANE_COUNT]; model.len()];
-            evaluator.accumulate_updates(&update_keys, 0, &mut table);
+            let mut accumulator = create_accumulator(&evaluator, &widths);
+            let check = evaluator.accumulate_and_check(&challenge, &[&update_key], &mut accumulator).remove(0);
             let answer = fetch_evaluator.answer_fetches(&fetch_keys, &serving_table).unwrap().remove(0);
-            (table, answer, evaluator.start_checks(&evaluator.prepare_challenge(&VERIFY_KEY), &update_keys).remove(0))
+            (read_all_totals(&accumulator), answer, check)
         });
 
-    for (row, (leader_row, helper_row)) in (0..).zip(leader_table.iter().zip(&helper_table)) {
-        let difference: Row = std::array::from_fn(|lane| leader_row[lane].wrapping_sub(helper_row[lane]));
-        assert_eq!(difference, if ROWS.contains(&row) { get_value(row) } else { [0; LANE_COUNT] });
+    let mut opened = leader_table.clone();
+    combine_totals(&widths, &mut opened, Sign::Minus, &helper_table).unwrap();
+    for (row, total) in (0..).zip(decode_full_totals(&opened)) {
+        assert!(
+            total == RowTotal::new(if ROWS.contains(&row) { get_value(row) } else { [0; LANE_COUNT] }),
+            "row={row}"
+        );
     }
     let mut answer = leader_answer.clone();
     xor_bytes(&mut answer, &helper_answer);
     let rows = ROWS.map(|row| {
-        let slots = Reference::new(ROW_COUNT, &SLOT_SEED).list_slots(row as usize);
+        let reference = Reference::new(ROW_COUNT, &SLOT_SEED);
+        let (slots, position) = (reference.list_slots(row as usize), reference.get_position(row as usize));
         let holds_row = |slot: &usize| answer[slot * 96..].starts_with(bytemuck::bytes_of(&model[row as usize]));
-        json!({"row": row, "candidate_slots": slots, "answer_slot": slots.into_iter().find(holds_row).unwrap()})
+        json!({
+            "row": row,
+            "position": position,
+            "payload_slots": reference.list_update_slots(1, position),
+            "candidate_slots": slots,
+            "answer_slot": slots.into_iter().find(holds_row).unwrap(),
+        })
     });
     let check_output = leader_check.finish(&helper_check.opening());
     assert_eq!(helper_check.finish(&leader_check.opening()), check_output);
-    let describe_party = |table: &[Row], answer: &[u8], opening: [u8; 16]| {
+    let describe_party = |table: &[u8], answer: &[u8], opening: [u8; 16]| {
         json!({
-            "update_first_row": hex::encode(bytemuck::bytes_of(&table[0])),
-            "update_blake3": blake3::hash(bytemuck::cast_slice(table)).to_string(),
+            "update_first_row": hex::encode(&table[..Width::Bits32.get_total_bytes()]),
+            "update_blake3": blake3::hash(table).to_string(),
             "answer_blake3": blake3::hash(answer).to_string(),
             "check_opening": hex::encode(opening),
         })

@@ -1,8 +1,8 @@
 //! A deployment with fixed keys, and the operators' side of each message.
 
-use duet_dpf::narrow::generate_update;
 use duet_dpf::{
     Backend, Evaluator, FetchDecoder, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, generate_fetch,
+    generate_update,
 };
 use duet_protocol::*;
 use rand::SeedableRng;

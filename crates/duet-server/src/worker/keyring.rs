@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use duet_dpf::narrow::UpdateKey;
+use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::verify_token;
 use duet_protocol::{DeviceId, OpeningKey, Request, RequestKind, SealingKeyId, WorkerSecrets};

@@ -33,8 +33,8 @@ impl Load {
         if plan.upload == Some(UploadKind::Malformed) {
             let catalog = phone.get_connection().get_deployment().get_catalog();
             let rows: Vec<(u32, Row)> = rated_rows.into_iter().zip(input.rows).collect();
-            let (mut shares, _) = duet_dpf::narrow::generate_update(catalog, &rows, &mut rand::rng())?;
-            duet_dpf::narrow::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
+            let (mut shares, _) = duet_dpf::generate_update(catalog, &rows, &mut rand::rng())?;
+            duet_dpf::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
             return Ok((phone.prepare_shares(version, shares).await?, rows));
         }
         if updates.source == UpdateSource::Rule && !plan.has_hostile_values {

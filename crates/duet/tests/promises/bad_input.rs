@@ -42,7 +42,7 @@ async fn keys_that_change_too_many_rows_are_rejected() {
     let (device, catalog) = (cluster.create_device(), cluster.nodes.get_deployment().get_catalog());
     let mut invalid_keys = Vec::from_iter((0..4).map(|level| {
         let (mut shares, _) = cluster.generate_shares();
-        duet_dpf::narrow::corrupt_update(catalog, &mut shares, level, &mut rand::rng());
+        duet_dpf::corrupt_update(catalog, &mut shares, level, &mut rand::rng());
         shares
     }));
     let [first, second, third] = [(); 3].map(|()| cluster.generate_shares().0);

@@ -84,7 +84,7 @@ impl TestCluster {
         let indices = rand::seq::index::sample(rng, CATALOG_ROWS as usize, 50).into_iter();
         let mut rows: Vec<_> = indices.map(|index| (index as u32, std::array::from_fn(|_| rng.random()))).collect();
         let (shares, dropped) =
-            duet_dpf::narrow::generate_update(self.nodes.get_deployment().get_catalog(), &rows, rng).unwrap();
+            duet_dpf::generate_update(self.nodes.get_deployment().get_catalog(), &rows, rng).unwrap();
         rows.retain(|(index, _)| !dropped.contains(index));
         (shares, rows)
     }

@@ -12,14 +12,12 @@ use crate::prg::Block;
 define_backend!(Neon(uint8x16_t, vreg), is_aarch64_feature_detected, ["neon", "aes"]);
 
 impl Vector for Neon {
-    type Mask = Self;
     type Matrices = NibbleTables;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { cast(block) }
         fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self { Self::load(sources[0]) }
         fn load_elements(elements: &[u64]) -> Self { cast(vdupq_n_u64(elements[0])) }
-        fn transpose_blocks(vectors: [Self; MAX_WIDTH]) -> [Self; MAX_WIDTH] { vectors }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(veorq_u8(self.0, other.0)) }
@@ -27,18 +25,8 @@ impl Vector for Neon {
         fn shift_left(self, bit_count: u32) -> Self { cast(vshlq_u64(cast(self), vdupq_n_s64(bit_count.into()))) }
         fn shift_right(self, bit_count: u32) -> Self { cast(vshlq_u64(cast(self), vdupq_n_s64(-i64::from(bit_count)))) }
 
-        fn add_lanes(self, other: Self) -> Self { cast(vaddq_u32(cast(self), cast(other))) }
         fn extend_signs(self) -> Self { cast(vshrq_n_s32::<31>(cast(self))) }
         fn broadcast_lane(self, lane: usize) -> Self { cast(vdupq_n_u32(cast::<_, [u32; 4]>(self)[lane])) }
-        fn test_lanes(self, bit: Self) -> Self { cast(vtstq_u32(cast(self), cast(bit))) }
-        fn add_masked(self, other: Self, mask: Self) -> Self { self.add_lanes(other.and(mask)) }
-        fn prepare_lookup(self) -> Self {
-            cast(vmlaq_n_u32(vdupq_n_u32(0x0302_0100), cast(self.and(Self::splat_lane(3))), 0x0404_0404))
-        }
-        fn look_up_lanes(self, indices: Self) -> Self { Self(vqtbl1q_u8(self.0, indices.0)) }
-        fn interleave_lanes(self, other: Self) -> [Self; 2] {
-            [cast(vzip1q_u32(cast(self), cast(other))), cast(vzip2q_u32(cast(self), cast(other)))]
-        }
 
         fn splat_half(half: u64) -> Self { cast(vdupq_n_u64(half)) }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {

@@ -12,7 +12,6 @@ use crate::prg::Block;
 define_backend!(Avx2(__m256i, ymm_reg), is_x86_feature_detected, ["avx2", "vaes", "pclmulqdq", "vpclmulqdq"]);
 
 impl Vector for Avx2 {
-    type Mask = Self;
     type Matrices = NibbleTables;
 
     intrinsic_methods! {
@@ -26,10 +25,6 @@ impl Vector for Avx2 {
         fn load_elements(elements: &[u64]) -> Self {
             Self(_mm256_permute4x64_epi64::<0x50>(_mm256_castsi128_si256(cast([elements[0], elements[1]]))))
         }
-        fn transpose_blocks(vectors: [Self; MAX_WIDTH]) -> [Self; MAX_WIDTH] {
-            let [Self(a), Self(b), c, d] = vectors;
-            [Self(_mm256_permute2x128_si256::<0x20>(a, b)), Self(_mm256_permute2x128_si256::<0x31>(a, b)), c, d]
-        }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
@@ -37,20 +32,9 @@ impl Vector for Avx2 {
         fn shift_left(self, bit_count: u32) -> Self { Self(_mm256_sll_epi64(self.0, cast(Block::from(bit_count)))) }
         fn shift_right(self, bit_count: u32) -> Self { Self(_mm256_srl_epi64(self.0, cast(Block::from(bit_count)))) }
 
-        fn add_lanes(self, other: Self) -> Self { Self(_mm256_add_epi32(self.0, other.0)) }
         fn extend_signs(self) -> Self { Self(_mm256_srai_epi32::<31>(self.0)) }
         fn broadcast_lane(self, lane: usize) -> Self {
             Self(_mm256_shuffle_epi8(self.0, Self::splat(sse::select_lane(lane)).0))
-        }
-        fn test_lanes(self, bit: Self) -> Self { Self(_mm256_cmpeq_epi32(self.and(bit).0, bit.0)) }
-        fn add_masked(self, other: Self, mask: Self) -> Self { self.add_lanes(other.and(mask)) }
-        fn prepare_lookup(self) -> Self { self }
-        fn look_up_lanes(self, indices: Self) -> Self {
-            // A lookup across both blocks would cover 3 keys, but takes 4 times as long on Zen 3.
-            Self(_mm256_castps_si256(_mm256_permutevar_ps(_mm256_castsi256_ps(self.0), indices.0)))
-        }
-        fn interleave_lanes(self, other: Self) -> [Self; 2] {
-            [Self(_mm256_unpacklo_epi32(self.0, other.0)), Self(_mm256_unpackhi_epi32(self.0, other.0))]
         }
 
         fn start_aes(self, first_key: Self) -> Self { self.xor(first_key) }

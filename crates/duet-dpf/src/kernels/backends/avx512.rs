@@ -1,4 +1,4 @@
-//! Four blocks in a 512-bit register, with mask registers and GFNI.
+//! Four blocks in a 512-bit register, with GFNI.
 
 mod gfni;
 
@@ -17,8 +17,6 @@ define_backend!(
 );
 
 impl Vector for Avx512 {
-    const LOOKUP_BITS: usize = 4;
-    type Mask = __mmask16;
     type Matrices = gfni::Gfni;
 
     intrinsic_methods! {
@@ -27,25 +25,13 @@ impl Vector for Avx512 {
             let [a, b, c, d] = sources;
             let (low, high) = match RUN {
                 1 => (_mm256_set_m128i(cast(b[0]), cast(a[0])), _mm256_set_m128i(cast(d[0]), cast(c[0]))),
-                2 => (cast([a[0], a[1]]), cast([b[0], b[1]])),
-                _ => return Self::load(a),
+                _ => (cast([a[0], a[1]]), cast([b[0], b[1]])),
             };
             Self(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high))
         }
         fn load_elements(elements: &[u64]) -> Self {
             let packed = _mm512_castsi256_si512(cast([elements[0], elements[1], elements[2], elements[3]]));
             Self(_mm512_permutexvar_epi64(_mm512_setr_epi64(0, 0, 1, 1, 2, 2, 3, 3), packed))
-        }
-        fn transpose_blocks(vectors: [Self; MAX_WIDTH]) -> [Self; MAX_WIDTH] {
-            let [Self(a), Self(b), Self(c), Self(d)] = vectors;
-            let (ab_low, ab_high) = (_mm512_shuffle_i32x4::<0x44>(a, b), _mm512_shuffle_i32x4::<0xee>(a, b));
-            let (cd_low, cd_high) = (_mm512_shuffle_i32x4::<0x44>(c, d), _mm512_shuffle_i32x4::<0xee>(c, d));
-            [
-                Self(_mm512_shuffle_i32x4::<0x88>(ab_low, cd_low)),
-                Self(_mm512_shuffle_i32x4::<0xdd>(ab_low, cd_low)),
-                Self(_mm512_shuffle_i32x4::<0x88>(ab_high, cd_high)),
-                Self(_mm512_shuffle_i32x4::<0xdd>(ab_high, cd_high)),
-            ]
         }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
@@ -54,19 +40,9 @@ impl Vector for Avx512 {
         fn shift_left(self, bit_count: u32) -> Self { Self(_mm512_sll_epi64(self.0, cast(Block::from(bit_count)))) }
         fn shift_right(self, bit_count: u32) -> Self { Self(_mm512_srl_epi64(self.0, cast(Block::from(bit_count)))) }
 
-        fn add_lanes(self, other: Self) -> Self { Self(_mm512_add_epi32(self.0, other.0)) }
         fn extend_signs(self) -> Self { Self(_mm512_srai_epi32::<31>(self.0)) }
         fn broadcast_lane(self, lane: usize) -> Self {
             Self(_mm512_shuffle_epi8(self.0, Self::splat(sse::select_lane(lane)).0))
-        }
-        fn test_lanes(self, bit: Self) -> __mmask16 { pin_mask(_mm512_test_epi32_mask(self.0, bit.0)) }
-        fn add_masked(self, other: Self, mask: __mmask16) -> Self {
-            Self(_mm512_mask_add_epi32(self.0, mask, self.0, other.0))
-        }
-        fn prepare_lookup(self) -> Self { self }
-        fn look_up_lanes(self, indices: Self) -> Self { Self(_mm512_permutexvar_epi32(indices.0, self.0)) }
-        fn interleave_lanes(self, other: Self) -> [Self; 2] {
-            [Self(_mm512_unpacklo_epi32(self.0, other.0)), Self(_mm512_unpackhi_epi32(self.0, other.0))]
         }
 
         fn start_aes(self, first_key: Self) -> Self { self.xor(first_key) }
@@ -109,13 +85,4 @@ impl Vector for Avx512 {
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
-}
-
-/// Hides the origin of `mask`. Otherwise the optimizer inverts it, and a masked addition takes two instructions.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn pin_mask(mut mask: __mmask16) -> __mmask16 {
-    // SAFETY: the assembly is a comment.
-    unsafe { std::arch::asm!("/* {0} */", inout(kreg) mask, options(pure, nomem, nostack, preserves_flags)) };
-    mask
 }

@@ -27,7 +27,6 @@ impl Portable {
 }
 
 impl Vector for Portable {
-    type Mask = Self;
     type Matrices = NibbleTables;
 
     fn splat(block: Block) -> Self {
@@ -40,10 +39,6 @@ impl Vector for Portable {
 
     fn load_elements(elements: &[u64]) -> Self {
         cast([elements[0], 0])
-    }
-
-    fn transpose_blocks(vectors: [Self; MAX_WIDTH]) -> [Self; MAX_WIDTH] {
-        vectors
     }
 
     fn pin(self) -> Self {
@@ -66,10 +61,6 @@ impl Vector for Portable {
         cast(self.to_halves().map(|half| half >> bit_count))
     }
 
-    fn add_lanes(self, other: Self) -> Self {
-        self.combine_lanes(other, u32::wrapping_add)
-    }
-
     fn extend_signs(self) -> Self {
         // The barrier keeps the optimizer from turning a selection by this mask into a branch.
         std::hint::black_box(Self(self.0.map(|lane| (lane as i32 >> 31) as u32)))
@@ -77,29 +68,6 @@ impl Vector for Portable {
 
     fn broadcast_lane(self, lane: usize) -> Self {
         Self([self.0[lane]; 4])
-    }
-
-    fn test_lanes(self, bit: Self) -> Self {
-        self.combine_lanes(bit, |lane, bit| lane << bit.leading_zeros()).extend_signs()
-    }
-
-    fn add_masked(self, other: Self, mask: Self) -> Self {
-        self.add_lanes(other.and(mask))
-    }
-
-    fn prepare_lookup(self) -> Self {
-        self
-    }
-
-    fn look_up_lanes(self, indices: Self) -> Self {
-        let select =
-            |bit: u32, clear: Self, set: Self| clear.xor(clear.xor(set).and(indices.test_lanes(Self([bit; 4]))));
-        let [a, b, c, d] = self.0.map(|lane| Self([lane; 4]));
-        select(2, select(1, a, b), select(1, c, d))
-    }
-
-    fn interleave_lanes(self, other: Self) -> [Self; 2] {
-        [0, 2].map(|lane| Self([self.0[lane], other.0[lane], self.0[lane + 1], other.0[lane + 1]]))
     }
 
     fn start_aes(self, first_key: Self) -> Self {

@@ -12,14 +12,12 @@ use crate::prg::Block;
 define_backend!(Sse(__m128i, xmm_reg), is_x86_feature_detected, ["sse4.1", "aes", "pclmulqdq"]);
 
 impl Vector for Sse {
-    type Mask = Self;
     type Matrices = NibbleTables;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { cast(block) }
         fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self { Self::load(sources[0]) }
         fn load_elements(elements: &[u64]) -> Self { Self(_mm_cvtsi64_si128(elements[0] as i64)) }
-        fn transpose_blocks(vectors: [Self; MAX_WIDTH]) -> [Self; MAX_WIDTH] { vectors }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm_xor_si128(self.0, other.0)) }
@@ -27,20 +25,8 @@ impl Vector for Sse {
         fn shift_left(self, bit_count: u32) -> Self { Self(_mm_sll_epi64(self.0, cast(Block::from(bit_count)))) }
         fn shift_right(self, bit_count: u32) -> Self { Self(_mm_srl_epi64(self.0, cast(Block::from(bit_count)))) }
 
-        fn add_lanes(self, other: Self) -> Self { Self(_mm_add_epi32(self.0, other.0)) }
         fn extend_signs(self) -> Self { Self(_mm_srai_epi32::<31>(self.0)) }
         fn broadcast_lane(self, lane: usize) -> Self { Self(_mm_shuffle_epi8(self.0, cast(select_lane(lane)))) }
-        fn test_lanes(self, bit: Self) -> Self { Self(_mm_cmpeq_epi32(self.and(bit).0, bit.0)) }
-        fn add_masked(self, other: Self, mask: Self) -> Self { self.add_lanes(other.and(mask)) }
-        fn prepare_lookup(self) -> Self {
-            let first_bytes = self.and(Self::splat_lane(3)).shift_left(2);
-            let spread_bytes = _mm_shuffle_epi8(first_bytes.0, cast([0, 0x0404_0404, 0x0808_0808, 0x0c0c_0c0c]));
-            Self(spread_bytes).xor(cast(select_lane(0)))
-        }
-        fn look_up_lanes(self, indices: Self) -> Self { Self(_mm_shuffle_epi8(self.0, indices.0)) }
-        fn interleave_lanes(self, other: Self) -> [Self; 2] {
-            [Self(_mm_unpacklo_epi32(self.0, other.0)), Self(_mm_unpackhi_epi32(self.0, other.0))]
-        }
 
         fn start_aes(self, first_key: Self) -> Self { self.xor(first_key) }
         fn apply_aes_round(self, _: Self, key: Self) -> Self { Self(_mm_aesenc_si128(self.0, key.0)) }

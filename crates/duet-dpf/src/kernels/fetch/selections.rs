@@ -58,9 +58,9 @@ impl Selections {
         let expansions = self.expansions.reserve(SELECTION_BLOCKS * SECTION_LEAVES + MAX_GROUP_NODES);
         let key_blocks = self.blocks.reserve(FETCH_BATCH_SIZE * KEY_BLOCKS).chunks_exact_mut(KEY_BLOCKS);
         for ((FetchKey { tree, selection_words }, blocks), tag) in keys.iter().zip(key_blocks).zip(tags) {
-            let nodes = self.expander.expand_range::<V>(candidates, tree.into(), tree.levels.len(), leaves.clone());
+            let nodes = self.expander.expand_range::<V>(candidates, tree, leaves.clone());
             *tag ^= compute_tag::<V>(nodes.states, root_halves, leaves.len());
-            expand_nodes::<V, SELECTION_BLOCKS, [Block]>(nodes, &tree.leaf_keys, selection_words, expansions);
+            expand_nodes::<V, SELECTION_BLOCKS>(nodes, &tree.leaf_keys, selection_words, expansions);
             let (row_bits, quad_bits) = blocks.split_at_mut(SECTION_LEAVES);
             let destinations = row_bits.iter_mut().zip(bytemuck::cast_slice_mut::<_, u32>(quad_bits));
             for ((row_bits, quad_bits), [rows, quads]) in destinations.zip(&expansions.as_chunks().0[..leaves.len()]) {

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use duet_control::aggregation::UploadSet;
-use duet_dpf::LegacyUpdateKey;
-use duet_dpf::narrow::UpdateKey;
+use duet_dpf::{LegacyUpdateKey, UpdateKey};
 use duet_ledger::BlobId;
 use duet_protocol::OpeningKey;
 use rayon::iter::Either;

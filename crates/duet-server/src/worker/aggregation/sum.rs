@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use duet_control::aggregation::{MultisetHash, UploadSet};
-use duet_dpf::narrow::UpdateKey;
-use duet_dpf::{Accumulator, Layout, RowTotal, Sign, Width};
+use duet_dpf::{Accumulator, Layout, RowTotal, Sign, UpdateKey, Width};
 
 use super::segment_keys::SegmentKeys;
 

@@ -65,7 +65,7 @@ impl Ingest {
         let check = move |ingest: &Self| {
             let key =
                 request.open_update(ingest.identity.deployment.get_catalog(), ingest.identity.party, &opening_key)?;
-            let check = ingest.evaluator.start_narrow_checks(&challenge, &[&key]).remove(0);
+            let check = ingest.evaluator.start_checks(&challenge, &[&key]).remove(0);
             Ok((check.opening(), check.finish(&peer_opening)))
         };
         Ok(self.compute.run_with(&self, Priority::Check, check).await)

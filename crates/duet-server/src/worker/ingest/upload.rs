@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::WorkerId;
-use duet_dpf::CheckState;
-use duet_dpf::narrow::UpdateKey;
+use duet_dpf::{CheckState, UpdateKey};
 use duet_ledger::{BlobId, SegmentId, Submission, SubmissionResult};
 use duet_protocol::Request;
 use duet_protocol::http::ErrorCode;

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::aggregation::{AggregationEvent, CLAIM_LIFETIME, Change, UploadSet};
-use duet_dpf::narrow::UpdateKey;
-use duet_dpf::{Accumulator, Layout, Sign, UPDATE_BATCH_SIZE};
+use duet_dpf::{Accumulator, Layout, Sign, UPDATE_BATCH_SIZE, UpdateKey};
 use duet_protocol::Round;
 use tokio::time::{Instant, timeout};
 
@@ -62,7 +61,7 @@ impl FirstPass {
                 None => {
                     let keys = Vec::from_iter(batches.flat_map(|(uploads, keys)| keys.select_keys(uploads)));
                     first_pass.metrics.record_batch("check", keys.len());
-                    evaluator.start_narrow_checks(challenge, &keys)
+                    evaluator.start_checks(challenge, &keys)
                 }
             };
             anyhow::Ok((arrivals, checks))

@@ -5,7 +5,7 @@
 use std::fmt;
 
 use super::Accumulator;
-use crate::prg::{Block, Cipher, Nonce, ROW_BLOCKS, context, get_control_bit};
+use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, context, get_control_bit};
 use crate::shares::{HEADER_BYTES, decode_header, decode_root};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
 use crate::tree::{Arity, Shape, Tree};
@@ -70,7 +70,7 @@ impl Evaluator {
                 states = children;
             }
             let first_row = top_node * states.len();
-            let mut expansions = leaf_cipher.expand_states(&states, ROW_BLOCKS);
+            let mut expansions = leaf_cipher.expand_states(&states, ROW_BYTES / BLOCK_BYTES);
             let shares: &mut [Row] = bytemuck::cast_slice_mut(&mut expansions);
             let leaves = states.iter().zip(hash_nodes(first_row, states.len())).zip(shares);
             for (row, ((&state, candidates), share)) in (first_row..widths.len()).zip(leaves) {

@@ -23,11 +23,11 @@ pub struct UpdateKey {
 impl UpdateKey {
     /// Decodes the shares that `party` received, and rejects every encoding that is not canonical.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
-        let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.narrow_public_bytes())?;
+        let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.update_public_bytes())?;
         let (root, proof) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
-        let (tree, payloads) = body.split_at(catalog.narrow_shape().encoded_bytes());
+        let (tree, payloads) = body.split_at(catalog.update_shape().encoded_bytes());
         let bytes = [root, nonce, payloads, tree, proof].concat();
-        catalog.narrow_shape().check_spare_bits(tree)?;
+        catalog.update_shape().check_spare_bits(tree)?;
         Ok(Self { party, bytes, tree_bytes: tree.len() })
     }
 

@@ -45,7 +45,7 @@ pub fn generate_update_from_totals(
 /// # Panics
 /// If `shares` is not an update key for `catalog`.
 pub fn corrupt_update(catalog: &Catalog, shares: &mut KeyShares, level: usize, rng: &mut impl CryptoRng) {
-    let shape = catalog.narrow_shape();
+    let shape = catalog.update_shape();
     let level = level % shape.level_count();
     let words = &mut shares.public_share[HEADER_BYTES..][shape.locate_words(level)];
     for word in words.chunks_exact_mut(shape.get_word_layout(level).1) {
@@ -59,7 +59,7 @@ fn build_update(
     rows: &[(u32, RowTotal)],
     rng: &mut dyn CryptoRng,
 ) -> Result<(KeyShares, Vec<u32>), Error> {
-    let (shape, order) = (catalog.narrow_shape(), catalog.get_leaf_order());
+    let (shape, order) = (catalog.update_shape(), catalog.get_leaf_order());
     let mut positions: Vec<u32> = rows.iter().map(|(row, _)| *row).collect();
     check_rows(catalog, &positions)?;
     order.permute_rows(&mut positions);
@@ -70,7 +70,7 @@ fn build_update(
     let hash_nodes = |leaves_per_node: usize, nodes: &[u32]| order.hash_nodes(leaves_per_node, nodes);
     let plan = plan_tree(catalog.row_count(), shape, &positions, &hash_nodes, rng);
     let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
-    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.narrow_public_bytes());
+    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.update_public_bytes());
     let states = generate_tree(shape, &plan, &nonce, &roots, rng, &mut public_share);
 
     let padding = RowTotal::new([0; LANE_COUNT]);

@@ -1,26 +1,27 @@
 //! Times the server kernels over fresh random keys, and checks their results.
 
+mod fetch;
+mod update;
+
 use std::cell::RefCell;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytemuck::Zeroable;
-use memmap2::MmapMut;
-use rand::{Rng, RngExt};
+use rand::RngExt;
 use serde::Serialize;
 
-use crate::huge_pages::map_huge_pages;
+use self::update::{choose_sparse_width, choose_typical_width};
 use crate::kernels::EncryptBlocks;
 use crate::{
-    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, FetchEvaluator, FetchKey, KeyShares, MAX_ROWS,
-    Party, ROW_BYTES, Row, ServingRow, ServingTable, UPDATE_BATCH_SIZE, UpdateKey, add_answer, generate_fetch,
-    generate_update,
+    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, KeyShares, MAX_ROWS, Party, Row,
+    UPDATE_BATCH_SIZE, Width, generate_fetch, generate_update,
 };
 
 /// A batch runs up to this often for each party, and the report has the medians.
 const MAX_REPETITION_COUNT: usize = 7;
 /// No further repetition of a batch starts after this time.
-const REPETITION_TIMEOUT: Duration = Duration::from_secs(6);
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(3);
 /// About 0.2 ms of AES on a 512-bit back end: long against the clock's resolution, short against a time slice.
 const FLOOR_ITERATION_COUNT: usize = 10_000;
 const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
@@ -29,9 +30,18 @@ const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 /// and is the median over all threads.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    /// Update evaluation, in batches of `batch_size` keys.
+    /// The first pass of a round, which includes the sparsity check. 85% of the rows have 8 bits, 0.1% have 32, and the
+    /// others have 16. Every pass has batches of `batch_size` keys.
     pub update_ns_per_row: f64,
-    /// Sparsity check, one key at a time.
+    /// The first pass, with every row at 8 bits.
+    pub update_8_bit_ns_per_row: f64,
+    /// The first pass, with every row at 16 bits.
+    pub update_16_bit_ns_per_row: f64,
+    /// The first pass, with every row at 32 bits.
+    pub update_32_bit_ns_per_row: f64,
+    /// A further pass over 1% of the rows at 32 bits, for each row of the catalog.
+    pub sparse_pass_ns_per_row: f64,
+    /// The sparsity check alone, which a server runs only if it cannot evaluate an upload on arrival.
     pub verify_ns_per_row: f64,
     /// Fetch answer, in batches of `fetch_batch_size` keys.
     pub fetch_ns_per_row: f64,
@@ -69,13 +79,25 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         |_| Benchmark { evaluator: &evaluator, phones: Vec::new(), block_samples_ns: RefCell::default() };
     let mut benchmarks: Vec<_> = (0..thread_count.get()).map(create_benchmark).collect();
     let keygen_ns = measure_median(&mut benchmarks, Benchmark::generate_phones)?;
-    let update_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_updates)?;
+    let mut measure_pass = |choose_width: &dyn Fn(usize) -> Option<Width>| {
+        let layout = Arc::new(evaluator.create_layout((0..row_count as usize).map(choose_width).collect()));
+        measure_median(&mut benchmarks, |benchmark| benchmark.measure_pass(&layout))
+    };
+    let update_ns_per_row = measure_pass(&choose_typical_width)?;
+    let update_8_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits8))?;
+    let update_16_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits16))?;
+    let update_32_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits32))?;
+    let sparse_pass_ns_per_row = measure_pass(&choose_sparse_width)?;
     let verify_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_checks)?;
     let fetch_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_fetches)?;
     let aes_block_ns =
         find_median(benchmarks.into_iter().flat_map(|benchmark| benchmark.block_samples_ns.into_inner()).collect());
     Ok(Report {
         update_ns_per_row,
+        update_8_bit_ns_per_row,
+        update_16_bit_ns_per_row,
+        update_32_bit_ns_per_row,
+        sparse_pass_ns_per_row,
         verify_ns_per_row,
         fetch_ns_per_row,
         keygen_ms: keygen_ns / 1e6,
@@ -132,79 +154,10 @@ impl Benchmark<'_> {
         Ok(samples)
     }
 
-    fn measure_updates(&mut self) -> Samples {
-        let phones = &self.phones[..UPDATE_BATCH_SIZE];
-        let mut tables = [allocate_table(self.row_count())?, allocate_table(self.row_count())?];
-        let mut sums: [&mut [Row]; 2] =
-            tables.each_mut().map(|table| bytemuck::cast_slice_mut(&mut table[..self.row_count() * ROW_BYTES]));
-        let mut samples = Vec::new();
-        for _ in list_repetitions() {
-            for (party, sum) in PARTIES.into_iter().zip(&mut sums) {
-                self.time_per_row(phones.len(), &mut samples, |evaluator| {
-                    let keys: Result<Vec<_>, _> =
-                        phones.iter().map(|phone| decode_update(evaluator, party, phone)).collect();
-                    keys.map(|keys| evaluator.accumulate_updates(&keys, 0, sum))
-                })?;
-            }
-            for (row, value) in phones.iter().flat_map(|phone| &phone.rows) {
-                sums[1][*row as usize]
-                    .iter_mut()
-                    .zip(value)
-                    .for_each(|(lane, value)| *lane = lane.wrapping_add(*value));
-            }
-            verify_result("update", sums[0] == sums[1])?;
-        }
-        Ok(samples)
-    }
-
-    fn measure_checks(&mut self) -> Samples {
-        let challenge = self.evaluator.prepare_challenge(&rand::random());
-        let mut samples = Vec::new();
-        for phone in &self.phones {
-            let [leader, helper] = PARTIES.map(|party| {
-                self.time_per_row(1, &mut samples, |evaluator| {
-                    decode_update(evaluator, party, phone)
-                        .map(|key| evaluator.start_checks(&challenge, &[key]).remove(0))
-                })
-            });
-            let (leader, helper) = (leader?, helper?);
-            verify_result("sparsity check", leader.finish(&helper.opening()) == helper.finish(&leader.opening()))?;
-        }
-        Ok(samples)
-    }
-
-    fn measure_fetches(&mut self) -> Samples {
-        let phones = &self.phones[..FETCH_BATCH_SIZE];
-        let (catalog, record_hash) = (self.evaluator.catalog(), rand::random());
-        let mut rows = vec![ServingRow::zeroed(); self.row_count()];
-        rand::rng().fill_bytes(bytemuck::cast_slice_mut(&mut rows));
-        let table = ServingTable::from_rows(catalog, &record_hash, &rows)
-            .map_err(|_| Error::OutOfMemory { row_count: rows.len() })?;
-        let evaluator = FetchEvaluator::new(catalog.clone(), self.evaluator.backend());
-        let mut samples = Vec::new();
-        for _ in list_repetitions() {
-            let [leader, helper] = PARTIES.map(|party| {
-                self.time_per_row(phones.len(), &mut samples, |_| {
-                    let decode_fetch = |Phone { fetch, .. }: &Phone| {
-                        FetchKey::decode(catalog, party, &fetch.public_share, fetch.secret_share(party))
-                    };
-                    let keys: Result<Vec<_>, _> = phones.iter().map(decode_fetch).collect();
-                    evaluator.answer_fetches(&keys?, &table)
-                })
-            });
-            for ((phone, mut answer), helper) in phones.iter().zip(leader?).zip(helper?) {
-                add_answer(&mut answer, &helper);
-                let expected = phone.rows.iter().map(|&(row, _)| Some(rows[row as usize]));
-                verify_result("fetch", phone.decoder.decode(&record_hash, &answer)?.into_iter().eq(expected))?;
-            }
-        }
-        Ok(samples)
-    }
-
     /// Appends the time of `operation` for each (key, row) to `samples`, and samples the block time.
-    fn time_per_row<T>(&self, key_count: usize, samples: &mut Vec<f64>, operation: impl FnOnce(&Evaluator) -> T) -> T {
+    fn time_per_row<T>(&self, key_count: usize, samples: &mut Vec<f64>, operation: impl FnOnce() -> T) -> T {
         let start = Instant::now();
-        let result = operation(self.evaluator);
+        let result = operation();
         samples.push(start.elapsed().as_nanos() as f64 / (key_count * self.row_count()) as f64);
         self.block_samples_ns.borrow_mut().push(measure_block_time(self.evaluator.backend()));
         result
@@ -218,29 +171,24 @@ impl Benchmark<'_> {
 /// Runs `measure` on a thread for each of `benchmarks`, and returns the median of all samples.
 fn measure_median<'a>(
     benchmarks: &mut [Benchmark<'a>],
-    measure: fn(&mut Benchmark<'a>) -> Samples,
+    measure: impl Fn(&mut Benchmark<'a>) -> Samples + Sync,
 ) -> Result<f64, Error> {
+    // The kernels use the current thread pool, so each benchmark gets its own with one thread.
+    let measure_in_pool = &|benchmark: &mut Benchmark<'a>| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("the system can start a thread");
+        pool.install(|| measure(benchmark))
+    };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = benchmarks.iter_mut().map(|benchmark| scope.spawn(move || measure(benchmark))).collect();
+        let threads: Vec<_> =
+            benchmarks.iter_mut().map(|benchmark| scope.spawn(|| measure_in_pool(benchmark))).collect();
         let samples = threads.into_iter().map(|thread| thread.join().expect("a benchmark thread panicked"));
         Ok(find_median(samples.collect::<Result<Vec<_>, _>>()?.concat()))
     })
 }
 
-/// Returns at least `row_count` rows on huge pages, like a worker's, with every page mapped.
-fn allocate_table(row_count: usize) -> Result<MmapMut, Error> {
-    let mut table = map_huge_pages(row_count * ROW_BYTES).map_err(|_| Error::OutOfMemory { row_count })?;
-    table.fill(1);
-    Ok(table)
-}
-
 fn list_repetitions() -> impl Iterator<Item = usize> {
     let start = Instant::now();
     (0..MAX_REPETITION_COUNT).take_while(move |&repetition| repetition == 0 || start.elapsed() < REPETITION_TIMEOUT)
-}
-
-fn decode_update(evaluator: &Evaluator, party: Party, phone: &Phone) -> Result<UpdateKey, Error> {
-    UpdateKey::decode(evaluator.catalog(), party, &phone.update.public_share, phone.update.secret_share(party))
 }
 
 fn verify_result(kernel: &'static str, is_correct: bool) -> Result<(), Error> {

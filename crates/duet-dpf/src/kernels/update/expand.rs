@@ -3,10 +3,10 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::kernels::vector::{Vector, unroll};
-use crate::narrow::LEAF_BLOCKS;
 use crate::prg::{ROUND_COUNT, RoundKeys};
 use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
+use crate::update::LEAF_BLOCKS;
 
 /// Vectors that are encrypted together: the latency of an AES round times the number of AES units.
 pub(super) const GROUP_VECTORS: usize = 8;

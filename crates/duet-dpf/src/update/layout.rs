@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use crate::huge_pages::MemoryPool;
 use crate::kernels::{Chunk, Entry, GroupFormat, Location, MAX_CHUNK_LEAVES, TILE_LEAVES, list_word_pairs};
-use crate::narrow::LEAF_BLOCKS;
 use crate::slots::Candidates;
 use crate::tree::Shape;
+use crate::update::LEAF_BLOCKS;
 use crate::{Backend, Catalog, TILE_ROWS, Width, count_total_bytes};
 
 /// The totals of a chunk with the mean width, and those of the next one, stay in the L2 cache while all keys pass by.
@@ -79,7 +79,7 @@ impl fmt::Debug for Layout {
 
 impl TreeIndex {
     pub(super) fn new(catalog: &Catalog) -> Self {
-        let (shape, order, row_count) = (catalog.narrow_shape(), catalog.get_leaf_order(), catalog.row_count());
+        let (shape, order, row_count) = (catalog.update_shape(), catalog.get_leaf_order(), catalog.row_count());
         let mut positions: Vec<u32> = (0..row_count).collect();
         let hash_level = |level: usize| {
             let leaves_per_node = shape.count_leaves_per_node(level);

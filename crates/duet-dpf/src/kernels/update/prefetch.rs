@@ -5,8 +5,8 @@ use super::{Chunk, GroupFormat};
 use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::Vector;
-use crate::narrow::{HEAD_BLOCK, PLANE_BLOCKS};
 use crate::prg::BLOCK_BYTES;
+use crate::update::{HEAD_BLOCK, PLANE_BLOCKS};
 
 pub(super) struct Prefetcher<'a, V> {
     next_group: *const [V; 2],

@@ -1,6 +1,7 @@
-//! The evaluator's methods for update keys, which distribute the chunks of a layout over the current thread pool.
+//! The operators' entry point for update keys, which distributes the chunks of a layout over threads.
 
 use std::sync::{Arc, OnceLock};
+use std::{fmt, io};
 
 use rayon::prelude::*;
 
@@ -10,11 +11,15 @@ use crate::huge_pages::{MappedBlocks, MemoryPool};
 use crate::kernels::{Chunk, EvaluateChunk, GroupFormat, PackKeys};
 use crate::pool::Pool;
 use crate::prg::Block;
-use crate::{Challenge, CheckState, Evaluator, Sign, UPDATE_BATCH_SIZE, Width};
+use crate::{Backend, Catalog, Challenge, CheckState, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width};
 
-/// What an [`Evaluator`] keeps between calls for update keys.
-#[derive(Default)]
-pub(crate) struct UpdateResources {
+/// Evaluates update keys over the rows of one catalog. Build it once and share it between threads.
+///
+/// Its methods expect keys that were decoded for the same catalog. No branch and no memory address depends on a seed or
+/// a control bit.
+pub struct Evaluator {
+    catalog: Catalog,
+    backend: Backend,
     tree_index: OnceLock<TreeIndex>,
     /// Selects every row, for checks without an accumulator.
     check_layout: OnceLock<Layout>,
@@ -24,6 +29,38 @@ pub(crate) struct UpdateResources {
 }
 
 impl Evaluator {
+    /// Returns an evaluator that builds its tables on first use.
+    ///
+    /// # Panics
+    /// If this processor does not support `backend`.
+    pub fn new(catalog: Catalog, backend: Backend) -> Self {
+        backend.assert_supported();
+        Self {
+            catalog,
+            backend,
+            tree_index: OnceLock::new(),
+            check_layout: OnceLock::new(),
+            accumulator_memory: Arc::default(),
+            packed_keys: Pool::default(),
+            node_states: Pool::default(),
+        }
+    }
+
+    /// Returns the catalog.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Returns the back end.
+    pub fn backend(&self) -> Backend {
+        self.backend
+    }
+
+    /// Derives the challenge of the sparsity check from the operators' shared secret `verify_key`.
+    pub fn prepare_challenge(&self, verify_key: &[u8; 32]) -> Challenge {
+        Challenge::derive(verify_key, self.catalog.row_count() as usize, self.backend)
+    }
+
     /// Plans a pass that evaluates each row at its width, or not at all if that is `None`.
     ///
     /// The cost of a pass is proportional to its rows. The first call also indexes the tree, in 10 bytes a row.
@@ -32,23 +69,17 @@ impl Evaluator {
     /// If `widths` does not have one element for each row of the catalog.
     pub fn create_layout(&self, widths: Vec<Option<Width>>) -> Layout {
         self.assert_row_count("widths", widths.len());
-        let index = self.updates.tree_index.get_or_init(|| TreeIndex::new(self.catalog()));
-        Layout::new(
-            self.catalog().narrow_shape(),
-            self.backend(),
-            index,
-            widths,
-            self.updates.accumulator_memory.clone(),
-        )
+        let index = self.tree_index.get_or_init(|| TreeIndex::new(&self.catalog));
+        Layout::new(self.catalog.update_shape(), self.backend, index, widths, self.accumulator_memory.clone())
     }
 
     /// Returns the sum of the shares of `keys` for every row at 32 bits, which is the simplest way to evaluate a few keys.
-    pub fn sum_shares(&self, keys: &[&UpdateKey]) -> std::io::Result<Vec<crate::Row>> {
-        let (row_count, width) = (self.catalog().row_count(), Width::Bits32);
+    pub fn sum_shares(&self, keys: &[&UpdateKey]) -> io::Result<Vec<Row>> {
+        let (row_count, width) = (self.catalog.row_count(), Width::Bits32);
         let mut accumulator = Accumulator::new(self.create_layout(vec![Some(width); row_count as usize]).into())?;
         self.accumulate(keys, Sign::Plus, &mut accumulator);
         let totals = accumulator.read_totals(0..row_count);
-        Ok(totals.chunks(width.get_total_bytes()).map(|bytes| crate::RowTotal::decode(width, bytes).lanes).collect())
+        Ok(totals.chunks(width.get_total_bytes()).map(|bytes| RowTotal::decode(width, bytes).lanes).collect())
     }
 
     /// Adds the shares of `keys` to `accumulator`, or subtracts them, on the current `rayon` thread pool.
@@ -79,9 +110,9 @@ impl Evaluator {
     }
 
     /// Starts the sparsity check of each key, on the current `rayon` thread pool.
-    pub fn start_narrow_checks(&self, challenge: &Challenge, keys: &[&UpdateKey]) -> Vec<CheckState> {
-        let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.catalog().row_count() as usize]);
-        let chunks = &self.updates.check_layout.get_or_init(create_layout).chunks;
+    pub fn start_checks(&self, challenge: &Challenge, keys: &[&UpdateKey]) -> Vec<CheckState> {
+        let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.catalog.row_count() as usize]);
+        let chunks = &self.check_layout.get_or_init(create_layout).chunks;
         let list_chunks = || chunks.iter().map(|chunk| (chunk, &mut [][..])).collect();
         let check_batch = |keys| self.evaluate_batch(keys, list_chunks(), None, Some(challenge));
         keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
@@ -99,16 +130,16 @@ impl Evaluator {
             self.assert_row_count("challenge", challenge.get_row_count());
             challenge.get_padded_weights()
         });
-        let (backend, key_count) = (self.backend(), keys.len());
-        let format = &GroupFormat::new(self.catalog().narrow_shape(), backend);
+        let (backend, key_count) = (self.backend, keys.len());
+        let format = &GroupFormat::new(self.catalog.update_shape(), backend);
         let create_sums = || vec![[0; 2]; key_count];
-        let leaf_sums = self.updates.packed_keys.lend_value(|memory| {
+        let leaf_sums = self.packed_keys.lend_value(|memory| {
             let groups = memory.reserve(format.count_batch_blocks(key_count));
             (groups.par_chunks_mut(format.count_group_blocks()).zip(keys.par_chunks(format.get_key_count())))
                 .for_each(|(group, keys)| backend.run_kernel(PackKeys { format, keys, group }));
             let evaluate_chunk =
                 |mut leaf_sums: Vec<[Block; 2]>, ((chunk, totals), next_chunk): ((&Chunk, &mut [u8]), &Chunk)| {
-                    self.updates.node_states.lend_value(|states| {
+                    self.node_states.lend_value(|states| {
                         let (totals, leaf_sums) = (sign.map(|sign| (sign, totals)), &mut leaf_sums);
                         backend.run_kernel(EvaluateChunk {
                             format,
@@ -143,7 +174,13 @@ impl Evaluator {
     }
 
     fn assert_row_count(&self, argument: &str, actual: usize) {
-        let expected = self.catalog().row_count() as usize;
+        let expected = self.catalog.row_count() as usize;
         assert!(actual == expected, "{argument} has {actual} rows, but the catalog has row_count={expected}");
+    }
+}
+
+impl fmt::Debug for Evaluator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Evaluator").field("catalog", &self.catalog).field("backend", &self.backend).finish()
     }
 }

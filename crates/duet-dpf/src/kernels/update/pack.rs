@@ -4,10 +4,10 @@ use super::expand::{GroupCipher, Source, WINDOW_VECTORS};
 use crate::Backend;
 use crate::kernels::vector::MAX_WIDTH;
 use crate::kernels::{Kernel, Vector};
-use crate::narrow::{LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
 use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, context, derive_round_keys, get_counter};
 use crate::slots::SLOT_COUNT;
 use crate::tree::{Arity, Shape, decode_top_states, decode_word};
+use crate::update::{LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
 
 /// The node cipher and the leaf cipher.
 const CIPHER_VECTORS: usize = 2 * size_of::<GroupCipher<u8>>();

@@ -1,7 +1,7 @@
 //! Update keys: one leaf for each row, expanded to additive shares of its lanes and of their checksum.
 
 mod accumulator;
-mod evaluation;
+mod evaluator;
 mod generate;
 mod key;
 mod layout;
@@ -9,7 +9,7 @@ mod legacy;
 mod payload;
 
 pub use accumulator::Accumulator;
-pub(crate) use evaluation::UpdateResources;
+pub use evaluator::Evaluator;
 pub use generate::{corrupt_update, generate_update, generate_update_from_totals};
 pub use key::UpdateKey;
 pub use layout::Layout;

@@ -1,0 +1,104 @@
+//! Times the passes over update keys, and the sparsity check.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use super::{Benchmark, PARTIES, Phone, Samples, list_repetitions, verify_result};
+use crate::{
+    Accumulator, CheckState, Error, Layout, Party, RowTotal, Sign, TILE_ROWS, UPDATE_BATCH_SIZE, UpdateKey, Width,
+    combine_totals,
+};
+
+/// Returns the width of `row` in a typical first pass.
+pub(super) fn choose_typical_width(row: usize) -> Option<Width> {
+    Some(match (row % 1000, row % 20) {
+        (0, _) => Width::Bits32,
+        (_, 0..3) => Width::Bits16,
+        _ => Width::Bits8,
+    })
+}
+
+/// Returns the width of `row` in a further pass.
+pub(super) fn choose_sparse_width(row: usize) -> Option<Width> {
+    row.is_multiple_of(100).then_some(Width::Bits32)
+}
+
+impl Benchmark<'_> {
+    /// Times a first pass if `layout` selects every row, and a further pass otherwise.
+    pub(super) fn measure_pass(&self, layout: &Arc<Layout>) -> Samples {
+        let is_first_pass = !layout.get_widths().contains(&None);
+        let challenge = is_first_pass.then(|| self.evaluator.prepare_challenge(&rand::random()));
+        let create_accumulator =
+            || Accumulator::new(layout.clone()).map_err(|_| Error::OutOfMemory { row_count: self.row_count() });
+        let mut accumulators = [create_accumulator()?, create_accumulator()?];
+        // A worker reuses its accumulators' pages, so they are mapped before the timing.
+        accumulators.iter_mut().for_each(|accumulator| accumulator.as_bytes_mut().fill(0));
+        let (mut samples, mut expected) = (Vec::new(), HashMap::new());
+        for _ in list_repetitions() {
+            self.time_both_parties(&mut samples, |party, keys| {
+                let accumulator = &mut accumulators[party as usize];
+                let Some(challenge) = &challenge else {
+                    self.evaluator.accumulate(keys, Sign::Plus, accumulator);
+                    return Vec::new();
+                };
+                self.evaluator.accumulate_and_check(challenge, keys, accumulator)
+            })?;
+            for &(row, lanes) in self.phones[..UPDATE_BATCH_SIZE].iter().flat_map(|phone| &phone.rows) {
+                let Some(width) = layout.get_widths()[row as usize] else { continue };
+                let mut addend = Vec::new();
+                RowTotal::new(lanes).encode(width, &mut addend);
+                let total = expected.entry(row).or_insert_with(|| vec![0; addend.len()]);
+                combine_totals(&[Some(width)], total, Sign::Plus, &addend)?;
+            }
+        }
+        verify_totals(&accumulators, &expected)?;
+        Ok(samples)
+    }
+
+    pub(super) fn measure_checks(&mut self) -> Samples {
+        let challenge = self.evaluator.prepare_challenge(&rand::random());
+        // The first call builds a table.
+        self.evaluator.start_checks(&challenge, &[]);
+        let mut samples = Vec::new();
+        for _ in list_repetitions() {
+            self.time_both_parties(&mut samples, |_, keys| self.evaluator.start_checks(&challenge, keys))?;
+        }
+        Ok(samples)
+    }
+
+    /// Times the decoding of a batch and `evaluate` for each party, and verifies the checks that `evaluate` starts.
+    fn time_both_parties(
+        &self,
+        samples: &mut Vec<f64>,
+        mut evaluate: impl FnMut(Party, &[&UpdateKey]) -> Vec<CheckState>,
+    ) -> Result<(), Error> {
+        let [leader, helper] = PARTIES.map(|party| {
+            let decode_key = |Phone { update, .. }: &Phone| {
+                UpdateKey::decode(self.evaluator.catalog(), party, &update.public_share, update.secret_share(party))
+            };
+            self.time_per_row(UPDATE_BATCH_SIZE, samples, || {
+                let keys: Result<Vec<_>, _> = self.phones[..UPDATE_BATCH_SIZE].iter().map(decode_key).collect();
+                keys.map(|keys| evaluate(party, &Vec::from_iter(&keys)))
+            })
+        });
+        let is_valid = |(a, b): (CheckState, CheckState)| a.finish(&b.opening()) == b.finish(&a.opening());
+        verify_result("sparsity check", leader?.into_iter().zip(helper?).all(is_valid))
+    }
+}
+
+/// Fails unless the leader's totals minus the helper's are `expected`, and zero in all other rows.
+fn verify_totals([leader, helper]: &[Accumulator; 2], expected: &HashMap<u32, Vec<u8>>) -> Result<(), Error> {
+    for (first_row, widths) in (0..).step_by(TILE_ROWS).zip(leader.get_layout().get_widths().chunks(TILE_ROWS)) {
+        let rows = first_row..first_row + widths.len() as u32;
+        let (mut opened, mut expected_bytes) = (leader.read_totals(rows.clone()), Vec::new());
+        combine_totals(widths, &mut opened, Sign::Minus, &helper.read_totals(rows.clone()))?;
+        for (row, width) in rows.zip(widths) {
+            match expected.get(&row) {
+                Some(total) => expected_bytes.extend_from_slice(total),
+                None => expected_bytes.resize(expected_bytes.len() + width.map_or(0, Width::get_total_bytes), 0),
+            }
+        }
+        verify_result("update", opened == expected_bytes)?;
+    }
+    Ok(())
+}

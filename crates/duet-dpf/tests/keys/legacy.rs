@@ -1,0 +1,56 @@
+//! Update keys of format version 1 still give the shares that earlier releases computed.
+
+use std::fs;
+
+use duet_dpf::{Backend, Catalog, Error, Evaluator, LANE_COUNT, LegacyUpdateKey, Party, Row, UpdateKey, Width};
+use rand::Rng;
+use serde_json::Value;
+
+use crate::support::{Fixture, PARTIES, create_accumulator, decode_full_totals, read_all_totals};
+use crate::vectors::{ROW_COUNT, ROWS, SLOT_SEED, get_path, get_value};
+
+#[test]
+fn the_version_1_vectors_give_their_committed_results() {
+    let read_file = |name: &str| fs::read(get_path(&format!("version-1/{name}"))).unwrap();
+    let expected: Value = serde_json::from_slice(&read_file("expected.json")).unwrap();
+    let (catalog, public_share) = (Catalog::new(ROW_COUNT, SLOT_SEED).unwrap(), read_file("update-public.bin"));
+    let evaluator = Evaluator::new(catalog.clone(), Backend::detect());
+    let [leader_rows, helper_rows] = [(Party::Leader, "leader"), (Party::Helper, "helper")].map(|(party, name)| {
+        let secret_share = read_file(&format!("update-{name}.bin"));
+        let error = UpdateKey::decode(&catalog, party, &public_share, &secret_share).err();
+        assert_eq!(error, Some(Error::UnsupportedVersion { expected: 2, actual: 1 }));
+        let key = LegacyUpdateKey::decode(&catalog, party, &public_share, &secret_share).unwrap();
+        let rows = evaluate_key(&evaluator, &key, &vec![Some(Width::Bits32); ROW_COUNT as usize]);
+        assert_eq!(blake3::hash(bytemuck::cast_slice(&rows)).to_string(), expected[name]["update_blake3"]);
+        rows
+    });
+    for (row, (leader_row, helper_row)) in (0..).zip(leader_rows.iter().zip(&helper_rows)) {
+        let difference: Row = std::array::from_fn(|lane| leader_row[lane].wrapping_sub(helper_row[lane]));
+        assert_eq!(difference, if ROWS.contains(&row) { get_value(row) } else { [0; LANE_COUNT] });
+    }
+}
+
+#[test]
+fn version_1_keys_match_the_reference_on_the_selected_rows() {
+    for (case, row_count) in [1, 5, 1000, 2816, 2817, 5633, 12_001].into_iter().enumerate() {
+        let (mut fixture, party) = (Fixture::new(row_count), PARTIES[case % 2]);
+        let mut public_share = vec![0; LegacyUpdateKey::count_public_bytes(&fixture.catalog)];
+        fixture.rng.fill_bytes(&mut public_share);
+        // Without the high half of any byte, no spare bit is set.
+        public_share.iter_mut().for_each(|byte| *byte &= 0x0f);
+        public_share[0] = 1;
+        let secret_share = vec![7; fixture.catalog.update_secret_bytes(party)];
+        let key = LegacyUpdateKey::decode(&fixture.catalog, party, &public_share, &secret_share).unwrap();
+        let widths: Vec<_> = fixture.sample_widths(0.9).iter().map(|width| width.and(Some(Width::Bits32))).collect();
+        let rows = fixture.reference.evaluate_legacy_update(party, &public_share, &secret_share);
+        let expected: Vec<Row> =
+            rows.into_iter().zip(&widths).filter_map(|(row, width)| width.and(Some(row))).collect();
+        assert!(evaluate_key(&fixture.build_fastest_evaluator(), &key, &widths) == expected, "row_count={row_count}");
+    }
+}
+
+fn evaluate_key(evaluator: &Evaluator, key: &LegacyUpdateKey, widths: &[Option<Width>]) -> Vec<Row> {
+    let mut accumulator = create_accumulator(evaluator, widths);
+    evaluator.accumulate_legacy(key, &mut accumulator);
+    decode_full_totals(&read_all_totals(&accumulator)).iter().map(|total| total.lanes).collect()
+}

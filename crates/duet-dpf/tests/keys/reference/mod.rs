@@ -1,0 +1,136 @@
+//! A plain evaluator that follows `docs/keys.md` and shares no code with the library. It is not constant time.
+
+mod fetch;
+mod update;
+
+use aes::Aes128;
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use duet_dpf::Party;
+
+pub use self::fetch::MerkleTable;
+pub use self::update::finish_check;
+
+const CONTROL_BITS: [u128; 4] = [1 << 31, 1 << 63, 1 << 95, 1 << 127];
+const CONTROL_MASK: u128 = CONTROL_BITS[0] | CONTROL_BITS[1] | CONTROL_BITS[2] | CONTROL_BITS[3];
+
+pub struct Reference {
+    row_count: usize,
+    slot_cipher: Aes128,
+    permutation_cipher: Aes128,
+}
+
+/// The leaf states of one party, and the part of the public share after the tree.
+struct Leaves<'a> {
+    states: Vec<u128>,
+    cipher: Aes128,
+    words: &'a [u8],
+}
+
+impl Reference {
+    pub fn new(row_count: u32, slot_seed: &[u8; 32]) -> Self {
+        Self {
+            row_count: row_count as usize,
+            slot_cipher: derive_cipher("v1 slot key", slot_seed),
+            permutation_cipher: derive_cipher("v2 permutation key", slot_seed),
+        }
+    }
+
+    pub fn list_slots(&self, index: usize) -> [usize; 4] {
+        let hash = encrypt(&self.slot_cipher, index as u128);
+        [0, 1, 2, 3].map(|table| 88 * table + (((hash >> (32 * table) & 0xffff_ffff) * 88) >> 32) as usize)
+    }
+
+    /// `list_slots` takes the number of leaves below a node, and its index.
+    fn expand_tree<'a>(
+        party: Party,
+        public_share: &'a [u8],
+        secret_share: &[u8],
+        leaf_count: usize,
+        bottom_arities: &[usize],
+        list_slots: impl Fn(usize, usize) -> [usize; 4],
+    ) -> Leaves<'a> {
+        let nonce = &public_share[1..17];
+        let (mut arities, mut top_count) = (Vec::new(), leaf_count);
+        while arities.is_empty() || top_count > 704 {
+            arities.insert(0, bottom_arities.get(arities.len()).copied().unwrap_or(2));
+            top_count = top_count.div_ceil(arities[0]);
+        }
+        let (top_words, mut words) = public_share[17..].split_at(16 * top_count);
+        let mut top_states = derive_bytes("v1 top states", &[nonce, &secret_share[..16]].concat(), top_words.len());
+        if party == Party::Helper {
+            xor_bytes(&mut top_states, top_words);
+        }
+        let mut states: Vec<u128> = (0..top_count).map(|node| read_block(&top_states, node)).collect();
+        let node_cipher = derive_cipher("v1 node key", nonce);
+        let mut leaves_per_node: usize = arities.iter().product();
+        for arity in arities {
+            let word_bytes = 16 * (arity - 1) + 1;
+            let mut children = Vec::new();
+            for (node, &state) in states.iter().enumerate() {
+                children.extend((0..arity).map(|child| {
+                    let corrections = select_slots(list_slots(leaves_per_node, node), state)
+                        .map(|slot| read_correction(&words[slot * word_bytes..][..word_bytes], child));
+                    corrections.fold(expand_state(&node_cipher, state, child), |sum, correction| sum ^ correction)
+                }));
+            }
+            states = children.into_iter().take(leaf_count.div_ceil(leaves_per_node / arity)).collect();
+            leaves_per_node /= arity;
+            words = &words[352 * word_bytes..];
+        }
+        Leaves { states, cipher: derive_cipher("v1 leaf key", nonce), words }
+    }
+}
+
+fn select_slots(slots: [usize; 4], state: u128) -> impl Iterator<Item = usize> {
+    slots.into_iter().zip(CONTROL_BITS).filter(move |(_, bit)| state & bit != 0).map(|(slot, _)| slot)
+}
+
+pub fn xor_bytes(sum: &mut [u8], bytes: &[u8]) {
+    assert_eq!(sum.len(), bytes.len());
+    sum.iter_mut().zip(bytes).for_each(|(a, b)| *a ^= b);
+}
+
+pub fn multiply(mut a: u64, b: u64) -> u64 {
+    let mut product = 0;
+    for bit in 0..64 {
+        product ^= a * (b >> bit & 1);
+        a = a << 1 ^ ((a >> 63) * 0x1b);
+    }
+    product
+}
+
+pub fn derive_bytes(purpose: &str, input: &[u8], byte_count: usize) -> Vec<u8> {
+    let mut output = vec![0; byte_count];
+    blake3::Hasher::new_derive_key(&format!("duet-dpf {purpose}")).update(input).finalize_xof().fill(&mut output);
+    output
+}
+
+fn derive_cipher(purpose: &str, input: &[u8]) -> Aes128 {
+    Aes128::new_from_slice(&derive_bytes(purpose, input, 16)).unwrap()
+}
+
+fn encrypt(cipher: &Aes128, block: u128) -> u128 {
+    let mut bytes = block.to_le_bytes().into();
+    cipher.encrypt_block(&mut bytes);
+    u128::from_le_bytes(bytes.into())
+}
+
+fn expand_state(cipher: &Aes128, state: u128, index: usize) -> u128 {
+    encrypt(cipher, state ^ if index >= 16 { index as u128 - 15 } else { spread_nibble(index) }) ^ state
+}
+
+fn spread_nibble(nibble: usize) -> u128 {
+    (0..4).filter(|table| nibble >> table & 1 == 1).map(|table| CONTROL_BITS[table]).sum()
+}
+
+fn read_block(bytes: &[u8], index: usize) -> u128 {
+    u128::from_le_bytes(bytes[16 * index..][..16].try_into().unwrap())
+}
+
+fn read_correction(word: &[u8], child: usize) -> u128 {
+    if child < word.len() / 16 {
+        return read_block(word, child);
+    }
+    (0..child).fold(0, |sum, sibling| sum ^ read_block(word, sibling)) & !CONTROL_MASK
+        | spread_nibble(word[16 * child].into())
+}

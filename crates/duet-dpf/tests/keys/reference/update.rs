@@ -1,0 +1,127 @@
+//! Update keys of both versions, and the sparsity check.
+
+use duet_dpf::{Party, Row, RowTotal};
+
+use super::{Leaves, Reference, derive_bytes, encrypt, expand_state, multiply, select_slots, xor_bytes};
+
+impl Reference {
+    pub fn get_position(&self, row: usize) -> usize {
+        if self.row_count < 65_536 {
+            return row;
+        }
+        let radix = (self.row_count as f64).sqrt().ceil() as u128;
+        let mut value = row as u128;
+        loop {
+            for round in 0..10 {
+                let hash = encrypt(&self.permutation_cipher, (round << 32) + value % radix) as u64;
+                value = value % radix * radix + (value / radix + ((u128::from(hash) * radix) >> 64)) % radix;
+            }
+            if value < self.row_count as u128 {
+                return value as usize;
+            }
+        }
+    }
+
+    pub fn list_update_slots(&self, leaves_per_node: usize, node: usize) -> [usize; 4] {
+        if self.row_count < 65_536 {
+            return self.list_slots(node);
+        }
+        let hash = encrypt(&self.slot_cipher, node as u128);
+        let (start, end) = (node * leaves_per_node, self.row_count.min((node + 1) * leaves_per_node));
+        let point = ((start << 32) + (end - start) * (hash as u32) as usize) / self.row_count;
+        [0, 1, 2, 3].map(|table| {
+            let high_bits = [28, 24, 20, 16, 12, 8].iter().fold(0, |bits, bit| 2 * bits + (point >> (bit + table) & 1));
+            let low_bits = (hash >> (32 + 24 * table)) as usize & 0xff_ffff;
+            88 * table + ((88 * ((high_bits << 24) + low_bits)) >> 30)
+        })
+    }
+
+    /// Returns the state at each position.
+    pub fn list_leaf_states(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<u128> {
+        self.expand_update_tree(party, public_share, secret_share).states
+    }
+
+    /// Returns the party's share of each row at full width.
+    pub fn evaluate_update(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<RowTotal> {
+        let leaves = self.expand_update_tree(party, public_share, secret_share);
+        assert_eq!(leaves.words.len(), 352 * 280);
+        let evaluate_row = |row: usize| {
+            let position = self.get_position(row);
+            let state = leaves.states[position];
+            let blocks: [u128; 18] = std::array::from_fn(|index| expand_state(&leaves.cipher, state, index));
+            let mut bytes: [u8; 288] = bytemuck::cast(blocks);
+            for slot in select_slots(self.list_update_slots(1, position), state) {
+                xor_bytes(&mut bytes[..280], &leaves.words[280 * slot..][..280]);
+            }
+            let read_lane = |lane: usize| match lane {
+                0..64 => [0, 64, 128, 192].map(|offset| bytes[offset + lane]),
+                _ => [264, 265, 272, 273].map(|offset| bytes[offset + 2 * (lane - 64)]),
+            };
+            let lanes = std::array::from_fn(|lane| i32::from_le_bytes(read_lane(lane)));
+            RowTotal { lanes, checksum: bytemuck::pod_read_unaligned(&bytes[256..264]) }
+        };
+        (0..self.row_count).map(evaluate_row).collect()
+    }
+
+    pub fn evaluate_legacy_update(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<Row> {
+        assert_eq!(public_share[0], 1, "format version");
+        let list_slots = |_, node| self.list_slots(node);
+        let leaves = Self::expand_tree(party, public_share, secret_share, self.row_count, &[4], list_slots);
+        let payloads: Vec<Row> = bytemuck::pod_collect_to_vec(leaves.words);
+        let evaluate_row = |(row, &state): (usize, &u128)| {
+            let blocks: [u128; 17] = std::array::from_fn(|index| expand_state(&leaves.cipher, state, index));
+            select_slots(self.list_slots(row), state).fold(bytemuck::cast(blocks), |lanes: Row, slot| {
+                std::array::from_fn(|lane| lanes[lane].wrapping_add(payloads[slot][lane]))
+            })
+        };
+        leaves.states.iter().enumerate().map(evaluate_row).collect()
+    }
+
+    /// Returns the party's opening, and its share of `a`, of `b`, and of `c + P(z)`.
+    pub fn start_check(
+        &self,
+        party: Party,
+        public_share: &[u8],
+        secret_share: &[u8],
+        verify_key: &[u8],
+    ) -> ([u64; 2], [u64; 3]) {
+        let [point, folding]: [u64; 2] = bytemuck::pod_read_unaligned(&derive_bytes("v1 challenge", verify_key, 16));
+        let point = point | 1 << 63;
+        let proof: Vec<u64> = bytemuck::pod_collect_to_vec(&match party {
+            Party::Leader => secret_share[16..].to_vec(),
+            Party::Helper => derive_bytes("v1 proof share", &[&public_share[1..17], secret_share].concat(), 7320),
+        });
+        let (mut sum, mut divisor) = (0, 1);
+        for (position, state) in self.list_leaf_states(party, public_share, secret_share).into_iter().enumerate() {
+            let residue = state as u64 ^ multiply(folding, (state >> 64) as u64);
+            sum = multiply(sum, point ^ position as u64) ^ multiply(residue, divisor);
+            divisor = multiply(divisor, point ^ position as u64);
+        }
+        let inverse =
+            (0..64).rev().fold(1, |power, bit| multiply(multiply(power, power), if bit > 0 { divisor } else { 1 }));
+        let evaluate = |start: usize, leading: u64| {
+            proof[start..start + 304]
+                .iter()
+                .rev()
+                .fold(leading, |value, coefficient| multiply(value, point) ^ coefficient)
+        };
+        let numerator = evaluate(0, 0) ^ multiply(folding, evaluate(304, 0));
+        let denominator = evaluate(608, u64::from(party == Party::Leader));
+        (
+            [multiply(sum, inverse) ^ proof[912], denominator ^ proof[913]],
+            [proof[912], proof[913], proof[914] ^ numerator],
+        )
+    }
+
+    fn expand_update_tree<'a>(&self, party: Party, public_share: &'a [u8], secret_share: &[u8]) -> Leaves<'a> {
+        assert_eq!(public_share[0], 2, "format version");
+        let list_slots = |leaves_per_node, node| self.list_update_slots(leaves_per_node, node);
+        Self::expand_tree(party, public_share, secret_share, self.row_count, &[4, 4], list_slots)
+    }
+}
+
+/// Returns the output share, given the result of [`Reference::start_check`] and the other party's opening.
+pub fn finish_check(party: Party, (opening, [a, b, constant]): ([u64; 2], [u64; 3]), peer_opening: [u64; 2]) -> u64 {
+    let (d, e) = (opening[0] ^ peer_opening[0], opening[1] ^ peer_opening[1]);
+    constant ^ multiply(d, b) ^ multiply(e, a) ^ if party == Party::Leader { multiply(d, e) } else { 0 }
+}
