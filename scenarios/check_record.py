@@ -36,6 +36,8 @@ def check_sums(directory, events):
             return rounds
         lists = [(directory / operator / f"round-{version}.txt").read_text().split() for operator in OPERATORS]
         assert lists[0] == lists[1], f"the lists of round {version} differ"
+        if (noise_path := directory / f"leader/noise-{version}.npy").exists():
+            model += np.load(noise_path)
         for upload_id in lists[0]:
             update = updates[upload_id]
             assert upload_id not in rounds and not update["malformed"], f"{upload_id} is repeated or malformed"

@@ -101,7 +101,7 @@ impl Downloader<'_> {
             None => get_head(admin).await?,
         };
         let mut downloads = BTreeMap::new();
-        let mut previous_rows = Vec::new();
+        let mut previous_rows: Vec<Row> = Vec::new();
         for version in (self.scope.first_version.0..=last_version.0).map(Version) {
             let describe = || format!("cannot download version {version} from {party:?}");
             let signed = retry_request(|| admin.get_version(version)).await.with_context(describe)?;
@@ -111,6 +111,12 @@ impl Downloader<'_> {
             if let Some(round) = version.get_source_round().filter(|round| self.scope.rounds.contains(round)) {
                 let list = retry_request(|| admin.download_list(round)).await.with_context(describe)?;
                 writer.iter().try_for_each(|writer| writer.write_list(round, &list))?;
+                if let Some(noise) = &self.operators.noise {
+                    let noise_rows = block_in_place(|| noise.sample_rows(deployment, round));
+                    writer.iter().try_for_each(|writer| writer.write_noise(round, &noise_rows))?;
+                    let lanes = previous_rows.as_flattened_mut().iter_mut().zip(noise_rows.as_flattened());
+                    lanes.for_each(|(lane, noise)| *lane = lane.wrapping_add(*noise));
+                }
                 let difference = block_in_place(|| self.key.hash_difference(&previous_rows, &rows));
                 source = Some(SourceRound { round, list, difference });
             }

@@ -51,10 +51,10 @@ impl FingerprintKey {
     }
 
     fn hash_row(&self, index: u32, lanes: &Row) -> Fingerprint {
-        let words = self.0.map(|key| hash_index(key, index));
-        let masks: [i32; BIT_COUNT] = std::array::from_fn(|bit| -((words[bit / 64] >> (bit % 64) & 1) as i32));
+        let bytes: [u8; BIT_COUNT / 8] = bytemuck::cast(self.0.map(|key| hash_index(key, index).to_le_bytes()));
+        let masks = bytes.map(|byte| std::array::from_fn::<i32, 8, _>(|bit| -i32::from(byte & 1 << bit != 0)));
         let mut components = [0i32; COMPONENT_COUNT];
-        for (lane, masks) in lanes.iter().zip(masks.array_windows::<COMPONENT_COUNT>()) {
+        for (lane, masks) in lanes.iter().zip(masks.as_flattened().array_windows::<COMPONENT_COUNT>()) {
             components.iter_mut().zip(masks).for_each(|(sum, mask)| *sum = sum.wrapping_add(lane & mask));
         }
         Fingerprint(components)

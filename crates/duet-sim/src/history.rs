@@ -30,6 +30,8 @@ pub(crate) struct History {
     #[serde(skip)]
     pub faults: Vec<FaultInterval>,
     #[serde(skip)]
+    pub cordons: Vec<Cordon>,
+    #[serde(skip)]
     pub heads: Vec<Head>,
 }
 
@@ -126,6 +128,15 @@ pub(crate) struct FaultInterval {
 pub(crate) struct FaultPeers {
     pub target: String,
     pub nodes: Vec<NodeId>,
+}
+
+/// A worker that its operator's status showed as cordoned from `start_us` on.
+#[derive(Clone)]
+pub(crate) struct Cordon {
+    pub node: NodeId,
+    /// As in the JSON form of the status.
+    pub reason: String,
+    pub start_us: u64,
 }
 
 /// One operator's answer to a linearizable query for its latest version.

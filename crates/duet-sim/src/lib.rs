@@ -8,6 +8,7 @@
 extern crate duet_console;
 
 mod check;
+mod cordons;
 mod disk;
 mod distributed;
 mod download;
@@ -17,6 +18,7 @@ mod history;
 mod ledger_bench;
 mod load;
 mod network;
+mod noise;
 mod operators;
 mod random;
 mod ratings;

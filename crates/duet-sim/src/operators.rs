@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::history::Head;
+use crate::noise::OperatorNoise;
 use crate::recorder::Recorder;
 
 /// A run, or one of its steps, fails after this long without progress.
@@ -29,12 +30,14 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The administrative clients of one deployment.
 pub struct Operators {
     pub(crate) deployment: Deployment,
+    /// Present in the differential-privacy mode.
+    pub(crate) noise: Option<OperatorNoise>,
     leader: Admin,
     helper: Admin,
 }
 
 impl Operators {
-    /// Loads the deployment and both administrators' credentials.
+    /// Loads the deployment and both administrators' credentials, and in the differential-privacy mode both secrets.
     pub fn connect(leader: &Operator, helper: &Operator) -> Result<Self> {
         let deployment = leader.load_deployment()?;
         let create_admin = |operator: &Operator, party| {
@@ -45,6 +48,7 @@ impl Operators {
         Ok(Self {
             leader: create_admin(leader, Party::Leader)?,
             helper: create_admin(helper, Party::Helper)?,
+            noise: OperatorNoise::load(&deployment, leader, helper)?,
             deployment,
         })
     }

@@ -142,7 +142,7 @@ impl VersionWriter {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
-            if ["round-", "model-", "served-"]
+            if ["round-", "model-", "served-", "noise-"]
                 .iter()
                 .any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix))
             {
@@ -165,6 +165,10 @@ impl VersionWriter {
             Party::Leader => self.write_rows(&format!("served-{version}.npy"), rows.iter().map(serve_row)),
             Party::Helper => Ok(()),
         }
+    }
+
+    pub fn write_noise(&self, round: Round, rows: &[Row]) -> Result<()> {
+        self.write_rows(&format!("noise-{round}.npy"), rows.iter().copied())
     }
 
     fn write_rows(&self, file_name: &str, rows: impl ExactSizeIterator<Item = Row>) -> Result<()> {

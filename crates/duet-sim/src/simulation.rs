@@ -12,6 +12,7 @@ use duet_local::{LocalCluster, LocalOptions, NodeUsage, TemporaryDirectory};
 use duet_protocol::{Parameters, Round, Version};
 use tokio::time::{Instant, sleep};
 
+use crate::cordons::CordonWatcher;
 use crate::disk::Disks;
 use crate::download::{Scope, collect_evidence};
 use crate::faults::{Injector, NodeController, supervise_nodes};
@@ -72,8 +73,9 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
 }
 
 fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, directory: &Path) -> LocalOptions {
-    let parameters =
+    let mut parameters =
         Parameters { seed: scenario.seed, ..Parameters::new(scenario.catalog_rows, 1, scenario.phones_per_round) };
+    parameters.learning.noise = scenario.differential_privacy.clone();
     let defaults = LocalOptions::new(&options.node_program, directory, parameters);
     LocalOptions {
         round_deadline: ROUND_DEADLINE,
@@ -131,6 +133,7 @@ async fn run_scenario(
     let recorder = Arc::new(Recorder::new(scenario, record_directory.map(HistoryWriter::create).transpose()?));
     let load = Load::new(scenario, Shard::WHOLE, target, recorder.clone())?;
     let injector = Injector::new(scenario, cluster, controller, directory, &operators, &recorder);
+    let cordon_watcher = CordonWatcher::new(&operators, &recorder, cluster.list_nodes());
 
     let run_rounds = async {
         load.run(None).await?;
@@ -150,8 +153,10 @@ async fn run_scenario(
         never = sample_cpu_time(cluster, &recorder) => match never {},
         result = async { tokio::try_join!(injector.run_faults(), run_rounds) } => result,
         never = operators.poll_heads(&recorder) => match never {},
+        never = cordon_watcher.poll_statuses() => match never {},
     };
     record_cpu_time(cluster, &recorder);
+    cordon_watcher.record_statuses().await;
     let history = recorder.finish()?;
     let ((), usage) = result?;
 

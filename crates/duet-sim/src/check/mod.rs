@@ -1,5 +1,6 @@
 //! The checkers. Each compares the history with what the operators published, and does no I/O.
 
+mod cordons;
 mod delays;
 mod fetches;
 mod outages;
@@ -50,7 +51,7 @@ pub(crate) struct Download {
 pub(crate) struct SourceRound {
     pub round: Round,
     pub list: Vec<UploadId>,
-    /// The fingerprint of this version minus the preceding one.
+    /// The fingerprint of this version minus the preceding one and the operators' noise.
     pub difference: Fingerprint,
 }
 
@@ -68,7 +69,7 @@ pub struct Violation {
 /// Describes every case in which a property does not hold.
 type Checker = fn(&Evidence) -> Vec<String>;
 
-const CHECKERS: [(&str, Checker); 18] = [
+const CHECKERS: [(&str, Checker); 20] = [
     ("p1_acked_uploads_are_listed", uploads::check_acks),
     ("p1_no_upload_is_listed_twice", uploads::check_uniqueness),
     ("p1_only_valid_uploads_are_listed", uploads::check_validity),
@@ -86,6 +87,8 @@ const CHECKERS: [(&str, Checker); 18] = [
     ("expect_max_publish_seconds", delays::check_publications),
     ("expect_max_phone_seconds", delays::check_phones),
     ("expect_max_ack_gap_seconds", delays::check_ack_gaps),
+    ("expect_cordoned", cordons::check_required),
+    ("expect_never_cordoned", cordons::check_forbidden),
     ("expect_error_codes", uploads::check_error_codes),
 ];
 

@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use duet_client::{Phone, PreparedUpload, TrainingInput};
 use duet_model::{DIMENSION, LANE_COUNT, Row};
 use duet_protocol::UploadId;
-use rand::rngs::ChaCha12Rng;
-use rand::{Rng, RngExt};
+use rand::rngs::{ChaCha12Rng, Xoshiro256PlusPlus};
+use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
 use super::Load;
@@ -49,6 +49,7 @@ impl Load {
         let indices =
             if plan.has_hostile_values { self.ratings.list_popular_rows(rated_rows.len()) } else { rated_rows };
         let is_gaussian = updates.source == UpdateSource::Gaussian && !plan.has_hostile_values;
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
         let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, &mut rng) } else { rng.random() });
         get_complete_rows(phone.prepare_rows(version, indices.into_iter().map(draw_row).collect()).await?)
     }
@@ -62,8 +63,11 @@ fn get_complete_rows(upload: PreparedUpload) -> Result<(UploadId, Vec<(u32, Row)
 
 fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {
     let mut row = [0; LANE_COUNT];
-    let draw_lane =
-        || (updates.lane_mean + updates.lane_deviation * rng.sample::<f64, _>(StandardNormal)).round() as i32;
+    let draw_lane = || {
+        let value = updates.lane_mean + updates.lane_deviation * rng.sample::<f64, _>(StandardNormal);
+        // This rounds without `f64::round`, which is a library call on x86-64 and would cost more than the sample.
+        (value + 0.5f64.copysign(value)) as i32
+    };
     row[..NORMAL_LANE_COUNT].fill_with(draw_lane);
     row[NORMAL_LANE_COUNT..][..COUNT_LANE_COUNT].fill(1);
     row

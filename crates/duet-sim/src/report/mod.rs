@@ -47,6 +47,8 @@ pub struct Report {
     pub attempts: BTreeMap<String, usize>,
     /// The number of faults that fired.
     pub fault_count: usize,
+    /// Each worker that was cordoned, with the reasons in their order.
+    pub cordons: BTreeMap<String, Vec<String>>,
     /// The figures of each round.
     pub rounds: Vec<RoundReport>,
     /// The checks that failed.
@@ -142,6 +144,7 @@ impl Report {
                 upload_ms: Percentiles::new(samples.uploads_us.iter().copied()),
             });
         }
+        let cordons = history.cordons.iter().map(|cordon| (cordon.node.to_string(), cordon.reason.clone()));
         Self {
             name: scenario.name.clone(),
             seed: scenario.seed,
@@ -157,6 +160,7 @@ impl Report {
             phone_received_bytes: history.traffic.received_bytes,
             attempts: count_attempts(history),
             fault_count: history.faults.len(),
+            cordons: cordons.into_group_map().into_iter().collect(),
             rounds,
             violations: evidence.find_violations(),
         }

@@ -151,6 +151,11 @@ impl Arrival {
 }
 
 impl Phones {
+    /// Returns whether every update comes from the scenario's source, as the differential-privacy mode requires.
+    pub(super) fn are_honest(&self) -> bool {
+        self.malformed + self.hostile_values == 0.0
+    }
+
     /// Returns the wait between fetch and upload.
     pub(crate) fn get_training_time(&self) -> Duration {
         Duration::from_secs_f64(self.training_seconds)

@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use duet_config::PARTIES;
 use duet_local::NodeId;
+use duet_model::NoiseSettings;
 use itertools::iproduct;
 use serde::Deserialize;
 
@@ -50,6 +51,8 @@ pub struct Scenario {
     /// How sessions behave.
     #[serde(default)]
     pub phones: Phones,
+    /// Turns on the differential-privacy mode.
+    pub differential_privacy: Option<NoiseSettings>,
     /// The local cluster.
     #[serde(default)]
     pub cluster: Cluster,
@@ -137,8 +140,13 @@ impl Scenario {
         self.ratings.validate(self.updates.source)?;
         self.updates.validate()?;
         self.arrival.validate()?;
-        self.expect.validate()?;
+        self.expect.validate(cluster)?;
         self.phones.validate()?;
+        ensure!(
+            self.differential_privacy.is_none()
+                || (self.updates.source == UpdateSource::Rule && self.phones.are_honest()),
+            "differential_privacy requires updates.source=\"rule\", and no phones with malformed or hostile updates"
+        );
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(cluster).with_context(|| format!("faults[{index}] is invalid"))?;
         }
@@ -171,6 +179,8 @@ fn check_range(key: &str, value: f64, min: f64, max: f64) -> Result<()> {
 pub(crate) mod tests {
     use super::*;
 
+    const NOISE_TABLE: &str = "[differential_privacy]\nnoise_multiplier = 1.0\nmax_session_count = 9";
+
     /// Parses the required keys followed by `tables`.
     pub(crate) fn parse_tables(tables: &str) -> Result<Scenario> {
         Scenario::parse(&format!(
@@ -200,6 +210,9 @@ pub(crate) mod tests {
             ("[ratings]\nnew_hit_count = 1".into(), "updates.source"),
             ("[updates]\nsource = 'normal'".into(), "gaussian"),
             ("[updates]\nlane_deviation = -1".into(), "lane_deviation=-1"),
+            ("expect.cordoned = ['leader']".into(), "single workers"),
+            ("expect.never_cordoned = ['helper.worker.4']".into(), "helper.worker.4"),
+            (format!("phones.malformed = 0.1\n{NOISE_TABLE}"), "differential_privacy requires"),
             ("[arrival]\npattern = 'poisson'".into(), "rate_per_second=0"),
             ("[cluster]\nworkers_per_operator = 0".into(), "workers_per_operator"),
             (format_fault("target = 'leader.worker.4'"), "leader.worker.4"),

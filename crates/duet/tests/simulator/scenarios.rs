@@ -24,6 +24,7 @@ test_scenarios! {
     broken_links,
     corrupt_files,
     cross_operator_links,
+    differential_privacy,
     every_phase,
     example,
     failing_disks,

@@ -1,0 +1,41 @@
+//! The operators' noise in the differential-privacy mode. With both secrets, the sums can still be checked exactly.
+
+use anyhow::{Context, Result};
+use duet_config::Operator;
+use duet_model::{NoiseSampler, NoiseSettings, Row};
+use duet_protocol::{Deployment, Round, WorkerSecrets};
+use rayon::prelude::*;
+
+pub(crate) struct OperatorNoise {
+    settings: NoiseSettings,
+    /// The leader's, then the helper's.
+    secrets: [WorkerSecrets; 2],
+}
+
+impl OperatorNoise {
+    /// Returns `None` unless `deployment` is in the differential-privacy mode.
+    pub fn load(deployment: &Deployment, leader: &Operator, helper: &Operator) -> Result<Option<Self>> {
+        let Some(settings) = deployment.get_parameters().learning.noise.clone() else { return Ok(None) };
+        let load_secrets = |operator: &Operator| {
+            let secret =
+                operator.load_secret(deployment).context("sums with noise are checked with both operators' secrets")?;
+            anyhow::Ok(secret.derive_worker_secrets(deployment, operator.get_config().party))
+        };
+        Ok(Some(Self { settings, secrets: [load_secrets(leader)?, load_secrets(helper)?] }))
+    }
+
+    /// Returns what `round` adds to each row beyond its uploads: the leader's noise minus the helper's.
+    pub fn sample_rows(&self, deployment: &Deployment, round: Round) -> Vec<Row> {
+        let parameters = deployment.get_parameters();
+        let sample_shard = |shard_index| {
+            let [leader, helper] = self.secrets.each_ref().map(|secrets| {
+                NoiseSampler::new(&self.settings, secrets.derive_noise_seed(deployment, round, shard_index).0)
+            });
+            parameters.get_shard_rows(shard_index).map(move |row| {
+                let (leader_lanes, helper_lanes) = (leader.sample_row(row), helper.sample_row(row));
+                std::array::from_fn(|lane| leader_lanes[lane].wrapping_sub(helper_lanes[lane]))
+            })
+        };
+        (0..parameters.get_shard_count()).into_par_iter().flat_map_iter(sample_shard).collect()
+    }
+}
