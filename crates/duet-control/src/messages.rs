@@ -72,8 +72,10 @@ pub struct WorkerLoad {
 pub enum Event {
     /// The blob is durably on the worker's disk.
     Stored(BlobId),
-    /// The worker's copy was corrupt or missing.
+    /// The worker's copy is missing.
     Lost(BlobId),
+    /// The worker's copy fails verification. It no longer counts, and the worker keeps it for a reconstruction.
+    Damaged(BlobId),
     /// The worker's accumulators or builds have changed.
     Aggregation(AggregationEvent),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
@@ -174,6 +176,7 @@ pub enum Task {
         /// The same shard in the preceding version, or `None` for version 0.
         base: Option<BaseShard>,
     },
-    /// Copies a blob from another worker of either operator, or a recent list from the primary.
+    /// Copies a blob from another worker of either operator, or a recent list from the primary, or reconstructs it from
+    /// damaged copies.
     Restore(BlobId),
 }

@@ -89,7 +89,7 @@ define_methods! {
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
     /// Returns the seed of an HPKE private key.
     Primary GetOpeningSeed { id: SealingKeyId } -> Secret, callers: [WORKER];
-    /// Returns the workers that store a blob.
+    /// Returns the workers that store a blob, and then those that have a damaged copy.
     Primary LocateBlob { id: BlobId } -> Vec<WorkerInfo>, callers: [WORKER, ADMIN];
     /// Returns the list of a round that is sealed or was published recently.
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
@@ -159,6 +159,9 @@ define_methods! {
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.
     Worker ReadBlob { id: BlobId, searches_operator: bool } -> Payload, callers: [WORKER, ADMIN, PEER_WORKER], bulk: true;
+    /// Returns what is left of this worker's copy of a blob or, if `searches_operator`, of all its operator's, unverified.
+    Worker ReadDamagedCopies { id: BlobId, searches_operator: bool } -> Vec<Payload>, callers: [WORKER, PEER_WORKER],
+        bulk: true;
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.
     Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
     /// Looks for an upload in the list of a published round.

@@ -158,6 +158,7 @@ impl Scheduler {
             match event {
                 Event::Stored(blob) => self.storage.add_copy(blob, id),
                 Event::Lost(blob) => self.storage.remove_copy(blob, id),
+                Event::Damaged(blob) => self.storage.add_damaged_copy(blob, id),
                 Event::Aggregation(event) => {
                     let wrong_workers = self.aggregation.handle_event(now, id, event, &mut self.membership);
                     self.record_wrong_results(now, wrong_workers);
@@ -243,9 +244,9 @@ impl Scheduler {
         self.aggregation.build.is_disputed()
     }
 
-    /// Returns the workers that store `blob`.
+    /// Returns the workers that store `blob`, and then those that have a damaged copy.
     pub fn locate_blob(&self, blob: &BlobId) -> Vec<WorkerInfo> {
-        self.storage.get_holders(blob).iter().map(|id| self.membership.workers[id].info.clone()).collect()
+        self.storage.list_all_holders(blob).map(|id| self.membership.workers[&id].info.clone()).collect()
     }
 
     /// Returns the directory that was last sent to the workers.

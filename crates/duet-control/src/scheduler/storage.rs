@@ -20,6 +20,8 @@ const MAX_TASKS_PER_WORKER: usize = 32;
 #[derive(Default)]
 pub(super) struct Storage {
     holders: BTreeMap<BlobId, Vec<WorkerId>>,
+    /// The copies that failed verification. None of them is in `holders`.
+    damaged_copies: BTreeSet<(BlobId, WorkerId)>,
     /// When each blob that lacked copies at the last scan is next repaired.
     repair_times: BTreeMap<BlobId, Duration>,
     /// Rotates the choice among equally good targets.
@@ -39,10 +41,16 @@ pub(super) struct Storage {
 
 impl Storage {
     pub(super) fn add_copy(&mut self, blob: BlobId, worker: WorkerId) {
+        self.damaged_copies.remove(&(blob, worker));
         let holders = self.holders.entry(blob).or_default();
         if !holders.contains(&worker) {
             holders.push(worker);
         }
+    }
+
+    pub(super) fn add_damaged_copy(&mut self, blob: BlobId, worker: WorkerId) {
+        self.remove_copy(blob, worker);
+        self.damaged_copies.insert((blob, worker));
     }
 
     pub(super) fn remove_copy(&mut self, blob: BlobId, worker: WorkerId) {
@@ -59,6 +67,7 @@ impl Storage {
     pub(super) fn remove_worker(&mut self, worker: WorkerId) {
         self.is_repair_expected = true;
         self.sweep.invalidate_windows();
+        self.damaged_copies.retain(|(_, holder)| *holder != worker);
         let lost_blobs = self.holders.extract_if(.., |_, holders| {
             holders.retain(|holder| *holder != worker);
             holders.is_empty()
@@ -68,6 +77,12 @@ impl Storage {
 
     pub(super) fn get_holders(&self, blob: &BlobId) -> &[WorkerId] {
         self.holders.get(blob).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the holders of `blob`, and then the workers that have a damaged copy.
+    pub(super) fn list_all_holders(&self, blob: &BlobId) -> impl Iterator<Item = WorkerId> {
+        let damaged_copies = self.damaged_copies.range((*blob, WorkerId(0))..=(*blob, WorkerId(u64::MAX)));
+        self.get_holders(blob).iter().copied().chain(damaged_copies.map(|(_, holder)| *holder))
     }
 
     /// Returns the number of copies on active workers.
@@ -84,9 +99,9 @@ impl Storage {
         self.is_repair_expected || self.sweep.count_unverified_windows() > 0
     }
 
-    /// Returns the number of blobs on `worker` that lacked copies at the last scan.
+    /// Returns the number of blobs on `worker`, damaged or not, that lacked copies at the last scan.
     pub(super) fn count_needed_blobs(&self, worker: WorkerId) -> usize {
-        self.repair_times.keys().filter(|blob| self.get_holders(blob).contains(&worker)).count()
+        self.repair_times.keys().filter(|blob| self.list_all_holders(blob).any(|holder| holder == worker)).count()
     }
 
     /// Returns whether the copies of every old version have been counted since they last changed.
@@ -123,13 +138,15 @@ impl Storage {
         let oldest = chain.get_listed_versions().start;
         let [start, end] = [oldest, oldest.max(ArchiveSweep::get_recent_versions(chain).start)]
             .map(|version| BlobId::List { round: Round(version.0.saturating_sub(1)), hash: Digest::default() });
+        let mut garbage: Vec<_> = self.damaged_copies.extract_if(.., |(blob, _)| chain.is_garbage(blob)).collect();
         for range in [(Bound::Unbounded, Bound::Excluded(start)), (Bound::Included(end), Bound::Unbounded)] {
             for (blob, holders) in self.holders.extract_if(range, |blob, _| chain.is_garbage(blob)) {
-                for holder in holders {
-                    if let Some(worker) = membership.workers.get_mut(&holder) {
-                        worker.send_later(WorkerCommand::Delete(blob));
-                    }
-                }
+                garbage.extend(holders.into_iter().map(|holder| (blob, holder)));
+            }
+        }
+        for (blob, holder) in garbage {
+            if let Some(worker) = membership.workers.get_mut(&holder) {
+                worker.send_later(WorkerCommand::Delete(blob));
             }
         }
     }
@@ -210,9 +227,10 @@ impl Storage {
         let (head, tail) = candidates.split_at(self.repair_count.checked_rem(candidates.len()).unwrap_or(0));
         let target =
             tail.iter().chain(head).filter(|(_, worker)| worker.tasks.len() < MAX_TASKS_PER_WORKER).min_by_key(
-                |(_, worker)| {
+                |(id, worker)| {
+                    let replaces_damaged_copy = self.damaged_copies.contains(&(blob, **id));
                     let shares_zone = copies.iter().any(|(_, holder)| holder.info.shares_zone(&worker.info));
-                    (!worker.load.has_space, shares_zone, worker.tasks.len())
+                    (!worker.load.has_space, shares_zone, !replaces_damaged_copy, worker.tasks.len())
                 },
             );
         let Some(target) = target.map(|(id, _)| **id) else { return false };

@@ -331,6 +331,24 @@ fn a_copy_is_restored_to_a_worker_with_space_in_another_zone() {
 }
 
 #[test]
+fn a_damaged_copy_is_located_and_replaced_and_deleted_only_as_garbage() {
+    let mut harness = Harness::new(0);
+    let required = harness.pair.get_chain().list_required_blobs().next().unwrap();
+    let garbage = BlobId::Shard { version: Version(0), index: 0, hash: create_digest(999) };
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
+    (2..6).for_each(|number| _ = harness.add_worker(number, create_registration(number)));
+    (0..2).for_each(|number| harness.report_events(number, vec![Event::Damaged(required)]));
+    harness.report_events(2, vec![Event::Damaged(garbage)]);
+    let commands = harness.run_for(2 * SETTLING_MS);
+    assert_eq!(harness.scheduler.locate_blob(&required).len(), 2);
+    assert_eq!(list_restores(&commands), [(0, required), (1, required)]);
+    let get_deletion = |(number, command): &(u64, WorkerCommand)| {
+        if let WorkerCommand::Delete(blob) = command { Some((*number, *blob)) } else { None }
+    };
+    assert_eq!(commands.iter().filter_map(get_deletion).collect::<Vec<_>>(), [(2, garbage)]);
+}
+
+#[test]
 fn a_blob_without_any_copy_is_restored_without_delay() {
     let list_blobs =
         |commands: &Commands| list_restores(commands).into_iter().map(|(_, blob)| blob).collect::<BTreeSet<_>>();

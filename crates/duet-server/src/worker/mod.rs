@@ -231,7 +231,7 @@ impl Worker {
         loops.spawn(aggregator.run_layouts(tables.clone()));
         loops.spawn(loader.clone().run_loader());
         loops.spawn(loader.run_repairs());
-        loops.spawn(storage.store.clone().run_scrubber());
+        loops.spawn(storage::run_scrubber(storage.store.clone()));
         Self { rpc_router, https_router: Arc::new(api).create_router(), loops }
     }
 }

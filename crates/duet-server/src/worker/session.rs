@@ -118,6 +118,7 @@ impl PrimarySession {
         self.network.check_own_address().await?;
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
+        self.storage.store.report_damaged_copies();
         let registration = Registration {
             session,
             info: self.identity.info.clone(),

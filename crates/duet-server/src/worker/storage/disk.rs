@@ -1,7 +1,8 @@
 //! All of a worker's file I/O.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use anyhow::{Context, Result};
 use duet_protocol::{Digest, Payload};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
 /// The name of the directory that holds the blobs of one deployment starts with this. The number is the format version.
@@ -17,6 +19,8 @@ const DIRECTORY_PREFIX: &str = "blobs-v1-";
 pub(super) const TEMPORARY_PREFIX: &str = ".tmp";
 /// Each operation occupies a thread, and a disk that hangs must not take all of the runtime's.
 const MAX_OPERATIONS: usize = 64;
+/// The kernel fails a read of a whole page if one of its sectors is bad.
+const PAGE_BYTES: usize = 4096;
 
 /// A flat directory of files.
 pub(crate) trait Disk: Send + Sync {
@@ -28,6 +32,14 @@ pub(crate) trait Disk: Send + Sync {
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>>;
     /// Returns the contents of the file `name`.
     fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>>;
+    /// Returns the contents of the file `name` as the device has them, and not as a cache does.
+    fn read_uncached_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        self.read_file(name)
+    }
+    /// Returns the contents of the file `name`, with zeros for the parts that the device cannot read.
+    fn salvage_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        self.read_file(name)
+    }
     /// Deletes the file `name`. A loss of power may undo that.
     fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>>;
 }
@@ -83,9 +95,43 @@ impl Disk for FileSystemDisk {
         self.run_operation(name, |path| fs::read(path).map(Payload::from))
     }
 
+    fn read_uncached_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        self.run_operation(name, |path| {
+            let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+            // The file was synced, so all of its pages can be dropped.
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            file.read_to_end(&mut bytes)?;
+            Ok(bytes.into())
+        })
+    }
+
+    fn salvage_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        self.run_operation(name, |path| {
+            let file = File::open(path)?;
+            salvage_pages(file.metadata()?.len() as usize, |page, offset| file.read_exact_at(page, offset))
+        })
+    }
+
     fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
         self.run_operation(name, |path| fs::remove_file(path))
     }
+}
+
+/// Returns whether `error` means a bad sector, or a block that fails the file system's checksum.
+pub(super) fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+fn salvage_pages(size_bytes: usize, read_page: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io::Result<Payload> {
+    let mut bytes = vec![0; size_bytes];
+    for (index, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
+        match read_page(page, (index * PAGE_BYTES) as u64) {
+            Err(error) if is_media_error(&error) => page.fill(0),
+            result => result?,
+        }
+    }
+    Ok(bytes.into())
 }
 
 fn open_directory(path: &Path) -> Result<File> {
@@ -99,4 +145,21 @@ fn open_directory(path: &Path) -> Result<File> {
         }
     }
     Ok(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_bad_page_is_replaced_with_zeros() {
+        let salvage = |errno: Errno| {
+            salvage_pages(2 * PAGE_BYTES + 1, |page, offset| {
+                page.fill(1);
+                if offset == PAGE_BYTES as u64 { Err(errno.into()) } else { Ok(()) }
+            })
+        };
+        assert_eq!(salvage(Errno::IO).unwrap()[..], [&[1; PAGE_BYTES][..], &[0; PAGE_BYTES], &[1]].concat());
+        assert!(salvage(Errno::NOMEM).is_err());
+    }
 }

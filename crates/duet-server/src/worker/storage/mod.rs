@@ -1,6 +1,9 @@
 //! Writes a blob to several workers, and reads it from whichever node has it.
 
 pub(crate) mod disk;
+mod reconstruction;
+mod repair;
+mod scrubber;
 pub(crate) mod store;
 mod timer;
 
@@ -16,10 +19,12 @@ use duet_transport::{Router, Side};
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::scrubber::run_scrubber;
 use self::store::{BlobStore, is_out_of_space};
 use crate::Failure;
 use crate::api::{LocateBlob, ReadBlob, ReadList, StoreBlob};
 use crate::gateway::Uplink;
+use crate::worker::compute::Compute;
 use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Shared, route};
@@ -33,23 +38,20 @@ pub(crate) struct Storage {
     view: Arc<View>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
+    compute: Arc<Compute>,
     restores: Semaphore,
 }
 
 impl Storage {
     pub(crate) fn new(shared: &Shared, network: Arc<Network>, store: BlobStore) -> Self {
-        let (view, uplink) = (shared.view.clone(), shared.uplink.clone());
-        Self { store: Arc::new(store), view, uplink, network, restores: Semaphore::new(MAX_RESTORES) }
+        let (view, uplink, compute) = (shared.view.clone(), shared.uplink.clone(), shared.compute.clone());
+        Self { store: Arc::new(store), view, uplink, network, compute, restores: Semaphore::new(MAX_RESTORES) }
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        route(self, Self::handle_store_blob).merge(route(self, Self::handle_read_blob))
-    }
-
-    /// Copies the blob `id` to this worker's disk.
-    pub(crate) async fn restore_blob(&self, id: BlobId) -> Result<()> {
-        let _permit = self.restores.acquire().await?;
-        Ok(self.store.write(id, self.load_blob(id, &[]).await?).await?)
+        route(self, Self::handle_store_blob)
+            .merge(route(self, Self::handle_read_blob))
+            .merge(route(self, Self::handle_read_damaged_copies))
     }
 
     /// Returns once this worker and `copy_count - 1` others have stored the blob durably.
@@ -92,8 +94,7 @@ impl Storage {
             Ok(bytes) => return Ok(bytes),
             Err(error) => error,
         };
-        let peer = self.network.list_neighbors(Side::Peer, |_| true).first().map(WorkerInfo::get_id);
-        let peer = peer.with_context(|| format!("{own_error:#}; the other operator has no workers"))?;
+        let peer = self.choose_peer().with_context(|| format!("{own_error:#}; the other operator has no workers"))?;
         let bytes = self
             .network
             .call_worker(Side::Peer, peer, ReadBlob { id, searches_operator: true }, TIMING.attempt_timeout)
@@ -109,6 +110,10 @@ impl Storage {
             .iter()
             .map(WorkerInfo::get_id)
             .collect())
+    }
+
+    fn choose_peer(&self) -> Option<WorkerId> {
+        self.network.list_neighbors(Side::Peer, |_| true).first().map(WorkerInfo::get_id)
     }
 
     /// Only uploads are refused for lack of space: shards and lists are what lets a full disk drain.

@@ -1,14 +1,18 @@
 //! The blobs on this worker's disk.
 //!
 //! Each blob is one file, whose name holds its hash. A file gets that name only after it is synced, and is verified on
-//! every read, so an old, partial or corrupt disk can lack blobs but never supplies a wrong one.
+//! every read, so an old, partial or corrupt disk can lack blobs but never supplies a wrong one. A file that fails stays
+//! as a damaged copy, which counts for nothing until `repair` needs it. Only an intact copy or garbage collection removes it.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use duet_control::{Event, Fault, WorkerId};
 use duet_ledger::{BlobId, SegmentId};
 use duet_protocol::{Payload, Round, Version, hash_bytes};
@@ -16,14 +20,12 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
-use super::disk::{Disk, TEMPORARY_PREFIX};
+use super::disk::{Disk, TEMPORARY_PREFIX, is_media_error};
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 
 /// Free space that uploads never use, beyond one model, so that a full disk can still publish and then drain.
 const RESERVE_BYTES: u64 = 64 << 20;
-/// One blob is verified this often, which costs a few MB/s.
-const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
 
 /// When the disk counts as full.
 pub(crate) struct DiskLimits {
@@ -45,9 +47,14 @@ pub(crate) struct BlobStore {
 
 #[derive(Default)]
 struct Inventory {
-    /// The size of each blob in bytes.
-    entries: BTreeMap<BlobId, u64>,
+    entries: BTreeMap<BlobId, Entry>,
     total_bytes: u64,
+}
+
+struct Entry {
+    size_bytes: u64,
+    insertion_time: Instant,
+    is_damaged: bool,
 }
 
 impl BlobStore {
@@ -69,12 +76,18 @@ impl BlobStore {
         Ok(Self { worker, disk, timer, write_time, limits, inventory, events, corrupt_blobs })
     }
 
+    /// Returns the blobs whose copies are not known to be damaged.
     pub(crate) fn list_blobs(&self) -> Vec<BlobId> {
-        self.inventory.lock().entries.keys().copied().collect()
+        self.inventory.lock().list_ids(false).collect()
+    }
+
+    /// Queues an event for each damaged copy, because a registration lists none.
+    pub(crate) fn report_damaged_copies(&self) {
+        self.inventory.lock().list_ids(true).for_each(|id| self.events.push(Event::Damaged(id), true));
     }
 
     pub(crate) fn contains(&self, id: &BlobId) -> bool {
-        self.inventory.lock().entries.contains_key(id)
+        self.inventory.lock().entries.get(id).is_some_and(|entry| !entry.is_damaged)
     }
 
     pub(crate) fn get_stored_bytes(&self) -> u64 {
@@ -117,11 +130,21 @@ impl BlobStore {
         tokio::spawn(task).await?
     }
 
-    /// Returns a verified blob. A copy that fails verification is deleted and reported, so that it is restored.
+    /// Returns a verified blob. A copy that is damaged or missing is reported, so that it is restored.
     pub(crate) async fn read(self: &Arc<Self>, id: BlobId) -> Result<Payload> {
         ensure!(self.contains(&id), "this worker does not store {id:?}");
         let store = self.clone();
-        tokio::spawn(async move { store.read_file(id).await }).await?
+        tokio::spawn(async move { store.verify_read(id, store.disk.read_file(format_name(id))).await }).await?
+    }
+
+    /// Does the same as [`Self::read`], but bypasses the page cache.
+    pub(super) async fn read_uncached(&self, id: BlobId) -> Result<Payload> {
+        self.verify_read(id, self.disk.read_uncached_file(format_name(id))).await
+    }
+
+    /// Returns the readable parts of this worker's copy, damaged or not, without verification.
+    pub(super) async fn salvage(&self, id: BlobId) -> Option<Payload> {
+        self.disk.salvage_file(format_name(id)).await.ok()
     }
 
     /// Deletes garbage in the background. A deletion that a crash undoes is ordered again.
@@ -132,18 +155,6 @@ impl BlobStore {
                 store.remove_file(id).await;
             }
         });
-    }
-
-    /// Reads all blobs in turn, so that corruption is found while another copy exists.
-    pub(crate) async fn run_scrubber(self: Arc<Self>) -> Result<()> {
-        loop {
-            tokio::time::sleep(SCRUB_INTERVAL).await;
-            for id in self.list_blobs() {
-                if self.read(id).await.is_ok() {
-                    tokio::time::sleep(SCRUB_INTERVAL).await;
-                }
-            }
-        }
     }
 
     async fn write_file(&self, name: String, bytes: Payload) -> io::Result<()> {
@@ -161,46 +172,53 @@ impl BlobStore {
         result
     }
 
-    async fn read_file(&self, id: BlobId) -> Result<Payload> {
-        let error = match self.timer.watch(self.disk.read_file(format_name(id))).await {
+    async fn verify_read(&self, id: BlobId, read: impl Future<Output = io::Result<Payload>>) -> Result<Payload> {
+        let start_time = Instant::now();
+        let (error, is_missing) = match self.timer.watch(read).await {
             Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => return Ok(bytes),
-            Ok(_) => anyhow::anyhow!("the file has another hash"),
-            Err(error) if is_transient(&error) => return Err(error).with_context(|| format!("cannot read {id:?}")),
-            Err(error) => error.into(),
+            Ok(_) => (anyhow!("the file has another hash"), false),
+            Err(error) if is_media_error(&error) => (error.into(), false),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (error.into(), true),
+            // Any other error, such as a lack of descriptors, says nothing about the file.
+            Err(error) => return Err(error).with_context(|| format!("cannot read {id:?}")),
         };
-        if self.remove_file(id).await {
-            tracing::error!(?id, %error, "dropped an unreadable blob");
+        let mut inventory = self.inventory.lock();
+        // A write may have replaced the file during the read.
+        let is_unreported = |entry: &&mut Entry| !entry.is_damaged && entry.insertion_time <= start_time;
+        if let Some(entry) = inventory.entries.get_mut(&id).filter(is_unreported) {
+            entry.is_damaged = true;
+            if is_missing {
+                inventory.remove(&id);
+            }
+            tracing::error!(?id, %error, "a stored copy is damaged or missing");
             self.corrupt_blobs.inc();
-            self.events.push(Event::Lost(id), true);
+            self.events.push(if is_missing { Event::Lost(id) } else { Event::Damaged(id) }, true);
         }
         Err(error.context(format!("cannot read {id:?}")))
     }
 
-    /// Returns whether the blob was in the inventory.
-    async fn remove_file(&self, id: BlobId) -> bool {
+    async fn remove_file(&self, id: BlobId) {
         let was_stored = self.inventory.lock().remove(&id);
         if was_stored && let Err(error) = self.disk.remove_file(format_name(id)).await {
             tracing::warn!(?id, %error, "cannot delete a blob");
         }
-        was_stored
     }
 }
 
 impl Inventory {
+    fn list_ids(&self, is_damaged: bool) -> impl Iterator<Item = BlobId> {
+        self.entries.iter().filter(move |(_, entry)| entry.is_damaged == is_damaged).map(|(id, _)| *id)
+    }
+
     fn insert(&mut self, id: BlobId, size_bytes: u64) {
         self.remove(&id);
-        self.entries.insert(id, size_bytes);
+        self.entries.insert(id, Entry { size_bytes, insertion_time: Instant::now(), is_damaged: false });
         self.total_bytes += size_bytes;
     }
 
     fn remove(&mut self, id: &BlobId) -> bool {
-        self.entries.remove(id).inspect(|size_bytes| self.total_bytes -= size_bytes).is_some()
+        self.entries.remove(id).inspect(|entry| self.total_bytes -= entry.size_bytes).is_some()
     }
-}
-
-/// Returns whether `error` says nothing about the file, which must then not be deleted.
-fn is_transient(error: &io::Error) -> bool {
-    error.kind() != io::ErrorKind::NotFound && rustix::io::Errno::from_io_error(error) != Some(rustix::io::Errno::IO)
 }
 
 pub(super) fn is_out_of_space(error: &io::Error) -> bool {
@@ -231,101 +249,4 @@ fn parse_name(name: &str) -> Option<BlobId> {
         _ => return None,
     };
     (format_name(id) == name).then_some(id)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-    use std::path::{Path, PathBuf};
-
-    use duet_protocol::Digest;
-    use tempfile::NamedTempFile;
-
-    use super::*;
-    use crate::worker::storage::disk::FileSystemDisk;
-
-    const CONTENTS: &[u8] = b"contents";
-
-    fn open_store(data_directory: &Path, max_bytes: Option<u64>) -> Result<Arc<BlobStore>> {
-        let limits = DiskLimits { max_bytes, model_bytes: 0 };
-        let disk = Box::new(FileSystemDisk::open(data_directory, Digest::default())?);
-        BlobStore::open(WorkerId(1), disk, limits, Arc::default(), Counter::default()).map(Arc::new)
-    }
-
-    fn get_blob_directory(data_directory: &Path) -> PathBuf {
-        data_directory.join(format!("blobs-v1-{}", Digest::default()))
-    }
-
-    /// Writes one blob of each kind, and returns their IDs in order.
-    async fn write_blobs(store: &Arc<BlobStore>) -> [BlobId; 4] {
-        let hash = hash_bytes(CONTENTS);
-        let ids = [
-            BlobId::Segment(SegmentId { epoch: u64::MAX, hash }),
-            BlobId::Shard { version: Version(2), index: 3, hash },
-            BlobId::List { round: Round(4), hash },
-            BlobId::ServingShard { version: Version(2), index: 3, hash },
-        ];
-        for id in ids {
-            store.write(id, CONTENTS.to_vec().into()).await.unwrap();
-        }
-        ids
-    }
-
-    #[tokio::test]
-    async fn a_reopened_store_has_its_blobs_and_no_partial_files() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = open_store(directory.path(), None).unwrap();
-        let ids = write_blobs(&store).await;
-        assert_eq!(store.events.take(), ids.map(Event::Stored));
-        assert!(open_store(directory.path(), None).is_err(), "the directory must be locked");
-        let (_, partial_path) = NamedTempFile::new_in(get_blob_directory(directory.path())).unwrap().keep().unwrap();
-        let foreign_path = get_blob_directory(directory.path()).join(format!("list-04-{}", hash_bytes(CONTENTS)));
-        fs::write(&foreign_path, CONTENTS).unwrap();
-        drop(store);
-
-        let store = open_store(directory.path(), None).unwrap();
-        assert_eq!((store.list_blobs(), store.get_stored_bytes()), (ids.to_vec(), 4 * CONTENTS.len() as u64));
-        assert_eq!(&store.read(ids[1]).await.unwrap()[..], CONTENTS);
-        assert_eq!((partial_path.exists(), foreign_path.exists()), (false, true));
-    }
-
-    #[tokio::test]
-    async fn a_corrupt_or_missing_blob_is_reported_once() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = open_store(directory.path(), None).unwrap();
-        let [corrupt, missing, intact @ ..] = write_blobs(&store).await;
-        store.events.take();
-        fs::write(get_blob_directory(directory.path()).join(format_name(corrupt)), b"Contents").unwrap();
-        fs::remove_file(get_blob_directory(directory.path()).join(format_name(missing))).unwrap();
-        for id in [corrupt, missing, corrupt, missing] {
-            assert!(store.read(id).await.is_err());
-        }
-        assert_eq!(store.events.take(), [Event::Lost(corrupt), Event::Lost(missing)]);
-        assert_eq!(
-            (store.list_blobs(), fs::read_dir(get_blob_directory(directory.path())).unwrap().count()),
-            (intact.to_vec(), 2)
-        );
-    }
-
-    #[tokio::test]
-    async fn a_rewritten_blob_counts_once_against_max_bytes() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = open_store(directory.path(), Some(4 * CONTENTS.len() as u64)).unwrap();
-        write_blobs(&store).await;
-        let [id, ..] = write_blobs(&store).await;
-        assert!(!store.has_space());
-        assert!(store.remove_file(id).await);
-        assert!(store.has_space());
-    }
-
-    #[tokio::test]
-    async fn a_failed_write_is_reported_as_a_fault_and_a_probe_leaves_no_blob() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = open_store(directory.path(), None).unwrap();
-        assert!(store.probe_disk(1).await && store.has_written_within(Duration::from_secs(3600)));
-        assert_eq!((store.list_blobs(), store.events.take()), (Vec::new(), Vec::new()));
-        fs::remove_dir_all(get_blob_directory(directory.path())).unwrap();
-        assert!(!store.probe_disk(1).await && !store.has_written_within(Duration::from_secs(3600)));
-        assert_eq!(store.events.take(), [Event::Fault(WorkerId(1), Fault::DiskFailed)]);
-    }
 }
