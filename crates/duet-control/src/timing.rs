@@ -81,7 +81,7 @@ pub struct Timing {
     pub probe_interval: Duration,
     /// A link is checked when a call has waited this long without any answer from its target.
     pub link_check_delay: Duration,
-    /// The pause between two attempts to find a route to a worker.
+    /// The least time between two attempts to find a route to a worker.
     pub link_retry_delay: Duration,
     /// A ping that is late is still awaited for this long, which exceeds the timeout of a connection attempt.
     pub ping_timeout: Duration,

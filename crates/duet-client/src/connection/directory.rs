@@ -89,6 +89,13 @@ impl Directory {
         *self.last_choice.lock() = None;
     }
 
+    /// Avoids the known workers among `urls`, which also ends their retention.
+    pub(super) fn avoid_workers(&self, urls: &[String]) {
+        let discovered = self.discovered.lock();
+        let workers = discovered.iter().map(|entry| &entry.worker).chain(&self.seeds);
+        workers.filter(|worker| urls.iter().any(|url| url == worker.get_url())).for_each(Worker::record_failure);
+    }
+
     pub(super) fn has_recent_failure(&self) -> bool {
         self.discovered.lock().iter().any(|entry| entry.worker.has_failed_recently())
     }

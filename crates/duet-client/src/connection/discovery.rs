@@ -1,12 +1,13 @@
 //! Service discovery: the cached sealing keys and the current workers of the leader.
 
+use std::io;
 use std::time::Duration;
 
 use duet_protocol::http::{SERVICE_PATH, ServiceInfo};
 use duet_protocol::{Party, SealingKeys};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::Connection;
+use super::{Connection, Worker};
 use crate::Error;
 
 /// Allows 1,000 endpoints with URLs of 200 bytes.
@@ -23,6 +24,7 @@ pub(super) struct ServiceCache {
 
 struct Service {
     sealing_keys: SealingKeys,
+    out_of_service_urls: Vec<String>,
     received_at: Instant,
     max_age: Duration,
 }
@@ -38,7 +40,26 @@ impl Connection {
 
     /// Refreshes the cache if it is due. Only a caller that finds it empty or long expired waits for that.
     pub(super) async fn update_service(&self) {
-        let has_failure = self.get_directory(Party::Leader).has_recent_failure();
+        self.update_service_after(self.get_directory(Party::Leader).has_recent_failure()).await;
+    }
+
+    /// Resolves when `worker` leaves a request unanswered, and the others say that it is out of service. A worker that
+    /// hardly runs still completes handshakes, and can take many seconds to say so itself.
+    pub(super) async fn wait_for_withdrawal(&self, worker: &Worker) -> Error {
+        let is_listed = |service: &Service| service.out_of_service_urls.iter().any(|url| url == worker.get_url());
+        worker.wait_for_silence().await;
+        loop {
+            sleep(self.shared.options.probe_delay).await;
+            self.update_service_after(true).await;
+            drop(self.shared.refresh_lock.lock().await);
+            if self.shared.service_cache.lock().service.as_ref().is_some_and(is_listed) {
+                let cause = io::Error::other("its operator has taken the worker out of service");
+                return Error::NoResponse { url: worker.get_url().into(), cause };
+            }
+        }
+    }
+
+    async fn update_service_after(&self, has_failure: bool) {
         let (is_due, is_usable) = {
             let cache = self.shared.service_cache.lock();
             let is_younger = |factor: u32| {
@@ -76,9 +97,15 @@ impl Connection {
             Ok(info)
         });
         let result = result.await.map(|info| {
+            directory.avoid_workers(&info.out_of_service_urls);
             directory.set_endpoints(info.endpoints);
             let max_age = Duration::from_secs(info.max_age_seconds.into());
-            Service { sealing_keys: info.sealing_keys, received_at: Instant::now(), max_age }
+            Service {
+                sealing_keys: info.sealing_keys,
+                out_of_service_urls: info.out_of_service_urls,
+                received_at: Instant::now(),
+                max_age,
+            }
         });
         let mut cache = self.shared.service_cache.lock();
         cache.attempted_at = Some(Instant::now());

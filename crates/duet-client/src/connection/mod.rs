@@ -173,7 +173,11 @@ impl Connection {
     ) -> Result<T, Error> {
         let mut guard = AttemptGuard { connection: self, worker, request, started_at: Instant::now(), is_open: true };
         let mut traffic = Traffic::default();
-        let result = self.post_request(worker, token, request, &mut traffic).await;
+        let result = tokio::select! {
+            biased;
+            result = self.post_request(worker, token, request, &mut traffic) => result,
+            error = self.wait_for_withdrawal(worker) => Err(error),
+        };
         let result = result.and_then(|body| verify(&body).map_err(|cause| worker.reject_response(cause)));
         guard.report_attempt(result.as_ref().map(|(_, round)| *round).map_err(Some), traffic);
         result.map(|(value, _)| value)

@@ -9,6 +9,7 @@ use http::header::{HOST, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Limited};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -41,6 +42,8 @@ struct Inner {
     dialer: Arc<Dialer>,
     health: Mutex<Health>,
     probe_lock: tokio::sync::Mutex<()>,
+    /// Notified when a request has moved no byte for `probe_delay`.
+    silence_signal: Notify,
 }
 
 #[derive(Default)]
@@ -73,6 +76,7 @@ impl Worker {
             dialer,
             health: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
+            silence_signal: Notify::new(),
         })))
     }
 
@@ -90,6 +94,11 @@ impl Worker {
     pub(super) fn has_failed_recently(&self) -> bool {
         let health = self.0.health.lock();
         health.failed_at > health.responded_at && health.failed_at.is_some_and(|at| at.elapsed() < AVOIDANCE_PERIOD)
+    }
+
+    /// Resolves when a request to this worker has moved no byte for `probe_delay`.
+    pub(super) async fn wait_for_silence(&self) {
+        self.0.silence_signal.notified().await;
     }
 
     /// Returns the error for a response that failed verification, and avoids this worker.
@@ -161,6 +170,7 @@ impl Worker {
             if progressed_at.elapsed() >= response_timeout {
                 return create_timeout_error("response_timeout", response_timeout);
             }
+            self.0.silence_signal.notify_waiters();
             let waiting_since = Some(Instant::now());
             let _lock = self.0.probe_lock.lock().await;
             let probe_time = get_probe_time();
@@ -197,7 +207,7 @@ impl Worker {
         self.0.health.lock().responded_at = Some(Instant::now());
     }
 
-    fn record_failure(&self) {
+    pub(super) fn record_failure(&self) {
         self.0.health.lock().failed_at = Some(Instant::now());
     }
 }

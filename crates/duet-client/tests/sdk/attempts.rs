@@ -232,6 +232,23 @@ async fn responsive_worker_has_until_the_response_timeout() {
 }
 
 #[tokio::test]
+async fn a_request_is_abandoned_once_its_worker_is_out_of_service() {
+    let cluster = MockCluster::start(2);
+    let (mut phone, _) = cluster.create_phone();
+    prepare_upload(&mut phone).await;
+    let (probe_delay, connect_timeout) = (Duration::from_millis(20), Duration::from_secs(60));
+    let options = ConnectionOptions { probe_delay, connect_timeout, ..Default::default() };
+    let connection = Connection::new(cluster.deployment.clone(), options).unwrap();
+    let worker = connection.choose_worker(None).await.unwrap();
+    cluster.lock().service.endpoints.retain(|endpoint| endpoint.url != worker.get_url());
+    cluster.lock().service.out_of_service_urls = vec![worker.get_url().into()];
+    cluster.lock().faults.push_back(Fault::NoResponse);
+    let error = send_outbox(&phone, &connection).await.unwrap_err();
+    assert!(error.get_outcome() == Outcome::Unknown && error.to_string().contains("out of service"), "{error}");
+    assert_ne!(connection.choose_worker(None).await.unwrap(), worker);
+}
+
+#[tokio::test]
 async fn worker_with_a_longer_silence_is_chosen_less_often() {
     let cluster = MockCluster::start(2);
     let (mut phone, _) = cluster.create_phone();

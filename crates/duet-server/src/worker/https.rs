@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use duet_control::WorkerState;
+use duet_control::{WorkerDirectory, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH, VERSIONS_PATH,
@@ -142,8 +142,16 @@ async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure>
         deployment_id: api.identity.deployment.get_id(),
         sealing_keys,
         endpoints,
+        out_of_service_urls: list_out_of_service_urls(&directory),
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
     }))
+}
+
+/// Behind a load balancer, a worker shares its URL with others that are in service.
+fn list_out_of_service_urls(directory: &WorkerDirectory) -> Vec<String> {
+    let (active, inactive): (Vec<_>, Vec<_>) = directory.members.iter().partition(|member| member.is_active());
+    let sample = inactive.sample(&mut rand::rng(), ENDPOINT_SAMPLE_SIZE).map(|member| &member.info.url);
+    sample.filter(|url| active.iter().all(|member| member.info.url != **url)).cloned().collect()
 }
 
 async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {

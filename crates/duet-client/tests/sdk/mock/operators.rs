@@ -72,6 +72,7 @@ impl Operators {
             deployment_id: deployment.get_id(),
             sealing_keys: sign_sealing_keys(&secrets, &deployment, SealingKeyId::default()),
             endpoints: urls.into_iter().map(|url| Endpoint { url, weight: 1 }).collect(),
+            out_of_service_urls: Vec::new(),
             max_age_seconds: 3600,
         };
         let mut next_rows = vec![[0; LANE_COUNT]; CATALOG_ROWS as usize];

@@ -11,7 +11,7 @@ use duet_transport::{Method, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Link, Network};
 use crate::api::{BulkPing, Ping};
@@ -128,6 +128,7 @@ impl Network {
     async fn maintain_route(&self, link @ (side, id): Link) -> Infallible {
         self.set_state(link, LinkState::Late);
         loop {
+            let next_time = Instant::now() + TIMING.link_retry_delay;
             let state = if self.ping(link, Route::Socket, BulkPing {}, self.get_ping_delay(side)).await {
                 LinkState::Rerouted(Route::Socket)
             } else {
@@ -142,7 +143,7 @@ impl Network {
                 }
             };
             self.set_state(link, state);
-            sleep(TIMING.link_retry_delay).await;
+            sleep_until(next_time).await;
         }
     }
 
