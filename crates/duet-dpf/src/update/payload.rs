@@ -33,10 +33,11 @@ const LANE_OFFSETS: [[usize; 4]; LANE_COUNT] = {
 /// Returns the lanes and the checksum that `expansion` holds.
 pub(super) fn decode_expansion(expansion: &[Block; LEAF_BLOCKS]) -> RowTotal {
     let bytes = bytemuck::bytes_of(expansion);
-    RowTotal {
-        lanes: LANE_OFFSETS.each_ref().map(|offsets| i32::from_le_bytes(offsets.map(|offset| bytes[offset]))),
-        checksum: expansion[HEAD_BLOCK] as u64,
+    let mut lanes = [0; LANE_COUNT];
+    for (lane, &[a, b, c, d]) in lanes.iter_mut().zip(&LANE_OFFSETS) {
+        *lane = i32::from_le_bytes([bytes[a], bytes[b], bytes[c], bytes[d]]);
     }
+    RowTotal { lanes, checksum: expansion[HEAD_BLOCK] as u64 }
 }
 
 /// The inverse of [`decode_expansion`], without the unused bytes.
