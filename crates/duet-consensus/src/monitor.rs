@@ -17,10 +17,9 @@ use crate::{
 
 /// A primary stops serving when no quorum has answered for this long: by then every follower has campaigned.
 pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_millis(2 * ELECTION_TIMEOUT_MS.end);
-/// A primary without a quorum sends no heartbeats in every second period of this length. The followers that it still
-/// reaches would otherwise never vote for another. openraft's own switch for this starts after one missed lease, which
-/// a busy machine can cause.
-const SILENCE_PERIOD_MS: u64 = 2 * ELECTION_TIMEOUT_MS.end + ELECTION_TIMEOUT_MS.start;
+/// A primary without a quorum resigns after this long. The followers that its messages still reach would otherwise never
+/// vote for another. openraft's own switch for this acts after one missed lease, which a busy machine can cause.
+const RESIGNATION_DELAY: Duration = QUORUM_TIMEOUT.saturating_mul(2);
 /// The monitor runs at least this often, because the loss of a quorum is no event.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
 
@@ -37,6 +36,7 @@ pub(crate) async fn run_monitor(
         metrics.running_state.clone()?;
         let term = monitor.is_serving(&metrics).then_some(metrics.current_term);
         primary_term.send_if_modified(|current| mem::replace(current, term) != term);
+        monitor.resign_without_quorum(&metrics).await;
         monitor.switch_timers(&metrics);
         monitor.compact_log(&metrics).await?;
         if let Ok(Err(_)) = timeout(MONITOR_INTERVAL, changes.changed()).await {
@@ -49,7 +49,7 @@ pub(crate) async fn run_monitor(
 struct Monitor<'a> {
     member: &'a Member,
     compaction_threshold_bytes: usize,
-    /// Set while the member is openraft's leader.
+    /// Set while the member is openraft's leader, from the end of its election.
     elected_at: Option<Instant>,
     previous_snapshot: Option<LogId>,
 }
@@ -68,25 +68,34 @@ impl Monitor<'_> {
             && voter_counts.min() >= Some(get_majority(member_count))
     }
 
+    async fn resign_without_quorum(&mut self, metrics: &Metrics) {
+        // After an election on slow disks, the followers may still be writing their votes.
+        let is_leading = metrics.state == ServerState::Leader && !self.member.store.log.is_election_syncing();
+        self.elected_at = is_leading.then(|| self.elected_at.unwrap_or_else(Instant::now));
+        let Some(elected_at) = self.elected_at else { return };
+        let time_without_quorum = metrics.last_quorum_acked.map_or(elected_at.elapsed(), |time| time.elapsed());
+        // The transfer fails in a group with one voter, which needs no quorum.
+        if time_without_quorum >= RESIGNATION_DELAY
+            && !self.has_resigned(metrics)
+            && self.member.transfer_leadership(metrics.current_term, None).await.is_ok()
+        {
+            tracing::warn!("transferring the leadership, because no quorum answers");
+        }
+    }
+
     fn has_resigned(&self, metrics: &Metrics) -> bool {
         *self.member.resigned_term.lock() == Some(metrics.current_term)
     }
 
     /// Each switch is set only when it changes, because setting it publishes metrics and so wakes the monitor.
-    fn switch_timers(&mut self, metrics: &Metrics) {
+    fn switch_timers(&self, metrics: &Metrics) {
         let switches = self.member.raft.runtime_config();
         // On slow disks, an election that timed out as usual would always be interrupted by the next one.
         let may_campaign = self.member.get_log_floor().is_none() && !self.member.store.log.is_election_syncing();
         if switches.is_elect_enabled() != may_campaign {
             switches.elect(may_campaign);
         }
-
-        self.elected_at = (metrics.state == ServerState::Leader).then(|| self.elected_at.unwrap_or_else(Instant::now));
-        let time_without_quorum = (metrics.last_quorum_acked.map(|time| time.elapsed()))
-            .or(self.elected_at.map(|time| time.elapsed()))
-            .unwrap_or_default();
-        let sends_heartbeats = !self.has_resigned(metrics)
-            && (time_without_quorum.as_millis() / u128::from(SILENCE_PERIOD_MS)).is_multiple_of(2);
+        let sends_heartbeats = !self.has_resigned(metrics);
         if switches.is_heartbeat_enabled() != sends_heartbeats {
             switches.heartbeat(sends_heartbeats);
         }

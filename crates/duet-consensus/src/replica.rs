@@ -186,7 +186,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Holds `Some(term)` while this replica is the primary and has applied the entries of all earlier terms.
     ///
-    /// It becomes `None` 1.6 s after the last answer from a quorum, and the same term returns if the quorum does.
+    /// It becomes `None` 1.6 s after the last answer from a quorum, and the same term returns if the quorum does within 1.6 s more.
     pub fn watch_primary_term(&self) -> watch::Receiver<Option<u64>> {
         self.node.primary_term.subscribe()
     }

@@ -46,7 +46,7 @@ pub enum Impairment {
     PeerUnreachable,
     #[error("has no link to workers that other coordinators reach")]
     WorkersUnreachable,
-    #[error("receives nothing from any node")]
+    #[error("has no link to any node")]
     Isolated,
 }
 
@@ -136,10 +136,15 @@ impl Leadership {
         let earlier = self.cause_since.take();
         let handover = self.find_handover(now).filter(|_| is_primary)?;
         let since = earlier.filter(|(cause, _)| *cause == handover.cause).map_or(now, |(_, time)| time);
+        // Each handover makes all workers register again, which can keep the next primary from answering check-ins.
+        let worker_count = self.coordinators.values().map(|(_, fitness)| fitness.worker_count).max().unwrap_or(0);
         let delay = match (handover.cause, self.party) {
             (Impairment::Isolated, _) => TIMING.fitness_interval,
             // If both ends of the link moved, they could meet another broken link, and then move back.
             (Impairment::PeerUnreachable, Party::Helper) => TIMING.helper_handover_delay,
+            (Impairment::WorkersUnreachable, _) => {
+                TIMING.handover_delay + TIMING.handover_delay_per_worker * worker_count
+            }
             _ => TIMING.handover_delay,
         };
         if now >= since + delay {
@@ -150,7 +155,8 @@ impl Leadership {
     }
 
     fn find_handover(&self, now: Duration) -> Option<Handover> {
-        // Such a primary may still be sending heartbeats, and its followers would then never elect another.
+        // Such a primary may still be sending heartbeats, which keep its followers from electing another. Raft waits
+        // longer before it resigns, because it cannot tell this from a busy primary.
         if now >= self.contact_time + TIMING.isolation_delay {
             return Some(Handover { successor: None, cause: Impairment::Isolated });
         }

@@ -52,6 +52,7 @@ pub const TIMING: Timing = Timing {
     fitness_window: Duration::from_millis(1500),
     isolation_delay: Duration::from_secs(1),
     handover_delay: Duration::from_secs(1),
+    handover_delay_per_worker: Duration::from_millis(20),
     helper_handover_delay: Duration::from_millis(2500),
     clock_reading_lifetime: Duration::from_secs(60),
 };
@@ -144,7 +145,9 @@ pub struct Timing {
     pub isolation_delay: Duration,
     /// A primary hands its leadership over once a follower has been fitter for this long.
     pub handover_delay: Duration,
-    /// The same for a helper's primary that the leader's does not reach.
+    /// A primary that lacks workers waits this much longer for each recent check-in, so at most about 3 s.
+    pub handover_delay_per_worker: Duration,
+    /// The whole delay of a helper's primary that the leader's does not reach.
     pub helper_handover_delay: Duration,
     /// A node's clock counts towards the agreed time for this long after it was last heard.
     pub clock_reading_lifetime: Duration,

@@ -71,7 +71,7 @@ define_methods! {
     /// Returns this coordinator's view of its Raft group.
     Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
     /// Records a worker's clock and its link to this coordinator. Returns the operator's agreed Unix time in milliseconds.
-    /// `was_answered` says whether the worker's previous call got its answer.
+    /// `was_answered` is false if the worker's previous call, a moment ago, got no answer.
     Coordinator CheckIn { address: String, unix_time_ms: u64, was_answered: bool } -> u64, callers: [WORKER];
     /// Helper: records the link to a coordinator of the leader, and returns whether this one is the primary.
     Coordinator CheckInWithHelper { is_primary: bool, was_answered: bool } -> bool, callers: [PEER_COORDINATOR];

@@ -80,6 +80,10 @@ pub(crate) async fn run_check_ins(
         let calls = join_all(coordinators.iter().map(String::as_str).zip(were_answered).map(check_in));
         let interval = TIMING.check_in_interval.max(TIMING.check_in_spacing * count_workers() as u32);
         (were_answered, ()) = tokio::join!(calls, sleep(interval.mul_f64(rand::random_range(0.5..1.5))));
+        // In a large operator a failure would be reported long after the coordinator has recovered.
+        if interval > TIMING.fitness_window {
+            were_answered.fill(true);
+        }
         clock.log_skew();
     }
 }

@@ -58,3 +58,22 @@ fn classify_error(error: &io::Error) -> Option<Kind> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_recent_errors_about_the_validity_period_are_listed() {
+        let (problems, time) = (ValidityProblems::default(), UnixTime::since_unix_epoch(Duration::ZERO));
+        for error in [CertificateError::UnknownIssuer, CertificateError::NotValidYetContext { time, not_before: time }]
+        {
+            problems.record_error("a:1", &io::Error::other(rustls::Error::from(error)));
+        }
+        assert_eq!(problems.list_recent(), ["the certificate of a:1 is not valid yet"]);
+        tokio::time::advance(PROBLEM_LIFETIME).await;
+        assert!(problems.list_recent().is_empty());
+    }
+}

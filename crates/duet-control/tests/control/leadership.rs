@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use duet_control::{Impairment, Leadership, TIMING};
+use duet_control::{Fitness, Impairment, Leadership, TIMING};
 use duet_protocol::Party;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -127,6 +127,18 @@ fn a_primary_that_is_a_little_slower_or_lacks_few_workers_stays() {
     world.faults[LEADER][0] = Faults { stall_ms: 300, write_latency: Duration::from_millis(300), ..Faults::default() };
     world.faults[HELPER][0].unreachable_worker_count = 1;
     assert_eq!(world.run_for(60), []);
+}
+
+#[test]
+fn the_primary_of_a_large_operator_outlasts_a_burst_of_registrations() {
+    let mut view = Leadership::new(Party::Leader, "primary".into());
+    let follower = Fitness { is_eligible: true, worker_count: 150, ..Fitness::default() };
+    let handover_time = (1..100).map(|index| TIMING.tick_interval * index).find(|&now| {
+        view.handle_fitness(now, "follower".into(), follower);
+        view.handle_tick(now, 0, Duration::ZERO, true);
+        view.poll_handover(now, true).is_some()
+    });
+    assert_eq!(handover_time.map(|time| time.as_secs()), Some(4));
 }
 
 #[test]

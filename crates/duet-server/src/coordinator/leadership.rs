@@ -10,6 +10,7 @@ use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Router, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::api::{CheckIn, CheckInWithHelper, GetFitness};
@@ -27,6 +28,8 @@ pub(super) struct LeadershipMonitor<S> {
     start_time: Instant,
     leadership: Mutex<Leadership>,
     clock: Clock,
+    /// Wakes the term that a handover has ended.
+    pub(super) handover_signal: Notify,
 }
 
 impl<S: StateMachine> LeadershipMonitor<S> {
@@ -45,7 +48,17 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         };
         let leadership = Mutex::new(Leadership::new(party, address.clone()));
         let (start_time, clock) = (Instant::now(), Clock::default());
-        Self { address, sibling_addresses, helper_addresses, client, replica, start_time, leadership, clock }
+        Self {
+            address,
+            sibling_addresses,
+            helper_addresses,
+            client,
+            replica,
+            start_time,
+            leadership,
+            clock,
+            handover_signal: Notify::new(),
+        }
     }
 
     pub(super) fn create_router(self: &Arc<Self>) -> Router {
@@ -101,8 +114,9 @@ impl<S: StateMachine> LeadershipMonitor<S> {
             };
             if let Some(Handover { successor, cause }) = handover {
                 tracing::warn!(successor, "transferring the leadership, because this coordinator {cause}");
-                if let Err(error) = self.replica.transfer_leadership(successor.as_deref()).await {
-                    tracing::warn!(%error, "cannot transfer the leadership");
+                match self.replica.transfer_leadership(successor.as_deref()).await {
+                    Ok(()) => self.handover_signal.notify_waiters(),
+                    Err(error) => tracing::warn!(%error, "cannot transfer the leadership"),
                 }
             }
             sleep(TIMING.tick_interval).await;

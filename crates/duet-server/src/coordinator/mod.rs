@@ -154,6 +154,7 @@ impl Coordinator {
             let get_batch_interval = || term.scheduler.lock().get_batch_interval();
             tokio::select! {
                 result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_batch_interval) => result?,
+                () = self.leadership.handover_signal.notified() => {}
                 () = term.run() => {}
                 () = term.run_backfill() => {}
             }

@@ -15,7 +15,7 @@ const QUORUM_GRACE_BATCH_INTERVALS: u32 = 8;
 const POLLS_PER_BATCH_INTERVAL: u32 = 8;
 
 /// Resolves when this coordinator has stopped being the primary of the Raft term `number`: another term or another
-/// primary has begun, or `raft_term` has been `None` for [`QUORUM_GRACE_PACES`]. It fails if `raft_term` closes.
+/// primary has begun, or `raft_term` has been `None` for [`QUORUM_GRACE_BATCH_INTERVALS`]. It fails if `raft_term` closes.
 pub(super) async fn wait_for_term_end(
     raft_term: &mut watch::Receiver<Option<u64>>,
     number: Option<u64>,
