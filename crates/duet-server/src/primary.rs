@@ -1,6 +1,7 @@
 //! Calls to whichever coordinator is an operator's primary.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use duet_control::TIMING;
@@ -9,13 +10,13 @@ use duet_transport::{Client, RpcError, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::api::{PrimaryMethod, WaitForPrimacy};
 
 /// Longer than a coordinator holds a [`WaitForPrimacy`] call.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Shorter than an election, so that its winner is found as soon as there is one.
+/// Shorter than an election, so that its winner is found as soon as there is one, and longer than the time between reports.
 const SUSPICION_DELAY: Duration = Duration::from_millis(700);
 
 /// Finds an operator's primary, and finds it again after a failure.
@@ -26,6 +27,10 @@ pub struct PrimaryClient {
     /// The index in `addresses` of the coordinator that last claimed to be the primary.
     primary: watch::Sender<Option<usize>>,
     search_lock: Mutex<()>,
+    /// Held by the one call that looks for a successor.
+    successor_lock: Mutex<()>,
+    /// When a primary last answered a call.
+    answer_time: watch::Sender<Instant>,
     /// Why each coordinator did not answer its latest probe, by its index in `addresses`.
     probe_errors: parking_lot::Mutex<BTreeMap<usize, RpcError>>,
 }
@@ -39,6 +44,8 @@ impl PrimaryClient {
             addresses,
             primary: watch::Sender::new(None),
             search_lock: Mutex::new(()),
+            successor_lock: Mutex::new(()),
+            answer_time: watch::Sender::new(Instant::now()),
             probe_errors: Default::default(),
         }
     }
@@ -56,9 +63,12 @@ impl PrimaryClient {
             _ = primary.wait_for(|primary| primary.is_some_and(|other| other != index)) => {
                 Err(RpcError::NoAnswer(format!("{address} is no longer the primary")))
             }
+            never = self.watch_for_successor(index) => match never {},
         };
         if matches!(result, Err(RpcError::NotSent(_) | RpcError::NoAnswer(_))) {
             self.primary.send_if_modified(|primary| primary.take_if(|current| *current == index).is_some());
+        } else {
+            self.answer_time.send_replace(Instant::now());
         }
         result
     }
@@ -86,22 +96,22 @@ impl PrimaryClient {
         self.search_coordinators(None).await
     }
 
-    /// Like [`Self::call`], for a call that the primary answers at once. If it is slow, the other coordinators are asked
-    /// whether one has taken over, which ends every call to the old primary without waiting for its timeout.
-    pub(crate) async fn call_as_heartbeat<M: PrimaryMethod>(
-        &self,
-        request: M,
-        call_timeout: Duration,
-    ) -> Result<M::Output, RpcError> {
-        let find_successor = async {
-            sleep(SUSPICION_DELAY).await;
-            let suspect = *self.primary.borrow();
-            self.search_coordinators(suspect).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            result = self.call(request, call_timeout) => result,
-            never = find_successor => never,
+    /// Asks the other coordinators whether one has taken over, whenever the primary at `index` has answered no call for a
+    /// while. Finding one ends every call to the old primary, which may be unable to say that its term is over.
+    async fn watch_for_successor(&self, index: usize) -> Infallible {
+        sleep(SUSPICION_DELAY).await;
+        let _guard = self.successor_lock.lock().await;
+        loop {
+            let mut answer_time = self.answer_time.subscribe();
+            let suspicion_time = *answer_time.borrow_and_update() + SUSPICION_DELAY;
+            let search = async {
+                sleep_until(suspicion_time).await;
+                self.search_coordinators(Some(index)).await
+            };
+            tokio::select! {
+                _ = answer_time.changed() => {}
+                _ = search => return std::future::pending().await,
+            }
         }
     }
 

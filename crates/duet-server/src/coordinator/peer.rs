@@ -18,7 +18,7 @@ impl PrimaryState {
             // A call that times out restarts the search, so a slow search must not use up the call's time.
             let _ = timeout(TIMING.exchange_timeout, peer.find_primary()).await;
             let request = ExchangeStatus { status: self.create_peer_status() };
-            let interval = match peer.call_as_heartbeat(request, TIMING.exchange_timeout).await {
+            let interval = match peer.call(request, TIMING.exchange_timeout).await {
                 Ok(status) => {
                     if !status.is_synchronized {
                         self.proposer.lock().request_block();

@@ -55,23 +55,18 @@ impl Forwarder {
             }
             // Submissions wait for a block, and must not delay the calls that are answered at once.
             let (submissions, others) = calls.into_iter().partition(|pending| matches!(pending.call, Call::Submit(_)));
-            tokio::spawn(self.clone().send_batch(submissions, false));
-            tokio::spawn(self.clone().send_batch(others, true));
+            tokio::spawn(self.clone().send_batch(submissions));
+            tokio::spawn(self.clone().send_batch(others));
             sleep(get_interval()).await;
         }
     }
 
-    async fn send_batch(self: Arc<Self>, batch: Vec<PendingCall>, is_heartbeat: bool) {
+    async fn send_batch(self: Arc<Self>, batch: Vec<PendingCall>) {
         if batch.is_empty() {
             return;
         }
         let request = ExecuteCalls { calls: batch.iter().map(|pending| pending.call.clone()).collect() };
-        let result = if is_heartbeat {
-            self.primary.call_as_heartbeat(request, BATCH_TIMEOUT).await
-        } else {
-            self.primary.call(request, BATCH_TIMEOUT).await
-        };
-        match result {
+        match self.primary.call(request, BATCH_TIMEOUT).await {
             Ok(replies) => {
                 for (pending, result) in batch.into_iter().zip(replies.unpack().unwrap_or_default()) {
                     let has_no_commands = matches!(&result, Ok(Reply::PollCommands(commands)) if commands.is_empty());

@@ -54,19 +54,6 @@ impl Uplink {
         }
     }
 
-    /// See [`PrimaryClient::call_as_heartbeat`].
-    pub(crate) async fn call_as_heartbeat<M: ForwardedMethod>(
-        &self,
-        request: M,
-        timeout: Duration,
-    ) -> Result<M::Output, RpcError> {
-        let deadline = Instant::now() + timeout;
-        match self.call_gateway(&request, deadline).await {
-            Some(result) => result,
-            None => self.direct.call_as_heartbeat(request, deadline - Instant::now()).await,
-        }
-    }
-
     /// See [`PrimaryClient::call_with_retry`].
     pub(crate) async fn call_with_retry<M: ForwardedMethod>(
         &self,

@@ -141,7 +141,7 @@ impl PrimarySession {
         loop {
             self.events.wait_until_due(self.view.get_batch_interval()).await;
             let report = Report { session, load: self.measure_load(), events: self.events.take() };
-            self.uplink.call_as_heartbeat(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
+            self.uplink.call(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();
             self.update_readiness();
         }

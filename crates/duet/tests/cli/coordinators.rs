@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use duet_local::{LocalCluster, NodeId, NodeRole};
 use duet_protocol::Party;
-use duet_server::api::CheckIn;
-use duet_transport::{Authority, Role, Side, issue_credential};
+use duet_server::PrimaryClient;
+use duet_server::api::{CheckIn, GetLedgerStatus};
+use duet_transport::{Authority, Role, RpcError, Side, issue_credential};
 
 use crate::support::{TEST_TIMEOUT, collect_output, start_cluster_with, wait_until};
 
@@ -48,6 +49,23 @@ async fn the_only_coordinator_that_most_workers_reach_becomes_the_primary() {
         () = check_in => unreachable!("the cycle has no end"),
         () = handover => {}
     }
+}
+
+#[tokio::test]
+async fn any_call_to_a_silent_primary_ends_when_it_has_a_successor() {
+    let (_directory, cluster) = start_cluster_with(|options| options.workers_per_operator = 1).await;
+    let (client, addresses) =
+        (cluster.get_rpc_client(Party::Leader, Role::Admin).unwrap(), list_coordinators(&cluster));
+    let (admin, mut first) = (cluster.get_admin(Party::Leader).unwrap(), String::new());
+    wait_until("there is a primary", async || admin.find_primary().await.map(|address| first = address).is_ok()).await;
+    let primary = PrimaryClient::new(client, Side::Own, addresses.to_vec());
+    primary.call_with_retry(GetLedgerStatus {}, TEST_TIMEOUT).await.unwrap();
+
+    let index = addresses.iter().position(|address| *address == first).unwrap();
+    cluster.pause(NodeId { party: Party::Leader, role: NodeRole::Coordinator, index }).unwrap();
+    // Without the search for a successor, the call would end only with its connection.
+    let error = primary.call(GetLedgerStatus {}, TEST_TIMEOUT).await.unwrap_err();
+    assert_eq!(error, RpcError::NoAnswer(format!("{first} is no longer the primary")));
 }
 
 #[tokio::test]
