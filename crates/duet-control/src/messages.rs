@@ -151,7 +151,7 @@ pub struct ModelLocations {
     pub version: Arc<SignedVersion>,
     /// The hash of each shard.
     pub manifest: Arc<Manifest>,
-    /// The workers that stored each shard when the command was made.
+    /// The workers that stored each of the manifest's serving sources when the command was made.
     pub holders: Vec<Vec<WorkerId>>,
 }
 

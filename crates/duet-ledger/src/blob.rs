@@ -73,6 +73,15 @@ impl Manifest {
         (!self.serving_shards.is_empty()).then(|| VersionRecord::compute_model_hash(&self.serving_shards))
     }
 
+    /// Returns the blobs that workers load `version` from: its serving shards, or its exact shards if it has none.
+    pub fn list_serving_sources(&self, version: Version) -> Vec<BlobId> {
+        if self.serving_shards.is_empty() {
+            BlobId::list_shards(version, &self.shards).collect()
+        } else {
+            BlobId::list_serving_shards(version, &self.serving_shards).collect()
+        }
+    }
+
     /// Returns whether `record` commits to exactly this manifest.
     pub fn matches(&self, record: &VersionRecord) -> bool {
         (self.compute_model_hash(), self.compute_serving_hash()) == (record.model_hash, record.serving_hash)

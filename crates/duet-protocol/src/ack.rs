@@ -61,10 +61,14 @@ impl Ack {
         bytes
     }
 
-    /// Decodes the output of [`Ack::encode`], and rejects every other byte string.
+    /// Decodes the output of [`Ack::encode`] of any release, and rejects every other byte string.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Error> {
         check_length("the ack", ACK_BYTES, bytes.len())?;
-        read_wire_version(&mut bytes)?;
+        // Apps and auditors keep acks, whose layout is the same in wire version 1.
+        match bytes.strip_prefix(&[1]) {
+            Some(rest) => bytes = rest,
+            None => read_wire_version(&mut bytes)?,
+        }
         let ack = <Self as BorshDeserialize>::deserialize(&mut bytes)?;
         if bytes.iter().any(|&byte| byte != 0) {
             return Err(std::io::Error::other("the padding of the ack is not zero").into());

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::Error;
 
 /// The first byte of every message.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// A length prefix reserves at most this much before its bytes are seen. It covers a full segment.
 const MAX_PREALLOCATION_BYTES: usize = 16 << 20;

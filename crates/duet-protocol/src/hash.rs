@@ -36,6 +36,7 @@ pub enum Domain {
     NoiseCommitment = 25,
     NoiseContribution = 26,
     SumElement = 27,
+    ServedModel = 28,
     VersionedBlockBody = 64,
     VersionedLedgerState = 65,
     LedgerHour = 66,

@@ -5,16 +5,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, SealingKeys};
 
-/// `GET`: a [`ServiceInfo`] in JSON.
-pub const SERVICE_PATH: &str = "/v1/service";
+/// `GET`, optionally with `?count=N` to limit the endpoints: a [`ServiceInfo`] in JSON.
+pub const SERVICE_PATH: &str = "/v2/service";
 /// `POST` a fetch [`Request`](crate::Request) with a bearer token: an encoded [`FetchResponse`](crate::FetchResponse).
-pub const FETCH_PATH: &str = "/v1/fetch";
+pub const FETCH_PATH: &str = "/v2/fetch";
 /// `POST` an upload [`Request`](crate::Request) with a bearer token: an encoded [`Ack`](crate::Ack).
-pub const UPLOAD_PATH: &str = "/v1/upload";
+pub const UPLOAD_PATH: &str = "/v2/upload";
+/// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: an encoded [`Ack`](crate::Ack).
+pub const OUTCOME_PATH: &str = "/v2/outcome";
 /// `GET` with `/N` or `/latest` appended: a [`SignedVersion`](crate::SignedVersion) in JSON.
-pub const VERSIONS_PATH: &str = "/v1/versions";
+pub const VERSIONS_PATH: &str = "/v2/versions";
 /// `GET` with `/N` appended: the list of round N, as [`encode_list`](crate::encode_list) writes it.
-pub const LISTS_PATH: &str = "/v1/lists";
+pub const LISTS_PATH: &str = "/v2/lists";
 /// The name for which every worker's certificate is valid, whatever its address.
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
 
@@ -60,7 +62,7 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
-    /// The body is not a well-formed, correctly sealed and signed request.
+    /// The body has the wrong length, or is a signed request whose shares are invalid.
     Malformed,
     /// The body is longer than a request.
     TooLarge,
@@ -92,6 +94,10 @@ pub enum ErrorCode {
     NotFound,
     /// The request is for another deployment than this worker's.
     WrongDeployment,
+    /// The request is not one that its device signed. It may have been damaged, so this says nothing about any upload.
+    Unauthenticated,
+    /// The request has a wire version that this worker does not accept. An earlier attempt may still have been committed.
+    UnsupportedVersion,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -101,7 +107,7 @@ impl ErrorCode {
     /// Returns the HTTP status code.
     pub fn get_status(self) -> u16 {
         match self {
-            Self::Malformed => 400,
+            Self::Malformed | Self::Unauthenticated | Self::UnsupportedVersion => 400,
             Self::Unauthorized | Self::TokenExpired => 401,
             Self::NotFound => 404,
             Self::SlowRequest => 408,
@@ -136,6 +142,7 @@ impl ErrorCode {
             | Self::Overloaded
             | Self::Unavailable
             | Self::WrongDeployment
+            | Self::Unauthenticated
             | Self::NoVerdict => Some(1),
             _ => None,
         }

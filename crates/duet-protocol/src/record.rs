@@ -151,7 +151,13 @@ impl BorshDeserialize for VersionRecord {
 impl VersionRecord {
     /// Returns the hash that a header and the next record name.
     pub fn compute_hash(&self) -> Digest {
-        hash_value(Domain::VersionRecord, self)
+        hash_value(Domain::VersionRecord, &self.fold_serving_hash())
+    }
+
+    /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash`. Every release can verify it.
+    pub fn fold_serving_hash(&self) -> Self {
+        let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
+        Self { model_hash: self.serving_hash.map_or(self.model_hash, fold), serving_hash: None, ..self.clone() }
     }
 
     /// Hashes a manifest: the BLAKE3 hash of each shard's rows, as little-endian `i32`.

@@ -17,8 +17,8 @@ use duet_ledger::{
     Submission, SubmissionResult,
 };
 use duet_protocol::{
-    Digest, InclusionProof, MaskedAnswer, Payload, Round, SealingKeyId, Secret, Signed, SignedVersion, UploadId,
-    Version, WorkerSecrets, hash_bytes,
+    Digest, InclusionProof, MaskedAnswer, OutcomeQuery, Payload, Round, SealingKeyId, Secret, Signed, SignedVersion,
+    UploadId, Version, WorkerSecrets, hash_bytes,
 };
 use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
@@ -142,6 +142,8 @@ define_methods! {
         -> Result<Signed<Receipt>, Failure>, callers: [PEER_WORKER];
     /// Repeats this operator's half of the check of an upload that another of its workers is about to reject.
     Worker RepeatCheck { upload: Payload, peer_opening: CheckOpening } -> CheckResult, callers: [WORKER], bulk: true;
+    /// Helper: signs a receipt with which the ledger acks an upload if it is in a round, and never adds it to one.
+    Worker SignQueryReceipt { query: OutcomeQuery, token: String } -> Result<Signed<Receipt>, Failure>, callers: [PEER_WORKER];
     /// Helper: answers fetches, each with its token, from one version.
     Worker RelayFetches { version: Version, fetches: Vec<(Payload, String)> }
         -> Result<Vec<Result<MaskedAnswer, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;

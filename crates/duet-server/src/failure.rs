@@ -28,8 +28,15 @@ impl Failure {
 
 impl From<duet_protocol::Error> for Failure {
     fn from(error: duet_protocol::Error) -> Self {
-        let is_misdirected = matches!(error, duet_protocol::Error::WrongDeployment { .. });
-        Self::new(if is_misdirected { ErrorCode::WrongDeployment } else { ErrorCode::Malformed }, error.to_string())
+        use duet_protocol::Error;
+        let code = match error {
+            Error::WrongDeployment { .. } => ErrorCode::WrongDeployment,
+            Error::WireVersion { .. } => ErrorCode::UnsupportedVersion,
+            // One flipped bit causes these in a valid upload, which an earlier attempt may have put in a round.
+            Error::Signature(_) | Error::WrongKind | Error::Encoding(_) => ErrorCode::Unauthenticated,
+            _ => ErrorCode::Malformed,
+        };
+        Self::new(code, error.to_string())
     }
 }
 

@@ -96,6 +96,10 @@ impl Directory {
         workers.filter(|worker| urls.iter().any(|url| url == worker.get_url())).for_each(Worker::record_failure);
     }
 
+    pub(super) fn get_max_worker_count(&self) -> usize {
+        self.dialer.options.max_worker_count
+    }
+
     pub(super) fn has_recent_failure(&self) -> bool {
         self.discovered.lock().iter().any(|entry| entry.worker.has_failed_recently())
     }

@@ -87,7 +87,8 @@ impl Connection {
     async fn refresh_service(&self) {
         let directory = self.get_directory(Party::Leader);
         let deployment = self.get_deployment();
-        let result = directory.read(SERVICE_PATH, MAX_SERVICE_BYTES, |body| {
+        let path = format!("{SERVICE_PATH}?count={}", directory.get_max_worker_count());
+        let result = directory.read(&path, MAX_SERVICE_BYTES, |body| {
             let info: ServiceInfo = serde_json::from_slice(&body)?;
             let (expected, actual) = (deployment.get_id(), info.deployment_id);
             if actual != expected {

@@ -13,8 +13,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use duet_protocol::http::{FETCH_PATH, Outcome, UPLOAD_PATH};
-use duet_protocol::{ACK_BYTES, Ack, Deployment, FetchResponse, Party, Request, RequestKind, Round, UploadId, Version};
+use duet_protocol::http::{FETCH_PATH, OUTCOME_PATH, Outcome, UPLOAD_PATH};
+use duet_protocol::{
+    ACK_BYTES, Ack, Deployment, FetchResponse, OutcomeQuery, Party, Request, RequestKind, Round, UploadId, Version,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
@@ -28,7 +30,7 @@ use self::discovery::ServiceCache;
 pub use self::fetch::{FetchedRows, SealedFetch};
 pub use self::interceptor::{Attempt, BodyStream, Interceptor};
 use self::pool::SocketPool;
-use self::socket::Traffic;
+use self::socket::{RequestBody, Traffic};
 pub use self::worker::Worker;
 use crate::Error;
 
@@ -44,7 +46,8 @@ pub struct ConnectionOptions {
     pub response_timeout: Duration,
     /// The most idle connections that are kept for each operator. Each holds a file descriptor and about 100 KB.
     pub max_idle_connections: usize,
-    /// Requests go to a sample of at most this many workers. A smaller sample reuses connections more often.
+    /// Requests go to a sample of at most this many workers. A smaller sample reuses connections more often and
+    /// shortens service discovery. A process with many phones should use 32, the most that a worker lists.
     pub max_worker_count: usize,
     /// A healthy worker stays in the sample for this long after service discovery last listed it. A process with many
     /// phones then keeps its connections in a large cluster, but also uses a drained worker for that much longer.
@@ -61,7 +64,7 @@ impl Default for ConnectionOptions {
             probe_delay: Duration::from_millis(1500),
             response_timeout: Duration::from_secs(30),
             max_idle_connections: 512,
-            max_worker_count: 32,
+            max_worker_count: 6,
             worker_retention: Duration::ZERO,
             send_buffer_bytes: socket::BUFFER_BYTES,
         }
@@ -157,11 +160,30 @@ impl Connection {
     /// Sends an upload once. [`Error::get_outcome`] says what a failure means for the attempt.
     pub async fn send_upload(&self, worker: &Worker, token: &str, request: &Request) -> Result<VerifiedAck, Error> {
         let verify = |body: &[u8]| {
-            let (ack, upload_id) = (Ack::decode(body)?, request.get_upload_id());
-            let round = ack.verify(self.get_deployment(), upload_id)?;
-            Ok((VerifiedAck { upload_id, round, ack }, Some(round)))
+            let ack = self.verify_ack(body, request.get_upload_id())?;
+            let round = ack.round;
+            Ok((ack, Some(round)))
         };
         self.make_attempt(worker, token, request, verify).await
+    }
+
+    /// Asks once for the ack of an upload that can no longer be sent. [`ErrorCode::Expired`](crate::ErrorCode::Expired)
+    /// means that it is in no round.
+    pub async fn query_outcome(
+        &self,
+        worker: &Worker,
+        token: &str,
+        query: &OutcomeQuery,
+    ) -> Result<VerifiedAck, Error> {
+        let bytes = Bytes::from(duet_protocol::encode(query));
+        let message = create_post(OUTCOME_PATH, token, bytes.len(), stream::iter([Ok(bytes)]).boxed())?;
+        let body = worker.send(self.get_pool(), message, ACK_BYTES, &mut Traffic::default()).await?;
+        self.verify_ack(&body, query.upload_id).map_err(|cause| worker.reject_response(cause))
+    }
+
+    fn verify_ack(&self, body: &[u8], upload_id: UploadId) -> Result<VerifiedAck, duet_protocol::Error> {
+        let ack = Ack::decode(body)?;
+        Ok(VerifiedAck { upload_id, round: ack.verify(self.get_deployment(), upload_id)?, ack })
     }
 
     async fn make_attempt<T>(
@@ -195,16 +217,14 @@ impl Connection {
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
         let chunks = self.interceptor.wrap_body(request, stream::iter([Ok(request.as_bytes().clone())]).boxed());
-        let message = http::Request::post(path)
-            .header(AUTHORIZATION, encode_authorization(token)?)
-            .header(CONTENT_TYPE, "application/octet-stream")
-            .header(CONTENT_LENGTH, request.as_bytes().len())
-            .body(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync())
-            .expect("the path and the headers are valid");
-        let pool = self.own_pool.as_deref().unwrap_or(&self.shared.leader.pool);
-        let body = worker.send(pool, message, max_body_bytes, traffic).await?;
+        let message = create_post(path, token, request.as_bytes().len(), chunks)?;
+        let body = worker.send(self.get_pool(), message, max_body_bytes, traffic).await?;
         let check_result = self.interceptor.check_response(request);
         check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
+    }
+
+    fn get_pool(&self) -> &SocketPool {
+        self.own_pool.as_deref().unwrap_or(&self.shared.leader.pool)
     }
 
     fn get_directory(&self, party: Party) -> &Directory {
@@ -213,6 +233,20 @@ impl Connection {
             Party::Helper => &self.shared.helper,
         }
     }
+}
+
+fn create_post(
+    path: &str,
+    token: &str,
+    length: usize,
+    chunks: BodyStream,
+) -> Result<http::Request<RequestBody>, Error> {
+    let message = http::Request::post(path)
+        .header(AUTHORIZATION, encode_authorization(token)?)
+        .header(CONTENT_TYPE, "application/octet-stream")
+        .header(CONTENT_LENGTH, length)
+        .body(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync());
+    Ok(message.expect("the path and the headers are valid"))
 }
 
 fn encode_authorization(token: &str) -> Result<HeaderValue, Error> {

@@ -3,7 +3,7 @@
 use duet_dpf::KeyShares;
 use duet_model::{Participation, PendingUpdate};
 use duet_protocol::http::Outcome;
-use duet_protocol::{Request, RequestKind, Round, UploadId, Version};
+use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
 use tokio::time::Instant;
 
 use super::state::Outbox;
@@ -62,7 +62,7 @@ impl Phone {
         Ok(self.prepare_supplied_update(base_version, || Ok(draft)).await?.upload_id)
     }
 
-    /// Returns the upload in the outbox.
+    /// Returns the upload in the outbox. It fails for an upload of an earlier wire version, which cannot be sent.
     pub async fn get_outbox(&self) -> Result<Option<Request>, Error> {
         let connection = self.connection.clone();
         let decode = move |outbox: Outbox| {
@@ -73,13 +73,23 @@ impl Phone {
 
     /// Sends the outbox until it is acked, and returns the ack, or `None` if the outbox is empty.
     ///
-    /// After an error the upload stays in the outbox, unless [`Error::ends_upload`] is true.
+    /// After an error the upload stays in the outbox, unless [`Error::ends_upload`] is true. An upload that an SDK of an
+    /// earlier wire version left there is not sent. It is acked if it is in a round, and has expired otherwise.
     pub async fn flush_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
         // The time to load the state grows with the number of ratings, so it must not follow the wait.
-        let Some(request) = &self.get_outbox().await? else { return Ok(None) };
+        let connection = self.connection.clone();
+        let prepare = move |outbox| prepare_delivery(connection.get_deployment(), outbox);
+        let Some((query, request)) = &self.store.read(|state| state.outbox.map(prepare).transpose()).await? else {
+            return Ok(None);
+        };
         wait_for_deadline(self.upload_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
-        let send = |worker| async move { connection.send_upload(&worker, token, request).await };
+        let send = |worker| async move {
+            match request {
+                Some(request) => connection.send_upload(&worker, token, request).await,
+                None => connection.query_outcome(&worker, token, query).await,
+            }
+        };
         let error = match self.retry_attempt(send).await {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),
             Err(error) => error,
@@ -89,8 +99,8 @@ impl Phone {
             // A rejection is not signed, so an operator could otherwise collect more than `max_session_count` updates.
             let has_session_limit = connection.get_deployment().get_parameters().learning.noise.is_some();
             let is_counted = has_session_limit || error.get_outcome() == Outcome::Unknown;
-            let assumed_round = is_counted.then(|| Round(request.get_header().version.0));
-            self.clear_outbox(request.get_upload_id(), assumed_round).await?;
+            let assumed_round = is_counted.then_some(Round(query.base_version.0));
+            self.clear_outbox(query.upload_id, assumed_round).await?;
         }
         Err(error)
     }
@@ -148,4 +158,11 @@ impl Phone {
         });
         change.await
     }
+}
+
+/// Returns the query for the upload in `outbox`, and the upload itself if a worker can authenticate it.
+fn prepare_delivery(deployment: &Deployment, outbox: Outbox) -> Result<(OutcomeQuery, Option<Request>), Error> {
+    let query = OutcomeQuery::from_request(outbox.upload_id, &outbox.request)?;
+    let request = Request::decode(deployment, RequestKind::Upload, outbox.request.0).ok();
+    Ok((query, request.filter(|request| request.verify_signature().is_ok())))
 }

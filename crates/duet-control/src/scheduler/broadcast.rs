@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use duet_ledger::{BlobId, Chain};
+use duet_ledger::Chain;
 use duet_protocol::http::ErrorCode;
 
 use super::{Conditions, Scheduler};
@@ -51,9 +51,8 @@ impl Scheduler {
             return;
         }
         let manifest = chain.get_manifest(number).expect("the latest model is retained").clone();
-        let holders = BlobId::list_shards(number, &manifest.shards)
-            .map(|blob| self.storage.get_holders(&blob).to_vec())
-            .collect();
+        let holders =
+            manifest.list_serving_sources(number).iter().map(|blob| self.storage.get_holders(blob).to_vec()).collect();
         self.membership.broadcast_command(WorkerCommand::LoadModel(Arc::new(ModelLocations {
             version: version.clone(),
             manifest,

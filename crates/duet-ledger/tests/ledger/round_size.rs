@@ -65,7 +65,7 @@ fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
     assert_eq!(sizes, [2000, 1750, 1532, 1340, 1173, 1026, 1000, 1000]);
     assert_eq!(
         pair.get_chain().get_head().unwrap().header.state_hash.to_string(),
-        "258bdcab92913aa61b423ac97501b4468e6d70afe384cd0f9a1e533880a873ce"
+        "ebdb76f702d8fd8335b501fbaedda3ad16cbddc6f6d1a5566195d215d5bc2111"
     );
 }
 

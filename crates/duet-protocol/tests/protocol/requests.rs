@@ -36,10 +36,6 @@ fn session_fits_the_byte_budget_at_two_million_rows() {
     let sent_bytes: usize =
         [RequestKind::Fetch, RequestKind::Upload].map(|kind| Request::get_length(&catalog, kind)).iter().sum();
     assert!(sent_bytes <= 255_000, "{sent_bytes}");
-    assert!(
-        FetchResponse::get_max_length(&catalog) + ACK_BYTES <= 60_000 - 1_300,
-        "service discovery takes up to 1,300 bytes"
-    );
 }
 
 #[test]

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use duet_control::{WorkerDirectory, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
-    Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH, VERSIONS_PATH,
+    Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH,
+    VERSIONS_PATH,
 };
-use duet_protocol::{Party, Request, RequestKind, Round, SignedVersion, Version};
+use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
 use futures::FutureExt;
 use rand::seq::IndexedRandom;
@@ -30,8 +31,8 @@ use super::{Identity, Shared};
 use crate::Failure;
 use crate::monitor::{WorkerMetrics, get_code_name};
 
-/// Enough for a phone to fail over, and for the weights to spread the load.
-const ENDPOINT_SAMPLE_SIZE: usize = 32;
+/// Enough for a process with many phones to spread its load.
+const MAX_ENDPOINT_COUNT: usize = 32;
 /// A drained worker or a rotated key goes out of use within this time.
 const SERVICE_MAX_AGE_SECONDS: u32 = 10;
 
@@ -73,9 +74,13 @@ impl PhoneApi {
         let mut router = Router::new()
             .route(SERVICE_PATH, get(get_service))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(get_version))
-            .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list));
+            .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list))
+            .route("/v1/service", get(get_service))
+            .route("/v1/versions/latest", get(get_folded_version))
+            .route("/v1/{*path}", any(request_upgrade));
         if self.identity.party == Party::Leader {
             router = router
+                .route(OUTCOME_PATH, post(post_outcome_query))
                 .route(FETCH_PATH, post(|state, headers, body| post_request(state, RequestKind::Fetch, headers, body)))
                 .route(
                     UPLOAD_PATH,
@@ -126,7 +131,33 @@ async fn post_request(
     result.map(|(response, _)| response)
 }
 
-async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure> {
+async fn post_outcome_query(State(api): ApiState, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Failure> {
+    let (bytes, _memory) = api.admission.read_body(&api.identity.deployment, body, OutcomeQuery::ENCODED_BYTES).await?;
+    let (token, query) = (get_bearer_token(&headers)?, decode(&bytes)?);
+    let _permit = api.admission.admit_public_read().await?;
+    Ok(api.ingest.handle_outcome_query(query, token).await?.encode())
+}
+
+/// Answers a request of wire version 1.
+///
+/// An SDK of that version repeats every failed read of the service or of the latest version, and shows none of their
+/// errors, so those two reads succeed. Of the codes that it knows, only this one ends its retries and keeps its outbox.
+async fn request_upgrade(State(api): ApiState, body: Body) -> Failure {
+    // The SDK would take a response that interrupts its body for a broken connection.
+    let max_bytes = Request::get_length(api.identity.deployment.get_catalog(), RequestKind::Upload);
+    let _ = api.admission.read_body(&api.identity.deployment, body, max_bytes).await;
+    let detail = "this deployment no longer accepts wire version 1 (Duet 0.2.2 and earlier): \
+        upgrade the Duet SDK or the duet command. The phone's state and its outbox stay valid";
+    Failure::new(ErrorCode::NotFound, detail)
+}
+
+/// Returns the latest version in the form that an SDK of wire version 1 can verify. See [`request_upgrade`].
+async fn get_folded_version(state: ApiState) -> Result<Json<SignedVersion>, Failure> {
+    let Json(SignedVersion { record, header }) = get_version(state, Path("latest".into())).await?;
+    Ok(Json(SignedVersion { record: record.fold_serving_hash(), header }))
+}
+
+async fn get_service(State(api): ApiState, RawQuery(query): RawQuery) -> Result<Json<ServiceInfo>, Failure> {
     let sealing_keys = api.view.get_status()?.sealing_keys.clone();
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;
@@ -136,7 +167,8 @@ async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure>
     if members.iter().any(|member| member.has_space) {
         members.retain(|member| member.has_space);
     }
-    let sample = members.sample(&mut rand::rng(), ENDPOINT_SAMPLE_SIZE);
+    let count = query.and_then(|query| query.strip_prefix("count=")?.parse().ok()).unwrap_or(MAX_ENDPOINT_COUNT);
+    let sample = members.sample(&mut rand::rng(), count.min(MAX_ENDPOINT_COUNT));
     let endpoints = sample.map(|member| Endpoint { url: member.info.url.clone(), weight: member.weight }).collect();
     Ok(Json(ServiceInfo {
         deployment_id: api.identity.deployment.get_id(),
@@ -150,7 +182,7 @@ async fn get_service(State(api): ApiState) -> Result<Json<ServiceInfo>, Failure>
 /// Behind a load balancer, a worker shares its URL with others that are in service.
 fn list_out_of_service_urls(directory: &WorkerDirectory) -> Vec<String> {
     let (active, inactive): (Vec<_>, Vec<_>) = directory.members.iter().partition(|member| member.is_active());
-    let sample = inactive.sample(&mut rand::rng(), ENDPOINT_SAMPLE_SIZE).map(|member| &member.info.url);
+    let sample = inactive.sample(&mut rand::rng(), MAX_ENDPOINT_COUNT).map(|member| &member.info.url);
     sample.filter(|url| active.iter().all(|member| member.info.url != **url)).cloned().collect()
 }
 

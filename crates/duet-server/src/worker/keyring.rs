@@ -8,7 +8,7 @@ use bytes::Bytes;
 use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::verify_token;
-use duet_protocol::{DeviceId, OpeningKey, Request, RequestKind, SealingKeyId, WorkerSecrets};
+use duet_protocol::{DeviceId, OpeningKey, PublicKey, Request, RequestKind, SealingKeyId, WorkerSecrets};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -130,9 +130,14 @@ impl Keyring {
         key.cloned().map_err(|error| Failure::from_outage("an operator's ledger is unreachable", error))
     }
 
-    fn authenticate_request(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
+    /// Returns the device that `token` names, if it certifies `device_key`.
+    pub(crate) fn authorize_device(&self, token: &str, device_key: &PublicKey) -> Result<DeviceId, Failure> {
         let issuers = &self.identity.deployment.get_profile(self.identity.party).token_issuers;
-        let device = verify_token(issuers, token, &request.get_header().device_key, self.clock.get_unix_time())?;
+        Ok(verify_token(issuers, token, device_key, self.clock.get_unix_time())?)
+    }
+
+    fn authenticate_request(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
+        let device = self.authorize_device(token, &request.get_header().device_key)?;
         request.verify_signature()?;
         Ok((request, device))
     }

@@ -47,10 +47,19 @@ impl MemoryFaults {
 
     /// Flips a bit of `bytes` if the fault is in `region`.
     pub(crate) fn corrupt_bytes(&self, region: MemoryRegion, bytes: &mut [u8]) {
+        if !bytes.is_empty()
+            && let Some(bit_index) = self.draw_bit_index(region)
+        {
+            bytes[(bit_index / 8) as usize % bytes.len()] ^= 1 << (bit_index % 8);
+        }
+    }
+
+    /// Returns the bit that the caller must flip in its data of `region`, if any.
+    pub(crate) fn draw_bit_index(&self, region: MemoryRegion) -> Option<u64> {
         let (current, flip_count) = &mut *self.0.lock();
-        let Some(fault) = current.filter(|fault| fault.region == region && !bytes.is_empty()) else { return };
-        bytes[(fault.bit_index / 8) as usize % bytes.len()] ^= 1 << (fault.bit_index % 8);
+        let fault = current.filter(|fault| fault.region == region)?;
         *flip_count += 1;
         current.take_if(|fault| !fault.is_persistent);
+        Some(fault.bit_index)
     }
 }

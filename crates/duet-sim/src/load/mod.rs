@@ -84,7 +84,12 @@ impl Load {
         }) as usize;
         let defaults = ConnectionOptions::default();
         let max_idle_connections = if scenario.phones.reconnect { 0 } else { defaults.max_idle_connections };
-        let options = ConnectionOptions { max_idle_connections, send_buffer_bytes: SEND_BUFFER_BYTES, ..defaults };
+        let options = ConnectionOptions {
+            max_idle_connections,
+            max_worker_count: 32,
+            send_buffer_bytes: SEND_BUFFER_BYTES,
+            ..defaults
+        };
         let min_round_size =
             duet_ledger::compute_min_round_size(target.deployment.get_parameters(), scenario.phones_per_round);
         let create_extra_round = || ExtraRound::new(scenario, shard, target.first_round, min_round_size);

@@ -51,7 +51,8 @@ impl ClusterBackend {
         cluster.wait_until_ready().await?;
         println!("Started a leader and a helper, {} processes in all.", cluster.list_nodes().len());
 
-        let connection = Connection::new(cluster.get_deployment().clone(), ConnectionOptions::default())?;
+        let options = ConnectionOptions { max_worker_count: 32, ..ConnectionOptions::default() };
+        let connection = Connection::new(cluster.get_deployment().clone(), options)?;
         let options = PhoneOptions { upload_delay: Duration::ZERO..=Duration::ZERO, ..PhoneOptions::default() };
         let enroll_phone = |user| {
             let mut phone = Phone::open(connection.clone(), MemoryStorage::default(), options.clone())?;

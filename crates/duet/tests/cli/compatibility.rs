@@ -5,12 +5,13 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use duet_client::FileStorage;
+use duet_client::{Error, ErrorCode, FileStorage, MemoryStorage, Outcome, Storage};
 use duet_config::{DEFAULT_CREDENTIAL_DAYS, PARTIES};
 use duet_local::{LocalCluster, LocalOptions, NodeRole};
-use duet_protocol::{Parameters, Round};
+use duet_model::PendingUpdate;
+use duet_protocol::{Domain, Parameters, Round, UploadId, hash_bytes, hash_value};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -69,7 +70,7 @@ async fn write_archive(path: &Path) {
         phones.count_updates(round.get_output_version()).await;
     }
     // Uploads do not compress, and would be most of the archive.
-    wait_until("the published uploads are deleted", async || count_segments(&cluster) == 0).await;
+    wait_until("the published uploads are deleted", async || list_segments(&cluster).is_empty()).await;
     let storage = FileStorage::open(directory.path().join(PHONE_DIRECTORY)).unwrap();
     let mut phone = phones.prepare_upload_in(storage).await;
     // The fetch may return the previous version, until the workers have reported that they loaded the latest.
@@ -84,12 +85,15 @@ async fn write_archive(path: &Path) {
     builder.into_inner().unwrap().finish().unwrap();
 }
 
-fn count_segments(cluster: &LocalCluster) -> usize {
+fn list_segments(cluster: &LocalCluster) -> Vec<PathBuf> {
     let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
     let workers = cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker);
     let blobs =
         workers.flat_map(|node| list_entries(&node.data_directory)).flat_map(|entry| list_entries(&entry.path()));
-    blobs.filter(|entry| entry.file_name().to_string_lossy().starts_with("segment-")).count()
+    blobs
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with("segment-"))
+        .map(|entry| entry.path())
+        .collect()
 }
 
 async fn continue_from_archive(path: &Path) {
@@ -105,6 +109,8 @@ async fn continue_from_archive(path: &Path) {
         // The certificates in an archive expire after a year.
         cluster.get_operator(party).renew_credentials(DEFAULT_CREDENTIAL_DAYS).unwrap();
     }
+    let upload = read_stored_upload(&cluster);
+    let phone_state = FileStorage::open(directory.join(PHONE_DIRECTORY)).unwrap().load().unwrap().unwrap();
     cluster.start_all().unwrap();
     cluster.wait_until_ready().await.unwrap();
 
@@ -113,13 +119,44 @@ async fn continue_from_archive(path: &Path) {
     assert_eq!(phone.get_min_version().await.unwrap(), OPEN_ROUND.get_input_version());
     assert_eq!(phones.count_updates(OPEN_ROUND.get_input_version()).await, PUBLISHED_UPLOAD_COUNT);
 
+    assert_eq!(resend_upload(&phones, &phone_state, &upload).await.unwrap(), OPEN_ROUND);
+
     assert_eq!(phones.upload().await.unwrap().get_round(), OPEN_ROUND);
     let update_count = phones.count_updates(OPEN_ROUND.get_output_version()).await;
     assert_eq!(update_count, PUBLISHED_UPLOAD_COUNT + ROUND_SIZE as usize);
     phone.wait_for_publication().await.unwrap();
     assert_eq!(phone.get_min_version().await.unwrap(), OPEN_ROUND.get_output_version());
+    assert_eq!(resend_upload(&phones, &phone_state, &upload).await.unwrap(), OPEN_ROUND);
+    let unlisted_upload = StoredUpload { id: UploadId([7; 16]), bytes: [&[1], &upload.bytes[1..]].concat() };
+    let error = resend_upload(&phones, &phone_state, &unlisted_upload).await.unwrap_err();
+    assert_eq!((error.get_code(), error.get_outcome()), (Some(ErrorCode::Expired), Outcome::Rejected), "{error}");
     assert!(run_duet(directory, "audit deployment.json").await.contains("no violation"));
     cluster.stop_all().unwrap();
+}
+
+/// An upload as its phone sealed it.
+struct StoredUpload {
+    id: UploadId,
+    bytes: Vec<u8>,
+}
+
+/// Returns the only upload that the archive's workers store.
+fn read_stored_upload(cluster: &LocalCluster) -> StoredUpload {
+    // The sizes are those of `docs/protocol.md`: a segment's prefix, and an upload's sealed shares and signature.
+    let bytes = fs::read(&list_segments(cluster)[0]).unwrap().split_off(25);
+    let message_id = hash_value(Domain::Message, &hash_bytes(&bytes[..bytes.len() - (7336 + 48) - (16 + 48) - 64]));
+    StoredUpload { id: UploadId(message_id.0[..16].try_into().unwrap()), bytes }
+}
+
+/// Flushes the outbox of a phone that has `state`, but lost the ack of `upload`. Asserts that the phone can then upload again.
+async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> Result<Round, Error> {
+    // The state ends with its empty outbox.
+    let outbox = borsh::to_vec(&Some((upload.id, &upload.bytes, PendingUpdate::default()))).unwrap();
+    let mut storage = MemoryStorage::default();
+    storage.store([state.strip_suffix(&[0]).unwrap(), &outbox].concat().into()).unwrap();
+    let result = phones.open_phone(storage.clone()).flush_outbox().await;
+    phones.prepare_upload_in(storage).await;
+    result.map(|ack| ack.unwrap().get_round())
 }
 
 /// Makes concurrent test runs on one machine use the address of an archive one at a time.

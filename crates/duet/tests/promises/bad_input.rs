@@ -83,7 +83,7 @@ async fn malformed_requests_are_rejected() {
     for truncated_length in [1, 100, length / 2, length - 1] {
         assert_problem(&post(UPLOAD_PATH, &bytes[..truncated_length]).await, ErrorCode::Malformed, &length.to_string());
     }
-    assert_eq!(post(UPLOAD_PATH, &[]).await.code, ErrorCode::Malformed);
+    assert_eq!(post(UPLOAD_PATH, &[]).await.code, ErrorCode::Unauthenticated);
     assert_problem(&post(UPLOAD_PATH, &[bytes, &[0][..]].concat()).await, ErrorCode::TooLarge, &length.to_string());
     for path in [UPLOAD_PATH, FETCH_PATH] {
         let request = RawRequest::start_post(&cluster, path, &device.token, 1 << 40).await;
@@ -94,12 +94,17 @@ async fn malformed_requests_are_rejected() {
     request.write(&[format!("{:x}\r\n", length + 1).as_bytes(), bytes, b"0\r\n0\r\n\r\n"].concat()).await;
     assert_eq!(request.read_problem().await.code, ErrorCode::TooLarge);
 
-    let causes =
-        [(0, "wire version"), (1, "kind"), (200, "signature"), (length - 65, "signature"), (length - 1, "signature")];
-    for (offset, expected_text) in causes {
+    // One flipped bit in a valid upload is never a rejection, because another attempt may have committed the upload.
+    let causes = [(1, "kind"), (200, "signature"), (length - 65, "signature"), (length - 1, "signature")];
+    let causes = causes.map(|(offset, text)| (offset, ErrorCode::Unauthenticated, text));
+    for (offset, expected_code, expected_text) in
+        causes.into_iter().chain([(0, ErrorCode::UnsupportedVersion, "wire version")])
+    {
         let mut altered = bytes.to_vec();
         altered[offset] ^= 1;
-        assert_problem(&post(UPLOAD_PATH, &altered).await, ErrorCode::Malformed, expected_text);
+        let problem = post(UPLOAD_PATH, &altered).await;
+        assert_problem(&problem, expected_code, expected_text);
+        assert_eq!(problem.outcome, Outcome::Refused);
     }
     let mut misdirected = bytes.to_vec();
     misdirected[2] ^= 1;
@@ -110,7 +115,7 @@ async fn malformed_requests_are_rejected() {
         assert_problem(&request.read_problem().await, ErrorCode::WrongDeployment, &deployment.get_id().to_string());
     }
     let fetch_length = Request::get_length(deployment.get_catalog(), RequestKind::Fetch);
-    assert_problem(&post(FETCH_PATH, &bytes[..fetch_length]).await, ErrorCode::Malformed, "kind");
+    assert_problem(&post(FETCH_PATH, &bytes[..fetch_length]).await, ErrorCode::Unauthenticated, "kind");
 
     // The device signs these, so only opening the shares shows what is wrong.
     let (mut shares, _) = cluster.generate_shares();
@@ -182,7 +187,7 @@ async fn wrong_tokens_and_cloned_uploads_are_rejected() {
     clone[DEVICE_KEY_OFFSET..][..32].copy_from_slice(&other.key.get_public_key().0);
     assert_problem(
         &post_invalid_body(&cluster, UPLOAD_PATH, &other.token, &clone).await,
-        ErrorCode::Malformed,
+        ErrorCode::Unauthenticated,
         "signature",
     );
     let clone = sign_request(&cluster, &other.key, clone);

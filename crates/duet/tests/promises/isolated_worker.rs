@@ -53,7 +53,7 @@ async fn an_isolated_worker_is_cordoned_without_any_load_and_returns_after_the_r
     })
     .await;
     wait_until_ok(async || {
-        let (_, body) = RawRequest::start(&cluster, Party::Helper, "GET /v1/service", &[]).await.read_response().await;
+        let (_, body) = RawRequest::start(&cluster, Party::Helper, "GET /v2/service", &[]).await.read_response().await;
         let urls: Vec<_> =
             serde_json::from_slice::<ServiceInfo>(&body)?.endpoints.into_iter().map(|endpoint| endpoint.url).collect();
         ensure!(

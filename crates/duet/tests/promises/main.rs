@@ -1,7 +1,9 @@
 //! Checks the promises against real clusters, in which every node is a process of the `duet` binary.
 
+mod altered_answer;
 mod bad_input;
 mod damaged_copies;
+mod damaged_table;
 mod deviating_leader;
 mod isolated_worker;
 mod late_retry;
@@ -9,3 +11,4 @@ mod phone_restart;
 mod privacy;
 mod raw_http;
 mod support;
+mod wire_version;

@@ -27,7 +27,7 @@ use crate::worker::events::EventQueue;
 use crate::worker::network::Network;
 use crate::worker::storage::{Storage, check_hash};
 use crate::worker::view::{View, wait_for_value};
-use crate::worker::{Identity, Shared, route};
+use crate::worker::{Identity, MemoryFaults, MemoryRegion, Shared, route};
 
 /// The number of shards in transit to one worker.
 const LOAD_CONCURRENCY: usize = 12;
@@ -43,6 +43,7 @@ pub(crate) struct TableLoader {
     pub(super) events: Arc<EventQueue>,
     pub(super) metrics: Arc<WorkerMetrics>,
     pub(super) tables: Arc<ServingTables>,
+    faults: Arc<MemoryFaults>,
     view: Arc<View>,
     network: Arc<Network>,
     storage: Arc<Storage>,
@@ -71,6 +72,7 @@ impl TableLoader {
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
             tables,
+            faults: shared.faults.clone(),
             view: shared.view.clone(),
             network,
             storage,
@@ -161,12 +163,22 @@ impl TableLoader {
     }
 
     async fn load_shard(&self, table: &Arc<Table>, index: u32, relay: Option<WorkerId>) -> Result<()> {
-        let load = async || table.write_shard(&self.compute, index, self.read_source(table, index, relay).await?).await;
-        table.get_shard(index)?.annotations.get_or_try_init(load).await.map(drop)
+        table.get_shard(index)?.annotations.get_or_try_init(|| self.copy_shard(table, index, relay)).await.map(drop)
+    }
+
+    /// Reads a shard into `table`, whether or not it is there already, and returns its annotations.
+    pub(super) async fn copy_shard(
+        &self,
+        table: &Arc<Table>,
+        index: u32,
+        relay: Option<WorkerId>,
+    ) -> Result<Vec<[u8; 3]>> {
+        let bytes = self.read_source(table, index, relay).await?;
+        table.write_shard(&self.compute, index, bytes, self.faults.draw_bit_index(MemoryRegion::ServingTable)).await
     }
 
     /// Returns the verified source of a shard, from this worker's disk, from `relay` or else from its holders.
-    pub(super) async fn read_source(&self, table: &Table, index: u32, relay: Option<WorkerId>) -> Result<Payload> {
+    async fn read_source(&self, table: &Table, index: u32, relay: Option<WorkerId>) -> Result<Payload> {
         let id = table.get_shard(index)?.source;
         match relay.filter(|_| matches!(id, BlobId::ServingShard { .. }) && !self.storage.store.contains(&id)) {
             Some(relay) => {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::Fault;
 use duet_protocol::Version;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use super::TableLoader;
 use super::loader::create_backoff;
@@ -21,45 +22,52 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 impl TableLoader {
     /// Verifies the tables shard by shard for ever, and without pauses after a scan has found one damaged.
     pub(crate) async fn run_repairs(self: Arc<Self>) -> Result<()> {
+        let mut is_urgent = false;
         loop {
-            let slow_pass = async {
-                sleep(PASS_INTERVAL).await;
-                self.verify_tables(PAUSE_PER_ROW).await;
-            };
-            tokio::select! {
-                () = slow_pass => {}
-                () = self.tables.repair_signal.notified() => self.verify_tables(Duration::ZERO).await,
-            }
+            is_urgent = is_urgent || self.wait_for_repair_request(PASS_INTERVAL).await;
+            is_urgent = self.verify_tables(is_urgent).await;
         }
     }
 
-    async fn verify_tables(&self, pause_per_row: Duration) {
+    /// Makes one pass over the tables. Returns true if a request for an urgent pass has ended it early.
+    async fn verify_tables(&self, is_urgent: bool) -> bool {
         let versions: Vec<Version> = self.tables.loaded.borrow().iter().map(|table| table.get_version()).collect();
         let parameters = self.identity.deployment.get_parameters();
+        let mut is_reported = false;
         for index in 0..parameters.get_shard_count() {
             for &version in &versions {
-                self.verify_shard(version, index).await;
-                if !pause_per_row.is_zero() {
-                    sleep(pause_per_row * parameters.get_shard_rows(index).len() as u32).await;
+                if self.is_shard_damaged(version, index).await {
+                    // The primary counts incidents, and one can damage several shards.
+                    if !std::mem::replace(&mut is_reported, true) {
+                        self.events.report_fault(self.identity.id, Fault::WrongResult);
+                    }
+                    self.reload_shard(version, index).await;
+                }
+                let pause = PAUSE_PER_ROW * parameters.get_shard_rows(index).len() as u32;
+                if !is_urgent && self.wait_for_repair_request(pause).await {
+                    return true;
                 }
             }
         }
+        false
     }
 
-    /// Returns once the shard is intact, has been loaded again, or is no longer in memory.
-    async fn verify_shard(&self, version: Version, index: u32) {
-        let Ok(table) = self.tables.get_table(version) else { return };
-        if table.verify_shard(&self.compute, index).await {
-            return;
-        }
-        drop(table);
+    async fn wait_for_repair_request(&self, duration: Duration) -> bool {
+        timeout(duration, self.tables.repair_signal.notified()).await.is_ok()
+    }
+
+    async fn is_shard_damaged(&self, version: Version, index: u32) -> bool {
+        let Ok(table) = self.tables.get_table(version) else { return false };
+        !table.verify_shard(&self.compute, index).await
+    }
+
+    /// Returns once the shard has been loaded again, or is no longer in memory.
+    async fn reload_shard(&self, version: Version, index: u32) {
         tracing::error!(%version, index, "a shard of the serving table is damaged in memory, and is loaded again");
         self.metrics.damaged_serving_shards.inc();
         let mut backoff = create_backoff();
         while let Ok(table) = self.tables.get_table(version) {
-            let reload =
-                async { table.write_shard(&self.compute, index, self.read_source(&table, index, None).await?).await };
-            let Err(error) = reload.await else { return };
+            let Err(error) = self.copy_shard(&table, index, None).await else { return };
             tracing::warn!(%version, index, error = format!("{error:#}"), "cannot load a damaged shard again");
             drop(table);
             backoff.wait(Duration::ZERO).await;

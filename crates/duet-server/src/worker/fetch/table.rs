@@ -42,12 +42,8 @@ impl Table {
         memory: Arc<RwLock<ServingTable>>,
         lease: OwnedSemaphorePermit,
     ) -> Self {
-        let (record, manifest) = (&locations.version.record, &locations.manifest);
-        let sources: Vec<BlobId> = if manifest.serving_shards.is_empty() {
-            BlobId::list_shards(record.version, &manifest.shards).collect()
-        } else {
-            BlobId::list_serving_shards(record.version, &manifest.serving_shards).collect()
-        };
+        let record = &locations.version.record;
+        let sources = locations.manifest.list_serving_sources(record.version);
         let create_shard = |(index, source)| Shard {
             source,
             rows: parameters.get_shard_rows(index),
@@ -72,6 +68,7 @@ impl Table {
         compute: &Compute,
         index: u32,
         bytes: Payload,
+        flipped_bit: Option<u64>,
     ) -> Result<Vec<[u8; 3]>> {
         let mut memory = self.memory.clone().write_owned().await;
         let write = move |table: &Self| {
@@ -79,6 +76,9 @@ impl Table {
             let (serving_bytes, hash) = shard.convert_source(bytes)?;
             let rows: &[ServingRow] = bytemuck::cast_slice(&serving_bytes);
             memory.write_rows(&table.record_hash.0, shard.rows.start, rows);
+            if let Some(bit_index) = flipped_bit {
+                table.flip_bit(&mut memory, shard, bit_index);
+            }
             *shard.hash.lock() = hash;
             Ok(rows.iter().map(ServingRow::get_annotations).collect())
         };
@@ -99,6 +99,19 @@ impl Table {
                 && memory.verify_hashes(&table.record_hash.0, rows.clone())
         };
         compute.run_with(self, Priority::Check, verify).await
+    }
+
+    /// Simulates a memory error in the first tile of `shard`: in one of its stored parts, or in a row before it was hashed.
+    fn flip_bit(&self, memory: &mut ServingTable, shard: &Shard, bit_index: u64) {
+        let mut rows = encode_rows(memory.read_rows(shard.rows.clone()));
+        let mut parts = Vec::from(memory.get_tile_bytes(shard.rows.start));
+        parts.insert(0, &mut rows);
+        let (part, bit_index) = (bit_index as usize % parts.len(), bit_index as usize / parts.len());
+        let bytes = parts.swap_remove(part);
+        bytes[bit_index / 8 % bytes.len()] ^= 1 << (bit_index % 8);
+        if part == 0 {
+            memory.write_rows(&self.record_hash.0, shard.rows.start, bytemuck::cast_slice(&rows));
+        }
     }
 }
 

@@ -39,7 +39,6 @@ impl LoadedVersion {
     }
 
     /// Returns the annotations of each row, in order.
-    #[allow(dead_code)]
     pub(crate) fn list_annotations(&self) -> Vec<[u8; 3]> {
         self.annotations.clone()
     }
@@ -67,7 +66,6 @@ impl ServingTables {
     }
 
     /// Returns a channel with the newest completely loaded version.
-    #[allow(dead_code)]
     pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<LoadedVersion>>> {
         self.newest.subscribe()
     }

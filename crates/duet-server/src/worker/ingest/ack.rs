@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use duet_ledger::{BlobId, Decline, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Ack, InclusionProof, Request, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
+use duet_protocol::{Ack, InclusionProof, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
 use duet_transport::Side;
 
 use super::Ingest;
@@ -19,11 +19,11 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 impl Ingest {
     pub(crate) async fn create_ack(
         &self,
-        request: &Request,
+        upload_id: UploadId,
+        base_version: Version,
         verdict: Verdict,
         result: &SubmissionResult,
     ) -> Result<Ack, Failure> {
-        let (upload_id, base_version) = (request.get_upload_id(), request.get_header().version);
         let expired = || {
             let max_staleness = self.identity.deployment.get_parameters().max_staleness;
             let detail =

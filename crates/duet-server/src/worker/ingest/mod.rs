@@ -1,6 +1,7 @@
 //! The path of an upload: `upload` and `ack` on the leader, `relay` on the helper, and `sparsity` and `rejection` on both.
 
 mod ack;
+mod outcome;
 mod rejection;
 mod relay;
 mod sparsity;
@@ -81,9 +82,10 @@ impl Ingest {
         let router = route(self, Self::handle_search_list).merge(route(self, Self::handle_repeat_check));
         match self.identity.party {
             Party::Leader => router,
-            Party::Helper => {
-                router.merge(route(self, Self::handle_relay_segment)).merge(route(self, Self::handle_finish_relay))
-            }
+            Party::Helper => router
+                .merge(route(self, Self::handle_relay_segment))
+                .merge(route(self, Self::handle_finish_relay))
+                .merge(route(self, Self::handle_sign_query_receipt)),
         }
     }
 }

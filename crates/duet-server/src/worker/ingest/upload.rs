@@ -90,7 +90,10 @@ impl Ingest {
             async |((job, verdict), helper_failure)| {
                 let response = match helper_failure {
                     Some(failure) => Err(failure),
-                    None => self.create_ack(&job.request, *verdict, &result).await.map(|ack| ack.encode()),
+                    None => self
+                        .create_ack(job.request.get_upload_id(), job.request.get_header().version, *verdict, &result)
+                        .await
+                        .map(|ack| ack.encode()),
                 };
                 job.respond(response);
             },
@@ -153,7 +156,7 @@ impl Ingest {
     }
 
     /// Returns the ledger's verdicts. A failure is a refusal only if no call can have reached the ledger.
-    async fn submit_segment(&self, submission: Submission) -> Result<SubmissionResult, Failure> {
+    pub(super) async fn submit_segment(&self, submission: Submission) -> Result<SubmissionResult, Failure> {
         let deadline = Instant::now() + SUBMIT_TIMEOUT;
         let mut is_ambiguous = false;
         let refusal = loop {

@@ -1,0 +1,66 @@
+//! Finds out whether an upload is in a round, without the upload.
+//!
+//! Only a block can ack an upload of an unpublished round. So the helper signs a receipt that names the upload, for a
+//! segment whose epoch never opens. The ledger acks an upload of such a segment if it is listed, and never lists one.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use duet_ledger::{CheckShare, CheckedUpload, Receipt, SegmentId, Submission, Verdict};
+use duet_protocol::http::ErrorCode;
+use duet_protocol::{Ack, OutcomeQuery, Signed};
+use duet_transport::Side;
+
+use super::Ingest;
+use crate::Failure;
+use crate::api::SignQueryReceipt;
+
+const UNOPENED_EPOCH: u64 = u64::MAX;
+/// The shares differ, so an unlisted upload has the verdict of a failed check, and a void receipt has another.
+const LEADER_SHARE: CheckShare = [0; 8];
+const HELPER_SHARE: CheckShare = [1; 8];
+
+impl Ingest {
+    /// Leader: returns the ack of the upload, or [`ErrorCode::Expired`] if it is in no round.
+    pub(crate) async fn handle_outcome_query(&self, query: OutcomeQuery, token: String) -> Result<Ack, Failure> {
+        self.keyring.authorize_device(&token, &query.device_key)?;
+        let helpers = self.network.list_neighbors(Side::Peer, |_| true);
+        let request = SignQueryReceipt { query: query.clone(), token };
+        let (_, receipt) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
+        let expected_upload = Some((query.upload_id, query.base_version));
+        let named_upload =
+            receipt.value.uploads.first().and_then(Option::as_ref).map(|upload| (upload.id, upload.base_version));
+        if named_upload != expected_upload {
+            return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another upload"));
+        }
+        let result = self.submit_segment(Submission { receipt, leader_shares: vec![LEADER_SHARE] }).await?;
+        let verdict = match result.verdicts[..] {
+            [Verdict::Invalid] => return Err(Failure::new(ErrorCode::Expired, "the upload is in no round")),
+            [verdict] => verdict,
+            _ => return Err(Failure::new(ErrorCode::NoVerdict, "the ledger sent no verdict")),
+        };
+        self.create_ack(query.upload_id, query.base_version, verdict, &result).await
+    }
+
+    /// Helper: signs the receipt that puts the query to the ledger.
+    pub(super) async fn handle_sign_query_receipt(
+        self: Arc<Self>,
+        SignQueryReceipt { query, token }: SignQueryReceipt,
+    ) -> Result<Result<Signed<Receipt>, Failure>> {
+        Ok(self.keyring.authorize_device(&token, &query.device_key).and_then(|device| {
+            let upload = CheckedUpload {
+                id: query.upload_id,
+                device,
+                base_version: query.base_version,
+                helper_share: HELPER_SHARE,
+            };
+            let segment = SegmentId { epoch: UNOPENED_EPOCH, hash: Default::default() };
+            let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
+            Ok(Signed::new(
+                &receipt_key,
+                self.identity.deployment.get_id(),
+                Receipt { segment, uploads: vec![Some(upload)] },
+            ))
+        }))
+    }
+}
