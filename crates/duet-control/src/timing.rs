@@ -31,7 +31,7 @@ pub const TIMING: Timing = Timing {
     min_late_pass_time: Duration::from_secs(1),
     fault_confirmation_time: Duration::from_secs(2),
     evidence_lifetime: Duration::from_secs(4),
-    rare_evidence_lifetime: Duration::from_secs(3600),
+    lasting_evidence_lifetime: Duration::from_secs(3600),
     min_cordon_duration: Duration::from_secs(4),
     max_cordon_duration: Duration::from_secs(300),
     wrong_result_cordon_duration: Duration::from_secs(3600),
@@ -105,8 +105,8 @@ pub struct Timing {
     pub fault_confirmation_time: Duration,
     /// Evidence that is not renewed within this time is forgotten.
     pub evidence_lifetime: Duration,
-    /// The same for the faults that show only when a round is evaluated.
-    pub rare_evidence_lifetime: Duration,
+    /// The same for a wrong result, and for a late time that no later one has refuted.
+    pub lasting_evidence_lifetime: Duration,
     /// The least duration of a worker's first cordon. It doubles with each further one.
     pub min_cordon_duration: Duration,
     /// The limit of that doubling.

@@ -115,10 +115,11 @@ impl FailureDetector {
     pub fn update(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
         self.samples.values_mut().for_each(|samples| samples.retain(|id, _| workers.contains(id)));
         self.evidence.retain(|accusation, evidence| {
-            let is_rare = matches!(accusation.fault, Fault::WrongResult | Fault::SlowEvaluation);
+            // A late time stands until a good one refutes it, so a worker gains nothing by timing out in between.
+            let is_lasting = accusation.fault == Fault::WrongResult || self.samples.contains_key(&accusation.fault);
             // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
             let is_void = accusation.fault == Fault::Unreachable && !workers.contains(&accusation.target);
-            let lifetime = if is_rare { TIMING.rare_evidence_lifetime } else { TIMING.evidence_lifetime };
+            let lifetime = if is_lasting { TIMING.lasting_evidence_lifetime } else { TIMING.evidence_lifetime };
             !is_void && now < evidence.last_time + lifetime
         });
         self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);

@@ -23,10 +23,10 @@ pub enum Fault {
     DiskFailed,
     /// Other workers of its operator cannot connect to it, directly or through a proxy.
     Unreachable,
+    /// Its process runs for a far smaller share of the time than its peers'. That also makes its disk look slow.
+    Stalled,
     /// Its disk operations hang, or take far longer than its peers'.
     SlowDisk,
-    /// Its process runs for a far smaller share of the time than its peers'.
-    Stalled,
     /// It cannot connect to the other operator, and its peers can.
     PeerUnreachable,
     /// Its evaluation passes take far longer than its peers'.

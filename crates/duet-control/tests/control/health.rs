@@ -67,6 +67,18 @@ fn a_time_far_above_the_peers_cordons_a_worker_once_it_persists() {
 }
 
 #[test]
+fn a_worker_that_is_late_before_and_after_a_timeout_is_cordoned_at_once() {
+    let mut harness = Harness::new(3);
+    let get_load = |number| create_load(0, if number == 0 { 9000 } else { 0 });
+    harness.run_with_loads(TIMING.report_interval, get_load);
+    harness.workers.remove(&WorkerId(0));
+    harness.run_with_loads(30 * SECOND, get_load);
+    harness.workers.insert(WorkerId(0));
+    harness.run_with_loads(TIMING.report_interval, get_load);
+    assert_eq!(harness.list_faults(), [(0, Fault::Stalled)]);
+}
+
+#[test]
 fn a_saturated_operator_with_random_stalls_cordons_nobody() {
     for seed in 0..50 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -135,7 +147,8 @@ fn each_further_cordon_lasts_twice_as_long_until_the_worker_has_been_healthy_for
 #[test]
 fn a_repeated_wrong_result_cordons_a_worker_whatever_its_probes_show() {
     let mut harness = Harness::new(3);
-    for (pause, expected) in [(TIMING.rare_evidence_lifetime, None), (SECOND, None), (SECOND, Some(Fault::WrongResult))]
+    for (pause, expected) in
+        [(TIMING.lasting_evidence_lifetime, None), (SECOND, None), (SECOND, Some(Fault::WrongResult))]
     {
         harness.detector.record_fault(harness.now, WorkerId(2), Fault::WrongResult);
         harness.run_for(pause, |_, _, _| {});
