@@ -33,5 +33,5 @@ pub use blocking::{run_storage_inline, spawn_blocking};
 pub use directory::{initialize_group, recreate_group};
 pub use inspection::{StoredState, is_initialized, read_stored_state};
 pub use options::Options;
-pub use replica::{Error, MAX_COMMAND_BYTES, Replica};
+pub use replica::{COMPACTION_THRESHOLD_BYTES, Error, MAX_COMMAND_BYTES, Replica};
 pub use status::{MemberStatus, Problem, ReplicaRole, ReplicaStatus};

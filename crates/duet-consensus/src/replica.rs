@@ -28,7 +28,7 @@ use crate::{
 /// The size limit of a serialized command. The rest of a bulk message is room for the entries sent with it.
 pub const MAX_COMMAND_BYTES: usize = duet_transport::MAX_BULK_MESSAGE_BYTES - (16 << 20);
 /// The log between two snapshots: 6 s of entries at 50,000 uploads a second. Memory holds up to twice this.
-const COMPACTION_THRESHOLD_BYTES: usize = 64 << 20;
+pub const COMPACTION_THRESHOLD_BYTES: usize = 64 << 20;
 /// The delay before another attempt while the primary's lease has lapsed.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 

@@ -10,6 +10,8 @@ mod admin;
 pub mod api;
 mod check_in;
 mod coordinator;
+#[doc(hidden)]
+pub mod embedded;
 mod failure;
 #[cfg(test)]
 mod fixture;

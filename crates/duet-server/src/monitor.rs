@@ -227,6 +227,7 @@ impl WorkerMetrics {
     }
 
     pub(crate) fn record_batch(&self, kind: &str, key_count: usize) {
+        tracing::trace!(pass_kind = %kind, key_count, "ran a pass");
         self.batch_size.get_or_create(&[("kind", kind.to_owned())]).observe(key_count as f64);
     }
 

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
+use tokio::time::Instant;
 
 const TICK_DURATION: Duration = Duration::from_millis(20);
 const TICK_COUNT: usize = 16;
 
 /// Measures how late a sleeping thread wakes. The thread is its own, so a backlog of work does not count, and a process
-/// that is stopped, throttled or swapped out does. The default value has no thread, and measures no stall.
+/// that is stopped, throttled or swapped out does.
 #[derive(Clone, Default)]
 pub(crate) struct StallMonitor(Arc<AtomicU32>);
 
@@ -18,18 +19,33 @@ impl StallMonitor {
     /// Starts the thread, which ends with the last clone.
     pub(crate) fn start() -> Result<Self> {
         let monitor = Self::default();
-        let output = Arc::downgrade(&monitor.0);
-        std::thread::Builder::new().name("stall-monitor".into()).spawn(move || {
+        let measure = monitor.measure_stalls(async |duration| std::thread::sleep(duration));
+        std::thread::Builder::new().name("stall-monitor".into()).spawn(|| futures::executor::block_on(measure))?;
+        Ok(monitor)
+    }
+
+    /// Measures on the caller's runtime, for a simulation in which work takes no time.
+    pub(crate) fn start_task() -> Self {
+        let monitor = Self::default();
+        tokio::spawn(monitor.measure_stalls(tokio::time::sleep));
+        monitor
+    }
+
+    fn measure_stalls<S: Fn(Duration) -> F, F: Future<Output = ()>>(
+        &self,
+        sleep: S,
+    ) -> impl Future<Output = ()> + use<S, F> {
+        let output = Arc::downgrade(&self.0);
+        async move {
             let (mut delays, mut wake_time) = ([Duration::ZERO; TICK_COUNT], Instant::now());
             for index in (0..TICK_COUNT).cycle() {
-                std::thread::sleep(TICK_DURATION);
+                sleep(TICK_DURATION).await;
                 let previous_time = std::mem::replace(&mut wake_time, Instant::now());
                 delays[index] = (wake_time - previous_time).saturating_sub(TICK_DURATION);
                 let Some(output) = output.upgrade() else { return };
                 output.store(delays.iter().sum::<Duration>().as_millis() as u32, Ordering::Relaxed);
             }
-        })?;
-        Ok(monitor)
+        }
     }
 
     /// See [`WorkerLoad::stall_ms`](duet_control::WorkerLoad::stall_ms).

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod cosigning;
+pub(crate) mod embedded;
 mod gateways;
 mod leadership;
 mod monitoring;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use duet_consensus::{Replica, StateMachine};
+use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
@@ -48,24 +49,15 @@ pub async fn run_coordinator(
     );
     bind_coordinator_directory(&data_directory, &deployment, party, &policy, &secret)?;
     let listener = bind_listener(listen)?;
-    let deployment = Arc::new(deployment);
     let client = Client::new(tls.clone(), source_address);
     let addresses = deployment.get_profile(party).coordinators.clone();
-    let ledger = ReplicatedLedger(Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy));
-    let group = duet_consensus::Options { directory: data_directory, address: address.clone(), addresses };
-    let (replica, raft_router) = Replica::start(group, client.clone(), ledger).await?;
-    let leadership = Arc::new(LeadershipMonitor::new(&deployment, party, address, client.clone(), replica.clone()));
+    let group = duet_consensus::Options { directory: data_directory, address, addresses };
+    let (coordinator, router) =
+        Coordinator::start(party, deployment, policy, secret, group, client, COMPACTION_THRESHOLD_BYTES).await?;
     let stall_monitor = StallMonitor::start()?;
-    let peer = PrimaryClient::new(client.clone(), Side::Peer, deployment.get_peer_profile(party).coordinators.clone());
-    let term = watch::Sender::new(None);
-    let coordinator =
-        Arc::new(Coordinator { party, deployment, policy, secret, replica, client, leadership, peer, term });
     tokio::select! {
-        result = serve_rpc(listener, tls, coordinator.create_router().merge(raft_router)) => result,
-        error = coordinator.replica.wait_for_failure() => Err(error),
-        result = coordinator.run_terms() => result,
-        result = coordinator.leadership.run(&stall_monitor) => result,
-        result = coordinator.update_monitor(&monitor) => result,
+        result = serve_rpc(listener, tls, router) => result,
+        result = coordinator.run(&stall_monitor, &monitor) => result,
     }
 }
 
@@ -84,6 +76,37 @@ struct Coordinator {
 }
 
 impl Coordinator {
+    async fn start(
+        party: Party,
+        deployment: Deployment,
+        policy: Policy,
+        secret: OperatorSecret,
+        group: duet_consensus::Options,
+        client: Client,
+        compaction_threshold_bytes: usize,
+    ) -> Result<(Arc<Self>, Router)> {
+        let (deployment, address) = (Arc::new(deployment), group.address.clone());
+        let ledger = ReplicatedLedger(Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy));
+        let (replica, raft_router) =
+            Replica::start_with_compaction_threshold(group, client.clone(), ledger, compaction_threshold_bytes).await?;
+        let leadership = Arc::new(LeadershipMonitor::new(&deployment, party, address, client.clone(), replica.clone()));
+        let peer =
+            PrimaryClient::new(client.clone(), Side::Peer, deployment.get_peer_profile(party).coordinators.clone());
+        let term = watch::Sender::new(None);
+        let coordinator = Arc::new(Self { party, deployment, policy, secret, replica, client, leadership, peer, term });
+        let router = coordinator.create_router().merge(raft_router);
+        Ok((coordinator, router))
+    }
+
+    async fn run(self: &Arc<Self>, stall_monitor: &StallMonitor, monitor: &Monitor) -> Result<()> {
+        tokio::select! {
+            error = self.replica.wait_for_failure() => Err(error),
+            result = self.run_terms() => result,
+            result = self.leadership.run(stall_monitor) => result,
+            result = self.update_monitor(monitor) => result,
+        }
+    }
+
     fn create_router(self: &Arc<Self>) -> Router {
         let (term, replica) = (self.term.subscribe(), self.replica.clone());
         self.leadership

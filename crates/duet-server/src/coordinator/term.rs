@@ -72,7 +72,7 @@ impl PrimaryState {
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
         let coordinator = self.coordinator.clone();
         let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
-        let command = tokio::task::spawn_blocking(validate).await??;
+        let command = duet_consensus::spawn_blocking(validate).await??;
         self.coordinator.replica.propose(command.into()).await??;
         self.scheduler_signal.notify_one();
         Ok(())

@@ -2,10 +2,12 @@
 //! session, so it runs behind evaluation: a saturated worker finishes the work that it has before it admits more.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 /// The name and the niceness of each [`Priority`]'s threads. Fetches get a sixth of a contended core, which is less than
 /// their share of the work. A thread cannot raise its priority again without privileges, so each level has its own.
@@ -23,17 +25,18 @@ pub(crate) enum Priority {
 }
 
 pub(crate) struct Compute {
-    /// Empty if jobs run on the caller's thread.
-    pools: Vec<ThreadPool>,
+    executor: Executor,
     pub(crate) thread_count: usize,
 }
 
+enum Executor {
+    Pools(Vec<ThreadPool>),
+    /// Runs each job on its caller's thread, between two of these delays.
+    Inline(fn() -> Duration),
+}
+
 impl Compute {
-    /// With `thread_count` 0, each job runs on its caller's thread.
     pub(crate) fn new(thread_count: usize) -> Result<Self> {
-        if thread_count == 0 {
-            return Ok(Self { pools: Vec::new(), thread_count: 1 });
-        }
         let create_pool = |(name, niceness): (&'static str, i32)| {
             ThreadPoolBuilder::new()
                 .num_threads(thread_count)
@@ -41,7 +44,13 @@ impl Compute {
                 .start_handler(move |_| lower_thread_priority(niceness))
                 .build()
         };
-        Ok(Self { pools: POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?, thread_count })
+        let pools = POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?;
+        Ok(Self { executor: Executor::Pools(pools), thread_count })
+    }
+
+    /// Returns the executor of a simulation, in which other tasks run during the delays before and after a job.
+    pub(crate) fn create_inline(get_delay: fn() -> Duration) -> Self {
+        Self { executor: Executor::Inline(get_delay), thread_count: 1 }
     }
 
     /// Runs `job` in a pool, where it may use parallel iterators. It is skipped if the caller gives up before it starts.
@@ -50,7 +59,15 @@ impl Compute {
         priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let Some(pool) = self.pools.get(priority as usize) else { return job() };
+        let pool = match &self.executor {
+            Executor::Pools(pools) => &pools[priority as usize],
+            Executor::Inline(get_delay) => {
+                sleep(get_delay()).await;
+                let output = job();
+                sleep(get_delay()).await;
+                return output;
+            }
+        };
         let (sender, receiver) = oneshot::channel();
         pool.spawn_fifo(move || {
             if !sender.is_closed() {

@@ -45,12 +45,19 @@ impl MemoryFaults {
         *flip_count
     }
 
+    /// Returns the number of bits that have been flipped so far.
+    pub fn count_flips(&self) -> u64 {
+        self.0.lock().1
+    }
+
     /// Flips a bit of `bytes` if the fault is in `region`.
     pub(crate) fn corrupt_bytes(&self, region: MemoryRegion, bytes: &mut [u8]) {
         if !bytes.is_empty()
             && let Some(bit_index) = self.draw_bit_index(region)
         {
-            bytes[(bit_index / 8) as usize % bytes.len()] ^= 1 << (bit_index % 8);
+            let (byte, bit) = (&mut bytes[(bit_index / 8) as usize % bytes.len()], 1 << (bit_index % 8));
+            // A second flip of the same data would undo the first, so a fault that is still set adds the bit.
+            *byte = if self.0.lock().0.is_some() { byte.wrapping_add(bit) } else { *byte ^ bit };
         }
     }
 

@@ -17,6 +17,7 @@ mod admission;
 mod aggregation;
 mod batching;
 mod compute;
+pub(crate) mod embedded;
 mod events;
 mod fetch;
 mod health;
@@ -53,7 +54,7 @@ pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
 use self::session::PrimarySession;
 use self::storage::Storage;
-use self::storage::disk::FileSystemDisk;
+use self::storage::disk::{Disk, FileSystemDisk};
 use self::storage::store::{BlobStore, DiskLimits};
 use self::view::View;
 use crate::api::{Forward, SetMemoryFault};
@@ -73,16 +74,11 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
     let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
-    let limits = DiskLimits {
-        max_bytes: options.max_disk_bytes,
-        model_bytes: u64::from(deployment.get_parameters().catalog_rows) * ROW_BYTES as u64,
-    };
-    let identity = Identity { party, id: info.get_id(), incarnation: rand::random(), info, deployment };
+    let identity = Identity::new(party, info, deployment);
     let client = Client::new(tls.clone(), source_address);
     let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, StallMonitor::start()?, monitor);
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
-    let corrupt_blobs = shared.metrics.corrupt_blobs.clone();
-    let store = BlobStore::open(shared.identity.id, disk, limits, shared.events.clone(), corrupt_blobs)?;
+    let store = shared.open_store(disk, options.max_disk_bytes)?;
     let Worker { mut rpc_router, https_router, mut loops } = Worker::start(&shared, store);
     if options.allows_memory_faults {
         rpc_router = rpc_router.merge(route(&shared.faults, |faults, SetMemoryFault { fault }| {
@@ -139,10 +135,19 @@ pub(crate) struct Shared {
 }
 
 /// A running worker without its listeners. Dropping `loops` stops it.
-struct Worker {
-    rpc_router: Router,
-    https_router: axum::Router,
-    loops: JoinSet<Result<()>>,
+pub struct Worker {
+    /// Serves other nodes.
+    pub rpc_router: Router,
+    /// Serves phones and auditors.
+    pub https_router: axum::Router,
+    /// Each runs until it fails.
+    pub loops: JoinSet<Result<()>>,
+}
+
+impl Identity {
+    fn new(party: Party, info: WorkerInfo, deployment: Deployment) -> Self {
+        Self { party, id: info.get_id(), incarnation: rand::random(), info, deployment }
+    }
 }
 
 impl Shared {
@@ -180,6 +185,12 @@ impl Shared {
             stall_monitor,
             monitor,
         }
+    }
+
+    fn open_store(&self, disk: Box<dyn Disk>, max_bytes: Option<u64>) -> Result<BlobStore> {
+        let model_bytes = u64::from(self.identity.deployment.get_parameters().catalog_rows) * ROW_BYTES as u64;
+        let (limits, corrupt_blobs) = (DiskLimits { max_bytes, model_bytes }, self.metrics.corrupt_blobs.clone());
+        BlobStore::open(self.identity.id, disk, limits, self.events.clone(), corrupt_blobs)
     }
 }
 

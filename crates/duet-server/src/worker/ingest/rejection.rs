@@ -58,8 +58,10 @@ impl Ingest {
         RepeatCheck { upload, peer_opening }: RepeatCheck,
     ) -> Result<CheckResult> {
         let request = Request::decode(&self.identity.deployment, RequestKind::Upload, upload.0)?;
-        // The caller may have damaged the bytes after it authenticated them.
-        request.verify_signature()?;
+        // If the caller has damaged the bytes since it authenticated them, this result outvotes its own.
+        if let Err(error) = request.verify_signature() {
+            return Ok(Err(error.into()));
+        }
         let opening_key = self.keyring.get_opening_key(request.get_key_id(self.identity.party)).await?;
         let challenge = self.get_challenge(request.get_header().version).await?;
         let check = move |ingest: &Self| {

@@ -23,7 +23,7 @@ const MAX_OPERATIONS: usize = 64;
 const PAGE_BYTES: usize = 4096;
 
 /// A flat directory of files.
-pub(crate) trait Disk: Send + Sync {
+pub trait Disk: Send + Sync {
     /// Returns the name and the size in bytes of each file. It is called once, before the worker starts.
     fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
     /// Returns the number of bytes that can still be written.

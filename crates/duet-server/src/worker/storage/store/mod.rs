@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub(crate) struct BlobStore {
     write_time: Mutex<Option<Instant>>,
     limits: DiskLimits,
     inventory: Mutex<Inventory>,
+    /// The blobs whose files a failed write or deletion may have left outside the inventory.
+    leftovers: Mutex<BTreeSet<BlobId>>,
     events: Arc<EventQueue>,
     corrupt_blobs: Counter,
 }
@@ -73,7 +75,17 @@ impl BlobStore {
             }
         }
         let (timer, write_time, inventory) = (OperationTimer::default(), Mutex::default(), Mutex::new(inventory));
-        Ok(Self { worker, disk, timer, write_time, limits, inventory, events, corrupt_blobs })
+        Ok(Self {
+            worker,
+            disk,
+            timer,
+            write_time,
+            limits,
+            inventory,
+            leftovers: Mutex::default(),
+            events,
+            corrupt_blobs,
+        })
     }
 
     /// Returns the blobs whose copies are not known to be damaged.
@@ -121,7 +133,7 @@ impl BlobStore {
         // A write cannot be cancelled, so it is timed and reported even if its caller gives up.
         let task = async move {
             let size_bytes = bytes.len() as u64;
-            store.write_file(format_name(id), bytes).await?;
+            store.write_file(format_name(id), bytes).await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
             let mut inventory = store.inventory.lock();
             inventory.insert(id, size_bytes);
             store.events.push(Event::Stored(id), !matches!(id, BlobId::Segment(_)));
@@ -155,6 +167,23 @@ impl BlobStore {
                 store.remove_file(id).await;
             }
         });
+    }
+
+    /// Stores each leftover again once the disk works, so that the primary decides whether it is garbage. Deleting it here
+    /// could remove the file of a concurrent write.
+    pub(super) async fn recover_leftovers(self: &Arc<Self>) {
+        if self.write_time.lock().is_none() {
+            return;
+        }
+        let leftovers = std::mem::take(&mut *self.leftovers.lock());
+        for id in leftovers.into_iter().filter(|id| !self.contains(id)) {
+            match self.disk.read_file(format_name(id)).await {
+                Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => _ = self.write(id, bytes).await,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                // The scrubber reports it as damaged.
+                _ => self.inventory.lock().insert(id, 0),
+            }
+        }
     }
 
     async fn write_file(&self, name: String, bytes: Payload) -> io::Result<()> {
@@ -201,6 +230,7 @@ impl BlobStore {
         let was_stored = self.inventory.lock().remove(&id);
         if was_stored && let Err(error) = self.disk.remove_file(format_name(id)).await {
             tracing::warn!(?id, %error, "cannot delete a blob");
+            self.leftovers.lock().insert(id);
         }
     }
 }
@@ -225,7 +255,8 @@ pub(super) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-fn format_name(id: BlobId) -> String {
+/// Returns the name of the file that holds the blob `id`.
+pub fn format_name(id: BlobId) -> String {
     match id {
         BlobId::Segment(SegmentId { epoch, hash }) => format!("segment-{epoch}-{hash}"),
         BlobId::Shard { version, index, hash } => format!("shard-{version}-{index}-{hash}"),

@@ -1,0 +1,48 @@
+//! Starts a coordinator on the caller's runtime and network.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use duet_consensus::{Options, ReplicaStatus};
+use duet_ledger::{Chain, Policy};
+use duet_protocol::{Deployment, OperatorSecret, Party};
+use duet_transport::{Client, Router};
+
+use super::Coordinator;
+use crate::Monitor;
+use crate::stall::StallMonitor;
+
+/// A coordinator without its listener.
+#[derive(Clone)]
+pub struct EmbeddedCoordinator(Arc<Coordinator>);
+
+impl EmbeddedCoordinator {
+    /// Opens the directory of `group`. The caller must serve the router, and await [`Self::run`].
+    pub async fn start(
+        party: Party,
+        deployment: Deployment,
+        policy: Policy,
+        secret: OperatorSecret,
+        group: Options,
+        client: Client,
+        compaction_threshold_bytes: usize,
+    ) -> Result<(Self, Router)> {
+        let start = Coordinator::start(party, deployment, policy, secret, group, client, compaction_threshold_bytes);
+        start.await.map(|(coordinator, router)| (Self(coordinator), router))
+    }
+
+    /// Runs until the disk fails.
+    pub async fn run(&self) -> Result<()> {
+        self.0.run(&StallMonitor::start_task(), &Monitor::default()).await
+    }
+
+    /// Calls `read` with the blocks that this replica has applied.
+    pub fn read_chain<T>(&self, read: impl FnOnce(&Chain) -> T) -> T {
+        self.0.read_chain(read)
+    }
+
+    /// Returns this replica's view of its group.
+    pub fn get_replica_status(&self) -> ReplicaStatus {
+        self.0.replica.get_status()
+    }
+}

@@ -1,0 +1,7 @@
+//! Nodes without sockets and threads, which the seeded simulation runs in one process.
+//!
+//! They are made of the same components as those of [`run_worker`](crate::run_worker) and
+//! [`run_coordinator`](crate::run_coordinator). This module is not a stable interface.
+
+pub use crate::coordinator::embedded::EmbeddedCoordinator;
+pub use crate::worker::embedded::{Disk, Worker as EmbeddedWorker, format_blob_name};

@@ -1,0 +1,35 @@
+//! Starts a worker on the caller's runtime, disk and network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use duet_control::WorkerInfo;
+use duet_protocol::{Deployment, Party};
+use duet_transport::Client;
+
+pub use super::Worker;
+use super::compute::Compute;
+pub use super::storage::disk::Disk;
+pub use super::storage::store::format_name as format_blob_name;
+use super::{Identity, MemoryFaults, Shared};
+use crate::Monitor;
+use crate::stall::StallMonitor;
+
+impl Worker {
+    /// Starts a worker whose jobs run on the caller's thread, each between two delays from `get_job_delay`.
+    pub fn start_embedded(
+        party: Party,
+        deployment: Deployment,
+        info: WorkerInfo,
+        client: Client,
+        disk: Box<dyn Disk>,
+        faults: Arc<MemoryFaults>,
+        get_job_delay: fn() -> Duration,
+    ) -> Result<Self> {
+        let (identity, compute) = (Identity::new(party, info, deployment), Compute::create_inline(get_job_delay));
+        let shared =
+            Shared { faults, ..Shared::new(identity, client, compute, StallMonitor::start_task(), Monitor::default()) };
+        Ok(Self::start(&shared, shared.open_store(disk, None)?))
+    }
+}

@@ -1,0 +1,108 @@
+//! One checker for each promise. Each panics at the first violation.
+//!
+//! The checkers keep their own record of the rounds, and compute the expected lists, models and files from the phones'
+//! plaintext. They share no logic with the chain or the workers.
+
+mod answers;
+mod chain;
+mod cordons;
+mod models;
+mod progress;
+mod storage;
+mod totals;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use duet_dpf::Row;
+use duet_ledger::{BlobId, Chain};
+use duet_protocol::{DeviceId, Party, UploadId, Version};
+use duet_server::api::LedgerStatus;
+use duet_transport::RpcError;
+use parking_lot::Mutex;
+
+pub use self::answers::Answer;
+pub use self::progress::Wait;
+use crate::network::Message;
+use crate::topology::{NodeId, Topology};
+use crate::trace::{count_occurrence, print_line};
+
+pub type SharedCheckers = Arc<Mutex<Checkers>>;
+
+/// What a phone has put in an upload.
+pub struct Upload {
+    pub device: DeviceId,
+    pub base_version: Version,
+    pub rows: Vec<(u32, Row)>,
+    pub is_valid: bool,
+}
+
+pub struct Checkers {
+    pub uploads: BTreeMap<UploadId, Upload>,
+    /// The latest status of each operator.
+    pub statuses: [Option<LedgerStatus>; 2],
+    pub answers: answers::AnswerChecker,
+    pub chain: chain::ChainChecker,
+    pub cordons: cordons::CordonChecker,
+    pub models: models::ModelChecker,
+    pub progress: progress::ProgressChecker,
+    pub storage: storage::StorageChecker,
+    pub totals: totals::TotalChecker,
+}
+
+impl Checkers {
+    pub fn new(topology: &Arc<Topology>) -> Self {
+        Self {
+            uploads: BTreeMap::new(),
+            statuses: [None, None],
+            answers: answers::AnswerChecker::new(topology.clone()),
+            chain: chain::ChainChecker::new(topology.clone()),
+            cordons: cordons::CordonChecker::new(topology.clone()),
+            models: models::ModelChecker::new(topology.clone()),
+            progress: progress::ProgressChecker::default(),
+            storage: storage::StorageChecker::new(topology.clone()),
+            totals: totals::TotalChecker::default(),
+        }
+    }
+
+    /// Call this after each step of each coordinator. A block takes several steps, so none is missed.
+    pub fn observe_chain(&mut self, chain: &Chain) {
+        let open_round = self.chain.open_round;
+        let Some(batches) = self.chain.observe_chain(chain, &self.uploads) else { return };
+        for (round, batch) in batches {
+            self.storage.observe_batch(round, BlobId::Segment(batch.segment));
+            batch.uploads.iter().for_each(|(id, _)| self.answers.observe_inclusion(*id, round));
+        }
+        for round in (open_round.0..self.chain.open_round.0).map(duet_protocol::Round) {
+            print_line(format_args!("round {round} is sealed"));
+            self.progress.start_wait(Wait::Publication(round));
+        }
+        if chain.get_next_version() != self.models.get_next_version() {
+            let signed = chain.get_latest_version().expect("P2: a published version was withdrawn");
+            let (version, list) = self.chain.check_record(signed);
+            let shards = self.models.observe_publication(&signed.record, list.iter().map(|id| &self.uploads[id]));
+            let serving_hashes = &chain.get_manifest(version).expect("the latest model is retained").serving_shards;
+            self.storage.observe_publication(&signed.record, &shards, serving_hashes);
+            version.get_source_round().into_iter().for_each(|round| self.progress.end_wait(Wait::Publication(round)));
+            print_line(format_args!("version {version} is published, with {} uploads", list.len()));
+            count_occurrence("publication");
+        }
+    }
+
+    pub fn observe_answer(&mut self, attempt: usize, answer: &Answer) {
+        self.answers.observe_answer(attempt, answer, &self.uploads, &self.chain);
+    }
+
+    pub fn observe_response(&mut self, server: NodeId, request: &Message, response: &Result<Bytes, RpcError>) {
+        if let (Message::Rpc(call), Ok(response)) = (request, response) {
+            let may_be_wrong = self.cordons.has_memory_fault();
+            self.totals.observe_response(server.get_party(), call, response, self.chain.open_round, may_be_wrong);
+        }
+    }
+
+    pub fn observe_status(&mut self, party: Party, status: LedgerStatus) {
+        self.cordons.observe_workers(&status.workers);
+        self.statuses[party as usize] = Some(status);
+    }
+}

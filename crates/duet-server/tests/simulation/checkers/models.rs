@@ -1,0 +1,84 @@
+//! P2 and P3: each version is its predecessor plus exactly its list, and fetches return its rows.
+
+use std::sync::Arc;
+
+use duet_dpf::{Row, ServingRow};
+use duet_model::NoiseSampler;
+use duet_protocol::{Digest, Party, Round, Version, VersionRecord, hash_bytes};
+
+use super::Upload;
+use crate::topology::{PARTIES, Topology};
+use crate::trace::count_occurrence;
+
+pub struct ModelChecker {
+    topology: Arc<Topology>,
+    models: Vec<Vec<Row>>,
+}
+
+impl ModelChecker {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { topology, models: Vec::new() }
+    }
+
+    pub fn get_next_version(&self) -> Version {
+        Version(self.models.len() as u64)
+    }
+
+    /// Returns the hashes of the version's shards.
+    pub fn observe_publication<'a>(
+        &mut self,
+        record: &VersionRecord,
+        uploads: impl Iterator<Item = &'a Upload>,
+    ) -> Vec<Digest> {
+        let (version, parameters) = (record.version, self.topology.deployment.get_parameters());
+        assert_eq!(version, self.get_next_version(), "P2: versions are out of order");
+        let mut rows = self.models.last().cloned().unwrap_or_else(|| {
+            let mut rows = bytemuck::zeroed_vec(parameters.catalog_rows as usize);
+            duet_model::generate_initial_rows(&parameters.learning, parameters.seed, 0, &mut rows);
+            rows
+        });
+        for (index, change) in uploads.flat_map(|upload| &upload.rows) {
+            add_row(&mut rows[*index as usize], change, 1);
+        }
+        version.get_source_round().into_iter().for_each(|round| self.add_noise(round, &mut rows));
+        let hash_shard = |index| {
+            let range = parameters.get_shard_rows(index);
+            hash_bytes(bytemuck::cast_slice(&rows[range.start as usize..range.end as usize]))
+        };
+        let shards: Vec<_> = (0..parameters.get_shard_count()).map(hash_shard).collect();
+        let expected_hash = VersionRecord::compute_model_hash(&shards);
+        assert_eq!(record.model_hash, expected_hash, "P2: version {version} is not its predecessor plus its list");
+        self.models.push(rows);
+        shards
+    }
+
+    pub fn observe_fetch(&self, version: Version, row_indices: &[u32], rows: &[Option<ServingRow>]) {
+        let model = self.models.get(version.0 as usize).expect("P3: only a published version is served");
+        assert_eq!(rows.len(), row_indices.len());
+        for (index, row) in row_indices.iter().zip(rows) {
+            let expected = ServingRow::new(&model[*index as usize], [0; 3]).decode();
+            assert_eq!(row.map(|row| row.decode()), Some(expected), "P3: row {index} is not that of version {version}");
+        }
+        count_occurrence("fetch");
+    }
+
+    fn add_noise(&self, round: Round, rows: &mut [Row]) {
+        let deployment = &self.topology.deployment;
+        let Some(settings) = &deployment.get_parameters().learning.noise else { return };
+        for party in PARTIES {
+            let secrets = self.topology.secrets[party as usize].derive_worker_secrets(deployment, party);
+            for shard_index in 0..deployment.get_parameters().get_shard_count() {
+                let sampler = NoiseSampler::new(settings, secrets.derive_noise_seed(deployment, round, shard_index).0);
+                for index in deployment.get_parameters().get_shard_rows(shard_index) {
+                    let sign = if party == Party::Leader { 1 } else { -1 };
+                    add_row(&mut rows[index as usize], &sampler.sample_row(index), sign);
+                }
+            }
+        }
+        count_occurrence("publication with noise");
+    }
+}
+
+fn add_row(row: &mut Row, change: &Row, sign: i32) {
+    row.iter_mut().zip(change).for_each(|(lane, change)| *lane = lane.wrapping_add(change.wrapping_mul(sign)));
+}

@@ -1,0 +1,73 @@
+//! P1 and P4: both operators store `copy_count` copies before they confirm anything, and keep what is needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use duet_ledger::BlobId;
+use duet_protocol::{Digest, Round, Version, VersionRecord};
+use duet_server::embedded::format_blob_name;
+
+use crate::topology::{NodeId, PARTIES, Topology};
+
+/// The number of latest versions whose shards stay on disk.
+const RETAINED_MODEL_COUNT: u64 = 2;
+
+pub struct StorageChecker {
+    topology: Arc<Topology>,
+    /// The name of each file that is needed, and the version whose publication ends that.
+    needed_files: BTreeMap<String, Version>,
+    /// The workers that have ever stored each file durably.
+    writers: BTreeMap<String, BTreeSet<NodeId>>,
+    deleted_files: BTreeSet<String>,
+}
+
+impl StorageChecker {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { topology, needed_files: BTreeMap::new(), writers: BTreeMap::new(), deleted_files: BTreeSet::new() }
+    }
+
+    /// Returns the segments of unpublished rounds, and the retained models and lists.
+    pub fn list_needed_files(&self) -> impl Iterator<Item = &String> {
+        self.needed_files.keys()
+    }
+
+    pub fn is_needed(&self, name: &str) -> bool {
+        self.needed_files.contains_key(name)
+    }
+
+    pub fn observe_copy(&mut self, worker: NodeId, name: &str) {
+        self.writers.entry(name.to_owned()).or_default().insert(worker);
+    }
+
+    pub fn observe_deletion(&mut self, worker: NodeId, name: &str) {
+        assert!(!self.is_needed(name), "P1: {worker:?} deleted {name}, which is needed");
+        self.deleted_files.insert(name.to_owned());
+    }
+
+    pub fn observe_batch(&mut self, round: Round, segment: BlobId) {
+        self.require_blob(segment, round.get_output_version());
+    }
+
+    pub fn observe_publication(&mut self, record: &VersionRecord, shards: &[Digest], serving_shards: &[Digest]) {
+        let version = record.version;
+        self.needed_files.retain(|_, end_version| *end_version > version);
+        for shard in BlobId::list_shards(version, shards).chain(BlobId::list_serving_shards(version, serving_shards)) {
+            self.require_blob(shard, Version(version.0 + RETAINED_MODEL_COUNT));
+        }
+        if let Some(round) = version.get_source_round() {
+            let max_staleness = u64::from(self.topology.deployment.get_parameters().max_staleness);
+            let list_count = self.topology.policy.retained_lists.max(max_staleness + 1);
+            self.require_blob(BlobId::List { round, hash: record.list.hash }, Version(version.0 + list_count));
+        }
+    }
+
+    fn require_blob(&mut self, blob: BlobId, end_version: Version) {
+        let name = format_blob_name(blob);
+        let writers = self.writers.get(&name).into_iter().flatten();
+        let counts = PARTIES.map(|party| writers.clone().filter(|worker| worker.get_party() == party).count());
+        let is_replicated = counts.iter().all(|count| *count >= self.topology.policy.copy_count);
+        assert!(is_replicated, "P1, P4: the operators confirmed {name} with {counts:?} copies");
+        assert!(!self.deleted_files.contains(&name), "P1: a block needs {name}, which a worker has deleted");
+        self.needed_files.insert(name, end_version);
+    }
+}

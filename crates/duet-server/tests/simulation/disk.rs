@@ -1,0 +1,163 @@
+//! A disk that can be slow, hang or fail, and a worker's files on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use duet_protocol::Payload;
+use duet_server::embedded::Disk;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+
+use crate::checkers::SharedCheckers;
+use crate::topology::NodeId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskMode {
+    #[default]
+    Healthy,
+    /// Each operation takes up to this long.
+    Slow(Duration),
+    Hung,
+    /// Writes return `EIO`.
+    Failing,
+    /// The disk reports no free space, so the worker refuses uploads.
+    Full,
+}
+
+/// The timing and the errors of one machine's disk.
+#[derive(Clone, Default)]
+pub struct Device {
+    pub mode: watch::Sender<DiskMode>,
+    /// Whether a write has failed since the process started.
+    pub has_failed: Arc<AtomicBool>,
+}
+
+impl Device {
+    /// Takes the time of one write or sync, and returns its result.
+    pub async fn wait_for_write(&self) -> io::Result<()> {
+        match self.wait_for_operation().await {
+            DiskMode::Failing => {
+                self.has_failed.store(true, Ordering::Relaxed);
+                Err(rustix::io::Errno::IO.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn wait_for_operation(&self) -> DiskMode {
+        let mode = *self.mode.subscribe().wait_for(|mode| *mode != DiskMode::Hung).await.expect("`self` is the sender");
+        let max_duration = if let DiskMode::Slow(duration) = mode { duration } else { Duration::from_millis(4) };
+        tokio::time::sleep(max_duration.mul_f64(rand::random())).await;
+        mode
+    }
+}
+
+/// The contents of a worker's directory.
+#[derive(Clone, Default)]
+pub struct Files {
+    pub contents: BTreeMap<String, Payload>,
+    /// The contents before each rename or deletion since the directory's last sync.
+    unsynced: BTreeMap<String, Option<Payload>>,
+    corrupt_names: BTreeSet<String>,
+}
+
+impl Files {
+    pub fn has_intact_copy(&self, name: &str) -> bool {
+        self.contents.contains_key(name) && !self.corrupt_names.contains(name)
+    }
+
+    /// Undoes a random subset of the changes that are not synced.
+    pub fn lose_power(&mut self) {
+        for (name, bytes) in std::mem::take(&mut self.unsynced).into_iter().filter(|_| rand::random_bool(0.8)) {
+            self.replace_file(&name, bytes);
+        }
+    }
+
+    /// Flips one bit of a random file.
+    pub fn corrupt_file(&mut self) {
+        let files = self.contents.iter_mut().filter(|(name, _)| !self.corrupt_names.contains(*name));
+        if let Some((name, bytes)) = files.choose(&mut rand::rng()) {
+            let mut damaged = bytes.to_vec();
+            damaged[rand::random_range(0..bytes.len())] ^= 1;
+            *bytes = damaged.into();
+            self.corrupt_names.insert(name.clone());
+        }
+    }
+
+    fn change_file(&mut self, name: &str, bytes: Option<Payload>) {
+        let previous = self.replace_file(name, bytes);
+        let is_corrupt = self.corrupt_names.remove(name);
+        self.unsynced.entry(name.to_owned()).or_insert(previous.filter(|_| !is_corrupt));
+    }
+
+    fn replace_file(&mut self, name: &str, bytes: Option<Payload>) -> Option<Payload> {
+        match bytes {
+            Some(bytes) => self.contents.insert(name.to_owned(), bytes),
+            None => self.contents.remove(name),
+        }
+    }
+}
+
+pub struct WorkerDisk {
+    pub node: NodeId,
+    pub device: Device,
+    pub files: Arc<Mutex<Files>>,
+    pub checkers: SharedCheckers,
+}
+
+impl Disk for WorkerDisk {
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = self.files.lock();
+        files.unsynced.clear();
+        files.contents.keys().for_each(|name| self.checkers.lock().storage.observe_copy(self.node, name));
+        Ok(files.contents.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        if *self.device.mode.borrow() == DiskMode::Full { 0 } else { 1 << 40 }
+    }
+
+    fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
+        async move {
+            // A temporary file is deleted at the next start, and never read.
+            let is_kept = !name.starts_with('.');
+            self.device.wait_for_write().await?;
+            if is_kept {
+                self.files.lock().change_file(&name, Some(bytes));
+            }
+            self.device.wait_for_write().await?;
+            self.files.lock().unsynced.clear();
+            self.checkers.lock().storage.observe_copy(self.node, &name);
+            Ok(())
+        }
+        .boxed()
+    }
+
+    fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        async move {
+            self.device.wait_for_operation().await;
+            self.files.lock().contents.get(&name).cloned().ok_or(io::ErrorKind::NotFound.into())
+        }
+        .boxed()
+    }
+
+    fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        async move {
+            let is_discarded_as_corrupt = !self.files.lock().has_intact_copy(&name);
+            self.device.wait_for_write().await?;
+            let mut files = self.files.lock();
+            if !is_discarded_as_corrupt {
+                self.checkers.lock().storage.observe_deletion(self.node, &name);
+            }
+            files.change_file(&name, None);
+            Ok(())
+        }
+        .boxed()
+    }
+}

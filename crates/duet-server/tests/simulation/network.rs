@@ -1,0 +1,320 @@
+//! Carries calls between the nodes' runtimes, with the failures that a call over HTTP/2 and TCP can have.
+//!
+//! A cut link holds a message until it is repaired or the connection's pings time out. A caller that gives up cancels its
+//! call with another message, so a handler can still start or finish after that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::http::{Request, header};
+use bytes::Bytes;
+use duet_transport::{Client, EncodedCall, Role, RpcError, Side};
+use futures::FutureExt;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tower_service::Service;
+
+use crate::checkers::SharedCheckers;
+use crate::node::{Node, ServerKind};
+use crate::system::get_time;
+use crate::topology::{NodeId, draw_duration, get_other_party};
+use crate::trace;
+use crate::world::MAX_STEP_MS;
+
+/// The limits of the real connection pool: for a handshake, and for the pings of a control and of a bulk connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+const PING_TIMEOUTS: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(10)];
+
+/// The longest delay of a message on a working link.
+pub const MAX_DELAY_MS: u64 = 4000;
+
+type Response = Result<Bytes, RpcError>;
+
+#[derive(Clone)]
+pub enum Message {
+    Rpc(EncodedCall),
+    /// A `POST` if it has a body. A response with an error status is an [`RpcError::Failed`] that holds the problem.
+    Http {
+        address: String,
+        path: String,
+        token: String,
+        body: Option<Bytes>,
+    },
+}
+
+/// Sends the calls of one node.
+#[derive(Clone)]
+pub struct Endpoint {
+    source: NodeId,
+    outbox: mpsc::Sender<(NodeId, Message, oneshot::Sender<Response>)>,
+}
+
+impl Endpoint {
+    pub fn send(&self, message: Message) -> impl Future<Output = Response> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.outbox.send((self.source, message, sender)).unwrap();
+        async { receiver.await.expect("the network answers every call") }
+    }
+
+    pub fn create_client(self) -> Client {
+        Client::with_carrier(Arc::new(move |call| self.send(Message::Rpc(call)).boxed()))
+    }
+}
+
+/// What the active faults do to the network.
+#[derive(Default)]
+pub struct Links {
+    /// The sources and destinations between which no packet passes.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The probability that a message is lost together with its stream.
+    pub loss_probability: f64,
+    pub delay_probability: f64,
+}
+
+pub struct Network {
+    pub links: Links,
+    /// The time that a message takes between the operators, beyond the step in which it is sent.
+    peer_latency: Duration,
+    addresses: BTreeMap<String, NodeId>,
+    outbox: mpsc::Sender<(NodeId, Message, oneshot::Sender<Response>)>,
+    new_calls: mpsc::Receiver<(NodeId, Message, oneshot::Sender<Response>)>,
+    calls: Vec<Call>,
+    connections: BTreeSet<Connection>,
+    checkers: SharedCheckers,
+    prints_messages: bool,
+}
+
+/// Each end is a node and its `start_count`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Connection {
+    source: (NodeId, u32),
+    destination: (NodeId, u32),
+    is_bulk: bool,
+}
+
+struct Call {
+    connection: Connection,
+    message: Message,
+    caller: oneshot::Sender<Response>,
+    stage: Stage,
+    /// When the message of the current stage arrives.
+    arrival_time: Duration,
+    /// When the destination could last have answered a ping.
+    contact_time: Duration,
+    /// When the destination learns that the caller has given up.
+    cancel_time: Option<Duration>,
+}
+
+enum Stage {
+    Connecting,
+    Requesting,
+    Handling(JoinHandle<Response>),
+    Responding(Response),
+}
+
+impl Network {
+    pub fn new(nodes: &[NodeId], checkers: SharedCheckers) -> Self {
+        let (outbox, new_calls) = mpsc::channel();
+        Self {
+            links: Links::default(),
+            peer_latency: Duration::from_millis(crate::topology::choose(&[0, 20])),
+            addresses: nodes.iter().map(|node| (node.get_address(), *node)).collect(),
+            outbox,
+            new_calls,
+            calls: Vec::new(),
+            connections: BTreeSet::new(),
+            checkers,
+            prints_messages: std::env::var_os("DUET_SIMULATION_MESSAGES").is_some(),
+        }
+    }
+
+    pub fn create_endpoint(&self, source: NodeId) -> Endpoint {
+        Endpoint { source, outbox: self.outbox.clone() }
+    }
+
+    /// Advances every call, and returns the destination and the method of each request that has reached its handler.
+    pub fn deliver_messages(&mut self, nodes: &BTreeMap<NodeId, Node>) -> Vec<(NodeId, String)> {
+        while let Ok((source, message, caller)) = self.new_calls.try_recv() {
+            let (destination, is_bulk) = match &message {
+                Message::Rpc(call) => (self.resolve_address(source, call), call.is_bulk),
+                Message::Http { address, .. } => (self.addresses[address], false),
+            };
+            let [source, destination] = [source, destination].map(|id| (id, nodes[&id].start_count));
+            let (connection, now) = (Connection { source, destination, is_bulk }, get_time());
+            let (stage, cancel_time) = (Stage::Connecting, None);
+            self.calls.push(Call {
+                connection,
+                message,
+                caller,
+                stage,
+                arrival_time: now,
+                contact_time: now,
+                cancel_time,
+            });
+        }
+        let mut deliveries = Vec::new();
+        for mut call in std::mem::take(&mut self.calls) {
+            let Some(response) = self.advance_call(&mut call, nodes, &mut deliveries) else {
+                self.calls.push(call);
+                continue;
+            };
+            if let Stage::Handling(handler) = &call.stage {
+                handler.abort();
+            }
+            self.record_message(&call, "ends", response.as_ref().map(Bytes::len));
+            _ = call.caller.send(response);
+        }
+        deliveries
+    }
+
+    /// Returns the caller's result once the call has ended.
+    fn advance_call(
+        &mut self,
+        call: &mut Call,
+        nodes: &BTreeMap<NodeId, Node>,
+        deliveries: &mut Vec<(NodeId, String)>,
+    ) -> Option<Response> {
+        let ((source, _), (destination, start_count)) = (call.connection.source, call.connection.destination);
+        let (now, node) = (get_time(), &nodes[&destination]);
+        let is_open = |from: NodeId, to: NodeId| {
+            !self.links.cuts.contains(&(from, to)) && [from, to].iter().all(|id| !nodes[id].conditions.is_powered_off)
+        };
+        let (can_send, can_receive) = (is_open(source, destination), is_open(destination, source));
+        let is_running = node.get_server().is_some() && !node.conditions.is_paused;
+        let is_in_contact = can_send && can_receive && is_running;
+        let create_error = |cause: &str| Some(Err(RpcError::NoAnswer(cause.to_owned())));
+
+        if let Stage::Connecting = call.stage {
+            let is_stale =
+                |connection: &Connection| connection.destination.1 != node.start_count || node.process.is_none();
+            if can_receive && is_stale(&call.connection) {
+                self.connections.remove(&call.connection);
+            }
+            if !self.connections.contains(&call.connection) {
+                if can_send && can_receive && node.get_server().is_none() {
+                    return Some(Err(RpcError::NotSent("connection refused".to_owned())));
+                } else if call.caller.is_closed()
+                    || !is_in_contact && now >= call.contact_time + get_connect_timeout(&call.message)
+                {
+                    return Some(Err(RpcError::NotSent("timed out while connecting".to_owned())));
+                } else if !is_in_contact {
+                    return None;
+                }
+                call.connection.destination.1 = node.start_count;
+                self.connections.insert(call.connection);
+            }
+            (call.stage, call.arrival_time, call.contact_time) = (Stage::Requesting, self.draw_arrival(call), now);
+            if self.draw_loss(call) {
+                return create_error("the stream was reset");
+            }
+            return self.advance_call(call, nodes, deliveries);
+        }
+
+        let has_exited = node.process.is_none() || node.start_count != start_count;
+        if is_in_contact {
+            call.contact_time = now;
+        } else if now >= call.contact_time + PING_TIMEOUTS[usize::from(call.connection.is_bulk)] {
+            self.connections.remove(&call.connection);
+            return create_error("the connection's ping timed out");
+        }
+        if call.caller.is_closed() && call.cancel_time.is_none() {
+            call.cancel_time = Some(self.draw_arrival(call).max(call.arrival_time));
+        }
+        match &mut call.stage {
+            Stage::Responding(response) => {
+                let response = (can_receive && now >= call.arrival_time).then(|| response.clone())?;
+                return if self.draw_loss(call) { create_error("the stream was reset") } else { Some(response) };
+            }
+            Stage::Handling(handler) if handler.is_finished() && !has_exited => {
+                let response = handler.now_or_never().unwrap().unwrap();
+                self.checkers.lock().observe_response(destination, &call.message, &response);
+                (call.stage, call.arrival_time) = (Stage::Responding(response), self.draw_arrival(call));
+                return self.advance_call(call, nodes, deliveries);
+            }
+            _ if has_exited => return can_receive.then(|| create_error("the connection was reset"))?,
+            _ if !can_send || !is_running => {}
+            Stage::Requesting if now >= call.arrival_time => {
+                self.record_message(call, "arrives", Ok(0));
+                call.stage = Stage::Handling(start_handler(node, source, call.message.clone()));
+                deliveries.push((destination, get_name(&call.message).to_owned()));
+            }
+            Stage::Handling(_) if call.cancel_time.is_some_and(|time| now >= time) => return create_error("cancelled"),
+            _ => {}
+        }
+        None
+    }
+
+    /// A real handshake would fail for a node of another operator or role than the caller expects.
+    fn resolve_address(&self, source: NodeId, call: &EncodedCall) -> NodeId {
+        let destination = self.addresses[&call.address];
+        let party = if call.side == Side::Own { source.get_party() } else { get_other_party(source.get_party()) };
+        assert_eq!((destination.get_party(), destination.get_role()), (party, call.role), "{}", call.method_name);
+        destination
+    }
+
+    fn draw_arrival(&self, call: &Call) -> Duration {
+        let is_between_operators = call.connection.source.0.get_party() != call.connection.destination.0.get_party();
+        let is_delayed = self.links.delay_probability > 0.0 && rand::random_bool(self.links.delay_probability);
+        get_time()
+            + self.peer_latency * u32::from(is_between_operators)
+            + if is_delayed { draw_duration(0..MAX_DELAY_MS) } else { Duration::ZERO }
+    }
+
+    fn draw_loss(&self, call: &Call) -> bool {
+        let is_admin_call =
+            matches!(call.message, Message::Rpc(_)) && call.connection.source.0.get_role() == Role::Admin;
+        self.links.loss_probability > 0.0 && !is_admin_call && rand::random_bool(self.links.loss_probability)
+    }
+
+    fn record_message(&self, call: &Call, verb: &str, result: Result<usize, &RpcError>) {
+        let (source, destination, name) =
+            (call.connection.source.0, call.connection.destination.0, get_name(&call.message));
+        trace::hash_event((source, destination, name, verb, result.ok()));
+        if self.prints_messages {
+            trace::print_line(format_args!("{source:?} -> {destination:?} {name} {verb} {result:?}"));
+        }
+    }
+}
+
+/// The attempt ends a step before the caller's own timeout would, so that the caller learns that nothing was sent.
+fn get_connect_timeout(message: &Message) -> Duration {
+    let Message::Rpc(call) = message else { return CONNECT_TIMEOUT };
+    CONNECT_TIMEOUT.min(call.timeout.saturating_sub(Duration::from_millis(2 * MAX_STEP_MS)))
+}
+
+fn get_name(message: &Message) -> &str {
+    match message {
+        Message::Rpc(call) => &call.method_name,
+        Message::Http { path, .. } => path,
+    }
+}
+
+fn start_handler(node: &Node, source: NodeId, message: Message) -> JoinHandle<Response> {
+    let (server, runtime) = (node.get_server().unwrap(), &node.process.as_ref().unwrap().runtime);
+    match (message, &server.kind) {
+        (Message::Rpc(call), _) => {
+            let router = server.rpc_router.clone();
+            runtime.spawn(async move { router.dispatch_encoded(source.get_role(), call).await })
+        }
+        (Message::Http { path, token, body, .. }, ServerKind::Worker(https_router)) => {
+            let request = match body {
+                Some(body) => Request::post(path).header(header::CONTENT_LENGTH, body.len()).body(Body::from(body)),
+                None => Request::get(path).body(Body::empty()),
+            };
+            let (mut request, mut router) = (request.unwrap(), https_router.clone());
+            request.headers_mut().insert(header::AUTHORIZATION, format!("Bearer {token}").parse().unwrap());
+            runtime.spawn(async move {
+                let (head, body) = router.call(request).await.unwrap().into_parts();
+                let body = to_bytes(body, usize::MAX).await.unwrap();
+                if head.status.is_success() {
+                    Ok(body)
+                } else {
+                    Err(RpcError::Failed(String::from_utf8_lossy(&body).into()))
+                }
+            })
+        }
+        (Message::Http { .. }, ServerKind::Coordinator(_)) => unreachable!("phones call only workers"),
+    }
+}

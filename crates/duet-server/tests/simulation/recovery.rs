@@ -1,0 +1,71 @@
+//! What a cluster must have done before a run ends.
+
+use duet_control::Fault;
+use duet_protocol::{Party, Round};
+use duet_transport::Role;
+
+use crate::checkers::Checkers;
+use crate::topology::PARTIES;
+use crate::world::World;
+
+impl World {
+    /// Describes something that a cluster without faults must still do.
+    pub fn find_outstanding_work(&self) -> Option<String> {
+        if let Some(index) = self.phones.iter().position(|phone| !phone.is_finished()) {
+            return Some(format!("phone {index} has not finished its session"));
+        }
+        if let Some(id) = self.rejoining.keys().next() {
+            return Some(format!("{id:?} is not an up-to-date voter"));
+        }
+        let checkers = self.checkers.lock();
+        let Some(round) = checkers.models.get_next_version().get_source_round() else {
+            return Some("version 0 is not published".to_owned());
+        };
+        if checkers.chain.has_minimum_size(round) {
+            return Some(format!("round {round} has the minimum size and is not published"));
+        }
+        PARTIES.into_iter().find_map(|party| {
+            self.find_file_work(party, &checkers).or_else(|| self.find_worker_work(party, &checkers, round))
+        })
+    }
+
+    fn find_file_work(&self, party: Party, checkers: &Checkers) -> Option<String> {
+        let workers = self.topology.list_nodes(party, Role::Worker);
+        let disks = Vec::from_iter(workers.iter().map(|id| (id, self.nodes[id].files.lock())));
+        for name in checkers.storage.list_needed_files() {
+            let copy_count = disks.iter().filter(|(_, files)| files.has_intact_copy(name)).count();
+            if copy_count < self.topology.policy.copy_count {
+                return Some(format!("the {party:?} has {copy_count} copies of {name}"));
+            }
+        }
+        disks.iter().find_map(|(id, files)| {
+            let name = files.contents.keys().find(|name| !checkers.storage.is_needed(name))?;
+            Some(format!("{id:?} has not deleted {name}"))
+        })
+    }
+
+    fn find_worker_work(&self, party: Party, checkers: &Checkers, next_round: Round) -> Option<String> {
+        let version = Some(next_round.get_input_version());
+        let Some(status) =
+            checkers.statuses[party as usize].as_ref().filter(|status| status.published_version == version)
+        else {
+            return Some(format!("the status of the {party:?} does not show {version:?}"));
+        };
+        if status.workers.len() != self.topology.list_nodes(party, Role::Worker).len() {
+            return Some(format!("the {party:?} has only {} workers", status.workers.len()));
+        }
+        // A worker may keep a batch of the open round until it has enough for a pass.
+        let queued_count: u32 = status.workers.iter().map(|worker| worker.queued_upload_count).sum();
+        if queued_count > status.open_upload_count {
+            return Some(format!("the {party:?} counts {queued_count} queued uploads"));
+        }
+        // A cordon for wrong results lasts an hour.
+        let mut workers = status.workers.iter().filter(|worker| worker.state.get_fault() != Some(Fault::WrongResult));
+        let has_work = |worker: &&duet_control::WorkerStatus| {
+            worker.state.get_fault().is_some() || worker.load.loaded_version != version
+        };
+        let worker_work =
+            workers.find(has_work).map(|worker| format!("a worker is not idle at {version:?}: {worker:?}"));
+        worker_work.or(status.refusal.as_ref().map(|refusal| format!("the {party:?} refuses uploads: {refusal}")))
+    }
+}

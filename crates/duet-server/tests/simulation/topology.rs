@@ -1,0 +1,120 @@
+//! The deployment, the policy and the nodes that one seed draws.
+
+use std::fmt;
+use std::time::Duration;
+
+use duet_ledger::Policy;
+use duet_model::NoiseSettings;
+use duet_protocol::{Deployment, OperatorSecret, Parameters, Party, Profile, Secret, SigningKey};
+use duet_transport::Role;
+use rand::seq::IndexedRandom;
+
+pub const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
+pub const COORDINATOR_COUNT: usize = 3;
+
+/// Names a coordinator, a worker, or a client. The leader's client also stands for the phones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId {
+    party_index: usize,
+    role_index: usize,
+    index: usize,
+}
+
+impl NodeId {
+    const ROLES: [Role; 3] = [Role::Coordinator, Role::Worker, Role::Admin];
+
+    pub fn new(party: Party, role: Role, index: usize) -> Self {
+        Self { party_index: party as usize, role_index: Self::ROLES.iter().position(|r| *r == role).unwrap(), index }
+    }
+
+    pub fn get_party(self) -> Party {
+        PARTIES[self.party_index]
+    }
+
+    pub fn get_role(self) -> Role {
+        Self::ROLES[self.role_index]
+    }
+
+    pub fn get_address(self) -> String {
+        format!("{self:?}:1")
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (party, role) =
+            (["leader", "helper"][self.party_index], ["coordinator", "worker", "admin"][self.role_index]);
+        write!(formatter, "{party}-{role}-{}", self.index)
+    }
+}
+
+pub struct Topology {
+    pub deployment: Deployment,
+    pub policy: Policy,
+    pub secrets: [OperatorSecret; 2],
+    pub token_issuer: SigningKey,
+    pub nodes: Vec<NodeId>,
+    /// Workers are assigned to this many zones in turn. With 0 they have none.
+    zone_count: usize,
+}
+
+impl Topology {
+    pub fn draw() -> Self {
+        // The last of two or three shards is full or partial.
+        let mut parameters = Parameters::new(choose(&[1100, 2048, 2300]), rand::random_range(1..=2), 100);
+        parameters.seed = rand::random();
+        parameters.max_staleness = rand::random_range(1..=3);
+        if rand::random_bool(0.12) {
+            let noise_multiplier = choose(&[1.0, 8.0]);
+            parameters.learning.noise = Some(NoiseSettings { noise_multiplier, max_session_count: 100 });
+            parameters.learning.unit = 64;
+            parameters.catalog_rows = 1100;
+        }
+        let policy = Policy {
+            round_deadline: Duration::from_secs(rand::random_range(1..=4)),
+            retained_lists: choose(&[0, 100]),
+            retained_list_days: 0,
+            retained_hourly_models: 0,
+            retained_daily_models: 0,
+            ..Policy::new(rand::random_range(1..=5))
+        };
+        let create_nodes = |party| {
+            let worker_count = choose(&[2, 3, 3, 4, 4, 5, 6]);
+            let coordinators = (0..COORDINATOR_COUNT).map(move |index| NodeId::new(party, Role::Coordinator, index));
+            coordinators.chain((0..worker_count).map(move |index| NodeId::new(party, Role::Worker, index)))
+        };
+        let nodes: Vec<_> = PARTIES.into_iter().flat_map(create_nodes).collect();
+        let secrets = PARTIES.map(|_| OperatorSecret(Secret(rand::random())));
+        let token_issuer = SigningKey::from_seed(&Secret(rand::random()));
+        let [leader, helper] = PARTIES.map(|party| Profile {
+            coordinators: (0..COORDINATOR_COUNT)
+                .map(|index| NodeId::new(party, Role::Coordinator, index).get_address())
+                .collect(),
+            token_issuers: vec![token_issuer.get_public_key()],
+            ..Profile::new(secrets[party as usize].derive_public_keys(), parameters.clone())
+        });
+        let deployment = Deployment::new(leader, helper).unwrap();
+        Self { deployment, policy, secrets, token_issuer, nodes, zone_count: choose(&[0, 2, 3]) }
+    }
+
+    pub fn list_nodes(&self, party: Party, role: Role) -> Vec<NodeId> {
+        self.nodes.iter().copied().filter(|node| (node.get_party(), node.get_role()) == (party, role)).collect()
+    }
+
+    pub fn get_zone(&self, worker: NodeId) -> String {
+        worker.index.checked_rem(self.zone_count).map_or(String::new(), |zone| format!("zone-{zone}"))
+    }
+}
+
+pub fn choose<T: Clone>(options: &[T]) -> T {
+    options.choose(&mut rand::rng()).expect("there is an option").clone()
+}
+
+/// Returns a random duration in `range_ms`.
+pub fn draw_duration(range_ms: std::ops::Range<u64>) -> Duration {
+    Duration::from_millis(rand::random_range(range_ms))
+}
+
+pub fn get_other_party(party: Party) -> Party {
+    PARTIES[1 - party as usize]
+}

@@ -1,0 +1,75 @@
+//! Draws the values that phones upload.
+
+use std::collections::BTreeMap;
+
+use duet_dpf::{LANE_COUNT, Row, RowTotal};
+
+use crate::system::get_time;
+use crate::topology::choose;
+use crate::trace::count_occurrence;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpdateKind {
+    /// Every total fits in 8 bits.
+    Small,
+    /// A lane is at the limit of a width, or one past it.
+    Boundary,
+    /// A lane is a multiple of the modulus of a width, so its narrow total looks like no change.
+    ModulusMultiple,
+    /// Two such uploads in a round wrap 32 bits.
+    Huge,
+    /// All phones make the same large change to one row for a few seconds.
+    SuddenHit,
+    FalseChecksum,
+}
+
+impl UpdateKind {
+    /// Returns the kinds that one run draws from. A third of the runs have only small updates.
+    pub fn draw_mix() -> Vec<Self> {
+        let unusual = [Self::Boundary, Self::ModulusMultiple, Self::Huge, Self::SuddenHit, Self::FalseChecksum];
+        let probability = choose(&[0.0, 0.3, 0.8]);
+        unusual.into_iter().filter(|_| rand::random_bool(probability)).chain([Self::Small; 3]).collect()
+    }
+
+    pub fn draw_rows(self, catalog_rows: u32) -> Vec<(u32, RowTotal)> {
+        count_occurrence(format!("{self:?} update"));
+        let draw_small_row = || -> Row { std::array::from_fn(|_| rand::random_range(-3..=3)) };
+        let mut rows: BTreeMap<u32, Row> =
+            draw_row_indices(catalog_rows).into_iter().map(|index| (index, draw_small_row())).collect();
+        let (index, lane) = (choose(&list_frequent_rows(catalog_rows)), rand::random_range(0..LANE_COUNT));
+        let (bit_count, sign) = (choose(&[8, 16]), choose(&[-1, 1]));
+        let row = rows.entry(index).or_insert([0; LANE_COUNT]);
+        match self {
+            Self::Small | Self::FalseChecksum => {}
+            Self::Boundary => row[lane] = sign * (1 << (bit_count - 1)) - rand::random_range(0..=1),
+            Self::ModulusMultiple => {
+                *row = [0; LANE_COUNT];
+                row[lane] = sign * (1 << rand::random_range(bit_count..31));
+            }
+            Self::Huge => row[choose(&[0, LANE_COUNT - 1])] = choose(&[i32::MAX, i32::MIN]),
+            Self::SuddenHit => {
+                _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, [100; LANE_COUNT])
+            }
+        }
+        let create_total = |(row_index, lanes)| {
+            let mut total = RowTotal::new(lanes);
+            if self == Self::FalseChecksum && row_index == index {
+                total.checksum = total.checksum.wrapping_add(choose(&[1, 1 << 32, 1 << 63, rand::random()]));
+            }
+            (row_index, total)
+        };
+        rows.into_iter().map(create_total).collect()
+    }
+}
+
+/// Returns distinct rows, of which some are frequent.
+pub fn draw_row_indices(catalog_rows: u32) -> Vec<u32> {
+    let rare_rows = (0..choose(&[0, 5, 100])).map(|_| rand::random_range(0..catalog_rows));
+    let frequent_rows = list_frequent_rows(catalog_rows).into_iter().filter(|_| rand::random());
+    std::collections::BTreeSet::from_iter(rare_rows.chain(frequent_rows)).into_iter().collect()
+}
+
+/// Returns the first and the last row of the table, and those on both sides of the first shard's end.
+fn list_frequent_rows(catalog_rows: u32) -> [u32; 4] {
+    [0, 1023, 1024, catalog_rows - 1]
+}
