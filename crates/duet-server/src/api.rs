@@ -157,6 +157,8 @@ define_methods! {
     /// Replaces the simulated memory error, and returns how many bits have been flipped. Only a worker that was started for
     /// such tests has this method.
     Worker SetMemoryFault { fault: Option<MemoryFault> } -> u64, callers: [ADMIN];
+    /// Returns the number of bits that a worker which allows memory faults has flipped.
+    Worker CountBitFlips {} -> u64, callers: [ADMIN];
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.

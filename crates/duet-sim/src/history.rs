@@ -6,6 +6,7 @@ use std::fmt;
 use duet_local::NodeId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Party, Round, UploadId, Version};
+use duet_server::MemoryRegion;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::Fingerprint;
@@ -113,6 +114,7 @@ pub(crate) struct CpuSample {
 #[derive(Clone)]
 pub(crate) struct FaultInterval {
     pub action: Action,
+    pub memory: Option<MemoryRegion>,
     pub target: String,
     pub nodes: Vec<NodeId>,
     pub peers: Option<FaultPeers>,
@@ -245,6 +247,7 @@ impl fmt::Display for FaultInterval {
             [node] if node.to_string() != self.target => write!(formatter, " ({node})")?,
             _ => {}
         }
+        self.memory.map_or(Ok(()), |region| write!(formatter, " in {region:?}"))?;
         self.peers.as_ref().map_or(Ok(()), |peers| write!(formatter, " from {}", peers.target))
     }
 }

@@ -13,6 +13,7 @@ pub(crate) enum Stream {
     Faults,
     Fingerprint,
     Hits,
+    Bits,
 }
 
 /// Returns generator number `index` of `stream`.

@@ -9,6 +9,7 @@ use duet_config::get_party_name;
 use duet_local::NodeId;
 use duet_model::{LANE_COUNT, Rating, Row};
 use duet_protocol::{Digest, Party, Round, UploadId, Version};
+use duet_server::MemoryRegion;
 use npyz::WriterBuilder;
 use serde::Serialize;
 
@@ -60,6 +61,8 @@ enum Line<'a> {
     },
     Fault {
         action: Action,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        memory: Option<MemoryRegion>,
         target: &'a str,
         nodes: Vec<String>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -114,6 +117,7 @@ impl HistoryWriter {
             let list_names = |nodes: &[NodeId]| nodes.iter().map(ToString::to_string).collect();
             self.write_line(Line::Fault {
                 action: fault.action,
+                memory: fault.memory,
                 target: &fault.target,
                 nodes: list_names(&fault.nodes),
                 peers: fault.peers.as_ref().map(|peers| &*peers.target),

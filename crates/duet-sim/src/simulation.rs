@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::cordons::CordonWatcher;
 use crate::disk::Disks;
 use crate::download::{Scope, collect_evidence};
-use crate::faults::{Injector, NodeController, supervise_nodes};
+use crate::faults::{Injector, NodeController, allow_memory_faults, supervise_nodes};
 use crate::history::CpuSample;
 use crate::load::{Load, LoadTarget, OneSidedSender, Shard};
 use crate::network::Network;
@@ -99,6 +99,7 @@ async fn run_cluster(
     let round_trip = Duration::from_secs_f64(scenario.cluster.operator_round_trip_ms / 1e3);
     let network = Network::start(&options.program, cluster.list_nodes(), round_trip)?;
     let disks = Disks::attach(scenario, cluster, directory)?;
+    allow_memory_faults(scenario, cluster);
     cluster.start_all()?;
     let controller = Arc::new(NodeController::new(cluster.clone(), network, disks, options.node_program.clone()));
     let run = async {

@@ -57,7 +57,7 @@ use self::storage::Storage;
 use self::storage::disk::{Disk, FileSystemDisk};
 use self::storage::store::{BlobStore, DiskLimits};
 use self::view::View;
-use crate::api::{Forward, SetMemoryFault};
+use crate::api::{CountBitFlips, Forward, SetMemoryFault};
 use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
@@ -84,6 +84,8 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         rpc_router = rpc_router.merge(route(&shared.faults, |faults, SetMemoryFault { fault }| {
             std::future::ready(Ok(faults.set_fault(fault)))
         }));
+        let count_flips = |faults: Arc<MemoryFaults>, CountBitFlips {}| std::future::ready(Ok(faults.count_flips()));
+        rpc_router = rpc_router.merge(route(&shared.faults, count_flips));
     }
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
     loops.spawn(serve_https(https_listener, tls, https_router, MAX_PHONE_CONNECTIONS));

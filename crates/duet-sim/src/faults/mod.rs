@@ -1,9 +1,11 @@
 //! Fires the faults of a scenario at their moments, and records when each was in force.
 
+mod memory;
 mod nodes;
 mod random;
 mod selection;
 mod supervisor;
+mod trigger;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,25 +15,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use duet_consensus::Problem;
 use duet_local::{LocalCluster, NodeId, NodeRole};
-use duet_protocol::Party;
+use duet_server::MemoryFault;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use rand::RngExt;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use self::memory::BitFlip;
+pub(crate) use self::memory::allow_memory_faults;
 pub(crate) use self::nodes::NodeController;
 use self::selection::FaultNodes;
 pub(crate) use self::supervisor::supervise_nodes;
 use crate::history::{FaultInterval, FaultPeers};
-use crate::operators::{Operators, retry_request};
+use crate::operators::{Operators, PROGRESS_TIMEOUT, retry_request};
 use crate::random::{Stream, create_rng};
 use crate::recorder::{Recorder, wait_until};
-use crate::scenario::{Action, Fault, FaultSeries, Phase, Scenario, Selector, Target};
+use crate::scenario::{Action, Fault, FaultSeries, Phase, Scenario};
 
-/// The shortest phases last a few milliseconds.
-const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const FLIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Injector<'a> {
     scenario: &'a Scenario,
@@ -46,6 +50,12 @@ pub(crate) struct Injector<'a> {
     is_run_finished: watch::Sender<bool>,
     /// A recovery copies the other operator's ledger, so two must never overlap.
     recovery_lock: Mutex<()>,
+}
+
+/// A fault that is in force.
+struct StartedFault {
+    history_index: usize,
+    bit_flip: Option<BitFlip>,
 }
 
 impl<'a> Injector<'a> {
@@ -103,9 +113,9 @@ impl<'a> Injector<'a> {
                 () = wait_until(&self.is_run_finished, |is_finished| *is_finished) => bail!("it never fired"),
             },
         };
-        let index = self.start_fault(fault, &nodes, snapshot).await?;
+        let started = self.start_fault(fault, &nodes, snapshot).await?;
         self.unfired_count.send_modify(|count| *count -= usize::from(fault.at_phase.is_none()));
-        self.end_fault(fault, &nodes, index).await?;
+        self.end_fault(fault, &nodes, started).await?;
         // Listed faults may overlap, so even the wipe of one coordinator can lose a quorum.
         self.recover_lost_quorums(fault, &nodes.targets).await
     }
@@ -123,8 +133,8 @@ impl<'a> Injector<'a> {
             // This shows that the cluster has recovered, and makes the saved disks stale.
             self.recorder.published_version.subscribe().changed().await?;
             let nodes = self.wait_for_phase(&fault, fault.at_phase.unwrap_or(Phase::Ingest)).await?;
-            let index = self.start_fault(&fault, &nodes, snapshot).await?;
-            self.end_fault(&fault, &nodes, index).await?;
+            let started = self.start_fault(&fault, &nodes, snapshot).await?;
+            self.end_fault(&fault, &nodes, started).await?;
             if nodes.is_outage(&self.scenario.cluster) {
                 self.recover_lost_quorums(&fault, &nodes.targets).await?;
             }
@@ -140,35 +150,6 @@ impl<'a> Injector<'a> {
         wait_until(&self.recorder.acked_count, |count| *count as f64 / upload_count >= progress).await;
     }
 
-    /// Returns the fault's nodes as soon as a round is in `phase` at the targeted operator.
-    async fn wait_for_phase(&self, fault: &Fault, phase: Phase) -> Result<FaultNodes> {
-        let nodes = self.resolve_nodes(fault).await?;
-        let recorder = self.recorder;
-        match phase {
-            Phase::Ingest => recorder.acked_count.subscribe().changed().await?,
-            Phase::Seal => recorder.open_round.subscribe().changed().await?,
-            Phase::Spread => recorder.published_version.subscribe().changed().await?,
-            Phase::Reduce | Phase::Exchange => loop {
-                if self.get_build_phase(fault.target.party).await == Some(phase) {
-                    break;
-                }
-                sleep(PHASE_POLL_INTERVAL).await;
-            },
-        }
-        Ok(nodes)
-    }
-
-    /// Returns how far `party` has come with the oldest sealed round, once it has begun to reduce it.
-    async fn get_build_phase(&self, party: Party) -> Option<Phase> {
-        let status = self.operators.get_admin(party).get_ledger_status().await.ok()?;
-        let shard_count = self.operators.deployment.get_parameters().get_shard_count();
-        match status.progress.built_shard_count {
-            0 => None,
-            count if count < shard_count => Some(Phase::Reduce),
-            _ => Some(Phase::Exchange),
-        }
-    }
-
     /// For a restore, saves the disk of every node that the fault may hit.
     async fn save_disks(&self, fault: &Fault) -> Result<Option<TempDir>> {
         if fault.action != Action::Restore {
@@ -182,55 +163,23 @@ impl<'a> Injector<'a> {
         spawn_blocking(save).await?.map(Some)
     }
 
-    async fn resolve_nodes(&self, fault: &Fault) -> Result<FaultNodes> {
-        let targets = self.resolve_targets(fault.list_targets(), &[]).await?;
-        if fault.peers.is_none() {
-            return Ok(FaultNodes { targets, peers: None });
-        }
-        let peers = self.resolve_targets(fault.list_peers(), &targets).await?;
-        ensure!(!peers.is_empty(), "every node in peers is also a target, so the partition would cut no link");
-        Ok(FaultNodes { targets, peers: Some(peers) })
-    }
-
-    /// Returns the nodes that `targets` name, each once and none of `excluded_nodes`.
-    async fn resolve_targets(
-        &self,
-        targets: impl Iterator<Item = Target>,
-        excluded_nodes: &[NodeId],
-    ) -> Result<Vec<NodeId>> {
-        let mut nodes = Vec::new();
-        for target in targets {
-            let mut candidates = self.find_nodes(|node| target.may_include(node) && !nodes.contains(&node));
-            candidates.retain(|node| !excluded_nodes.contains(node));
-            if matches!(target.selector, Selector::Primary | Selector::Follower) {
-                let primary = self.find_primary(target.party).await?;
-                candidates.retain(|node| (*node == primary) == (target.selector == Selector::Primary));
-                candidates.truncate(1);
-            }
-            nodes.extend(candidates);
-        }
-        Ok(nodes)
-    }
-
-    async fn find_primary(&self, party: Party) -> Result<NodeId> {
-        let address = retry_request(|| self.operators.get_admin(party).find_primary()).await?;
-        let mut nodes = self.cluster.list_nodes().iter();
-        let primary = nodes.find(|node| node.rpc.advertised.to_string() == address);
-        Ok(primary.with_context(|| format!("the primary {address} is not a node"))?.id)
-    }
-
-    fn find_nodes(&self, is_match: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        self.cluster.list_nodes().iter().map(|node| node.id).filter(|&node| is_match(node)).collect()
-    }
-
-    /// Applies the fault, and returns its index in the history.
-    async fn start_fault(&self, fault: &Fault, nodes: &FaultNodes, snapshot: Option<TempDir>) -> Result<usize> {
+    /// Returns when the fault is fully in force.
+    async fn start_fault(&self, fault: &Fault, nodes: &FaultNodes, snapshot: Option<TempDir>) -> Result<StartedFault> {
         let (controller, arguments) = (self.controller.clone(), (fault.clone(), nodes.clone()));
         spawn_blocking(move || {
             controller.start_fault(&arguments.0, &arguments.1, snapshot.as_ref().map(TempDir::path))
         })
         .await??;
+        let mut bit_flip = None;
+        if let Some(region) = fault.memory {
+            let fault_count = self.recorder.lock_history().faults.len() as u64;
+            let bit_index =
+                fault.bit.unwrap_or_else(|| create_rng(self.scenario.seed, Stream::Bits, fault_count).random());
+            let memory_fault = MemoryFault { region, bit_index, is_persistent: fault.persistent };
+            bit_flip = Some(BitFlip::start(self.cluster, &nodes.targets, memory_fault).await?);
+        }
         let interval = FaultInterval {
+            memory: fault.memory,
             action: fault.action,
             target: fault.list_targets().join(","),
             nodes: nodes.targets.clone(),
@@ -243,16 +192,39 @@ impl<'a> Injector<'a> {
         eprintln!("{interval}");
         let faults = &mut self.recorder.lock_history().faults;
         faults.push(interval);
-        Ok(faults.len() - 1)
+        Ok(StartedFault { history_index: faults.len() - 1, bit_flip })
     }
 
-    /// Waits for the fault's duration and undoes it.
-    async fn end_fault(&self, fault: &Fault, nodes: &FaultNodes, index: usize) -> Result<()> {
-        let Some(seconds) = fault.duration_seconds else { return Ok(()) };
-        sleep(Duration::from_secs_f64(seconds)).await;
-        self.recorder.lock_history().faults[index].end_us = Some(self.recorder.get_time_us());
+    /// Waits for the fault's duration and undoes it. A memory fault lasts at least until it has flipped a bit.
+    async fn end_fault(&self, fault: &Fault, nodes: &FaultNodes, started: StartedFault) -> Result<()> {
+        sleep(Duration::from_secs_f64(fault.duration_seconds.unwrap_or(0.0))).await;
+        if let Some(bit_flip) = &started.bit_flip {
+            self.wait_for_flip(bit_flip).await?;
+        }
+        if fault.duration_seconds.is_none() {
+            return Ok(());
+        }
+        self.recorder.lock_history().faults[started.history_index].end_us = Some(self.recorder.get_time_us());
+        if let Some(bit_flip) = started.bit_flip {
+            bit_flip.stop().await?;
+        }
         let (controller, fault, nodes) = (self.controller.clone(), fault.clone(), nodes.clone());
         spawn_blocking(move || controller.end_fault(&fault, &nodes)).await?
+    }
+
+    async fn wait_for_flip(&self, bit_flip: &BitFlip) -> Result<()> {
+        let started_at = Instant::now();
+        loop {
+            // A series would otherwise add rounds for ever.
+            let is_series_stuck =
+                self.recorder.is_series_running.load(Ordering::Relaxed) && started_at.elapsed() >= PROGRESS_TIMEOUT;
+            let is_last_query = *self.is_run_finished.borrow() || is_series_stuck;
+            if bit_flip.has_fired().await? {
+                return Ok(());
+            }
+            ensure!(!is_last_query, "it never fired: the worker produced no data of that kind");
+            sleep(FLIP_POLL_INTERVAL).await;
+        }
     }
 
     /// After a wipe, does what an administrator must: runs `duet recover` on a coordinator that asks for it.

@@ -18,18 +18,12 @@ pub(super) fn draw_fault(settings: &RandomFaults, cluster: &Cluster, rng: &mut i
     // With one worker an operator has one copy of each file, so the other operator must keep its own.
     let has_second_target = rng.random_bool(SECOND_TARGET_PROBABILITY) && cluster.workers_per_operator > 1;
     let directions = [Direction::Both, Direction::Both, Direction::Inbound, Direction::Outbound];
+    let phases = [Phase::Ingest, Phase::Ingest, Phase::Seal, Phase::Reduce, Phase::Exchange, Phase::Spread];
+    let phase = choose_value(&phases, rng);
     Fault {
-        at_progress: 0.0,
-        at_phase: Some(choose_value(
-            &[Phase::Ingest, Phase::Ingest, Phase::Seal, Phase::Reduce, Phase::Exchange, Phase::Spread],
-            rng,
-        )),
-        action,
-        target,
         other_targets: has_second_target.then_some(second_target).into_iter().collect(),
-        peers: None,
         direction: if action == Action::Partition { choose_value(&directions, rng) } else { Direction::Both },
-        duration_seconds: Some(rng.random_range(0.0..=settings.max_duration_seconds)),
+        ..Fault::new(action, target, phase, rng.random_range(0.0..=settings.max_duration_seconds))
     }
 }
 

@@ -18,6 +18,7 @@ pub(super) struct SessionPlan {
     pub is_duplicated: bool,
     pub is_late: bool,
     pub has_hostile_values: bool,
+    pub has_false_checksum: bool,
     /// The round whose new hits the phone also rates.
     pub hit_round: Option<Round>,
     /// The operator that stores a one-sided upload.
@@ -52,6 +53,7 @@ impl SessionPlan {
             sent_fraction: rng.random(),
             seed: rng.random(),
             has_hostile_values: draw_if_possible(phones.hostile_values, rng),
+            has_false_checksum: draw_if_possible(phones.false_checksum, rng),
             hit_round: (scenario.ratings.new_hit_count > 0 && rng.random_bool(HIT_FRACTION)).then_some(round),
         }
     }

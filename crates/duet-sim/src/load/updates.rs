@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use duet_client::{Phone, PreparedUpload, TrainingInput};
+use duet_dpf::RowTotal;
 use duet_model::{DIMENSION, LANE_COUNT, Row};
 use duet_protocol::UploadId;
 use rand::rngs::{ChaCha12Rng, Xoshiro256PlusPlus};
@@ -29,9 +30,9 @@ impl Load {
         mut rng: ChaCha12Rng,
     ) -> Result<(UploadId, Vec<(u32, Row)>)> {
         let (version, updates) = (input.version, &self.scenario.updates);
+        let catalog = self.target.deployment.get_catalog();
         let rated_rows: Vec<u32> = input.ratings.iter().map(|rating| rating.row).collect();
         if plan.upload == Some(UploadKind::Malformed) {
-            let catalog = phone.get_connection().get_deployment().get_catalog();
             let rows: Vec<(u32, Row)> = rated_rows.into_iter().zip(input.rows).collect();
             let (mut shares, _) = duet_dpf::generate_update(catalog, &rows, &mut rand::rng())?;
             duet_dpf::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
@@ -51,7 +52,14 @@ impl Load {
         let is_gaussian = updates.source == UpdateSource::Gaussian && !plan.has_hostile_values;
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
         let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, &mut rng) } else { rng.random() });
-        get_complete_rows(phone.prepare_rows(version, indices.into_iter().map(draw_row).collect()).await?)
+        let rows: Vec<(u32, Row)> = indices.into_iter().map(draw_row).collect();
+        if !plan.has_false_checksum {
+            return get_complete_rows(phone.prepare_rows(version, rows).await?);
+        }
+        let totals: Vec<_> = rows.iter().map(|&(index, lanes)| (index, falsify_checksum(lanes, &mut rng))).collect();
+        let (shares, dropped_rows) = duet_dpf::generate_update_from_totals(catalog, &totals, &mut rand::rng())?;
+        let upload_id = phone.prepare_shares(version, shares).await?;
+        get_complete_rows(PreparedUpload { upload_id, rows, dropped_rows })
     }
 }
 
@@ -59,6 +67,11 @@ fn get_complete_rows(upload: PreparedUpload) -> Result<(UploadId, Vec<(u32, Row)
     let PreparedUpload { upload_id, rows, dropped_rows } = upload;
     ensure!(dropped_rows.is_empty(), "the key of upload {upload_id} omits {} rows", dropped_rows.len());
     Ok((upload_id, rows))
+}
+
+/// The error is odd, so that the row fails at every width.
+fn falsify_checksum(lanes: Row, rng: &mut impl Rng) -> RowTotal {
+    RowTotal { lanes, checksum: RowTotal::new(lanes).checksum ^ (rng.random::<u64>() | 1) }
 }
 
 fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {

@@ -2,9 +2,10 @@
 
 use anyhow::{Result, ensure};
 use duet_local::NodeRole;
+use duet_server::MemoryRegion;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, MAX_SECONDS, Target, check_range};
+use super::{Cluster, MAX_SECONDS, Scenario, Target, check_range};
 
 /// One listed fault.
 #[derive(Clone, Debug, Deserialize)]
@@ -26,6 +27,13 @@ pub struct Fault {
     /// The traffic that a partition blocks.
     #[serde(default)]
     pub direction: Direction,
+    /// The data in which `flip_bit` flips a bit.
+    pub memory: Option<MemoryRegion>,
+    /// The index of that bit, modulo the size of the data. The default is drawn from the seed.
+    pub bit: Option<u64>,
+    /// Whether the bit is flipped every time that the worker produces such data, or only once.
+    #[serde(default)]
+    pub persistent: bool,
     /// The time until the nodes are restarted, resumed, repaired or reconnected. `None` is permanent.
     pub duration_seconds: Option<f64>,
 }
@@ -44,6 +52,12 @@ pub struct FaultSeries {
     /// The traffic that a partition blocks.
     #[serde(default)]
     pub direction: Direction,
+    /// The data that `flip_bit` hits.
+    #[serde(default)]
+    pub memories: Vec<MemoryRegion>,
+    /// The bits that it flips. The default is one that is drawn from the seed.
+    #[serde(default)]
+    pub bits: Vec<u64>,
     /// The length of each fault.
     pub duration_seconds: f64,
 }
@@ -85,6 +99,8 @@ pub enum Action {
     Slow,
     /// Kills the node and drops the writes and directory entries that it has not synced.
     PowerLoss,
+    /// Flips a bit in a worker's memory.
+    FlipBit,
 }
 
 /// The traffic that a partition blocks, as seen from its nodes.
@@ -124,11 +140,28 @@ impl Action {
 
     /// Returns whether the node can complete no upload while the fault is in force.
     pub(crate) fn is_disabling(self) -> bool {
-        self != Self::Slow
+        !matches!(self, Self::Slow | Self::FlipBit)
     }
 }
 
 impl Fault {
+    /// Returns a fault of a series, which fires at `phase`.
+    pub(crate) fn new(action: Action, target: Target, phase: Phase, duration_seconds: f64) -> Self {
+        Self {
+            at_progress: 0.0,
+            at_phase: Some(phase),
+            action,
+            target,
+            other_targets: Vec::new(),
+            peers: None,
+            direction: Direction::Both,
+            memory: None,
+            bit: None,
+            persistent: false,
+            duration_seconds: Some(duration_seconds),
+        }
+    }
+
     /// Returns `target` and `other_targets`.
     pub(crate) fn list_targets(&self) -> impl Iterator<Item = Target> {
         std::iter::once(self.target).chain(self.other_targets.iter().copied())
@@ -139,21 +172,32 @@ impl Fault {
         self.peers.iter().flatten().copied()
     }
 
-    pub(super) fn validate(&self, cluster: &Cluster) -> Result<()> {
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         check_range("at_progress", self.at_progress, 0.0, 1.0)?;
         check_range("duration_seconds", self.duration_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
         ensure!(
             self.direction == Direction::Both || self.action == Action::Partition,
             "only a partition has a direction"
         );
+        match self.action {
+            Action::FlipBit => ensure!(self.memory.is_some(), "action=\"flip_bit\" requires memory"),
+            _ => ensure!(
+                self.memory.is_none() && self.bit.is_none() && !self.persistent,
+                "only flip_bit has the keys memory, bit and persistent"
+            ),
+        }
+        ensure!(
+            self.memory != Some(MemoryRegion::Noise) || scenario.differential_privacy.is_some(),
+            "memory=\"noise\" requires the table differential_privacy"
+        );
         if let Some(peers) = &self.peers {
             ensure!(self.action == Action::Partition, "only a partition has peers");
             ensure!(!peers.is_empty(), "peers is empty, expected at least 1 target");
         }
         for target in self.list_targets().chain(self.list_peers()) {
-            let is_allowed = target.is_worker() || self.action != Action::Corrupt;
-            ensure!(is_allowed, "action=\"corrupt\" requires workers, not {target}");
-            target.validate(cluster)?;
+            let is_allowed = target.is_worker() || !matches!(self.action, Action::Corrupt | Action::FlipBit);
+            ensure!(is_allowed, "the actions corrupt and flip_bit require workers, not {target}");
+            target.validate(&scenario.cluster)?;
         }
         Ok(())
     }
@@ -172,23 +216,21 @@ impl Cluster {
 impl FaultSeries {
     pub(crate) fn list_faults(&self) -> Vec<Fault> {
         let phases = if self.phases.is_empty() { &[Phase::Ingest][..] } else { &self.phases };
-        let build_fault = |(&phase, &action, &target)| Fault {
-            at_progress: 0.0,
-            at_phase: Some(phase),
-            action,
-            target,
-            other_targets: Vec::new(),
-            peers: None,
+        let build_fault = |(&phase, &action, &target, memory, bit)| Fault {
             direction: self.direction,
-            duration_seconds: Some(self.duration_seconds),
+            memory,
+            bit,
+            ..Fault::new(action, target, phase, self.duration_seconds)
         };
-        itertools::iproduct!(phases, &self.actions, &self.targets).map(build_fault).collect()
+        let (memories, bits) = (list_or_none(&self.memories), list_or_none(&self.bits));
+        itertools::iproduct!(phases, &self.actions, &self.targets, memories, bits).map(build_fault).collect()
     }
 }
 
 impl RandomFaults {
     pub(super) fn validate(&self) -> Result<()> {
         ensure!(!self.actions.is_empty(), "random_faults.actions is empty, expected at least 1 action");
+        ensure!(!self.actions.contains(&Action::FlipBit), "random_faults.actions cannot have flip_bit");
         check_range("random_faults.run_seconds", self.run_seconds, 0.0, MAX_SECONDS)?;
         check_range("random_faults.max_duration_seconds", self.max_duration_seconds, 0.0, MAX_SECONDS)
     }
@@ -197,4 +239,9 @@ impl RandomFaults {
 fn list_default_actions() -> Vec<Action> {
     use Action::*;
     vec![Kill, Kill, Pause, Pause, Partition, Partition, Wipe, Restore, Corrupt]
+}
+
+/// Returns `values`, or one `None` if there are none.
+fn list_or_none<T: Copy>(values: &[T]) -> Vec<Option<T>> {
+    if values.is_empty() { vec![None] } else { values.iter().copied().map(Some).collect() }
 }

@@ -109,6 +109,8 @@ pub struct Phones {
     pub malformed: f64,
     /// The keys are valid, and add any `i32` values to the most popular rows.
     pub hostile_values: f64,
+    /// The keys are valid, and the checksum of each row is false.
+    pub false_checksum: f64,
     /// The wait between fetch and upload.
     pub training_seconds: f64,
     /// The rate at which a phone sends. 0 is unlimited.
@@ -161,7 +163,7 @@ impl Phones {
         Duration::from_secs_f64(self.training_seconds)
     }
 
-    pub(super) fn validate(&self) -> Result<()> {
+    pub(super) fn validate(&self, source: UpdateSource) -> Result<()> {
         for (key, fraction) in [
             ("phones.drop_after_fetch", self.drop_after_fetch),
             ("phones.drop_during_upload", self.drop_during_upload),
@@ -171,9 +173,15 @@ impl Phones {
             ("phones.late", self.late),
             ("phones.malformed", self.malformed),
             ("phones.hostile_values", self.hostile_values),
+            ("phones.false_checksum", self.false_checksum),
         ] {
             check_range(key, fraction, 0.0, 1.0)?;
         }
+        ensure!(
+            self.false_checksum == 0.0 || source != UpdateSource::Rule,
+            "phones.false_checksum={} requires an updates.source other than \"rule\"",
+            self.false_checksum
+        );
         let unacked = self.drop_after_fetch + self.drop_during_upload + self.one_sided + self.malformed;
         ensure!(
             unacked < 1.0,

@@ -141,17 +141,17 @@ impl Scenario {
         self.updates.validate()?;
         self.arrival.validate()?;
         self.expect.validate(cluster)?;
-        self.phones.validate()?;
+        self.phones.validate(self.updates.source)?;
         ensure!(
             self.differential_privacy.is_none()
                 || (self.updates.source == UpdateSource::Rule && self.phones.are_honest()),
             "differential_privacy requires updates.source=\"rule\", and no phones with malformed or hostile updates"
         );
         for (index, fault) in self.faults.iter().enumerate() {
-            fault.validate(cluster).with_context(|| format!("faults[{index}] is invalid"))?;
+            fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
         }
         for (index, series) in self.fault_series.iter().enumerate() {
-            let result = series.list_faults().iter().try_for_each(|fault| fault.validate(cluster));
+            let result = series.list_faults().iter().try_for_each(|fault| fault.validate(self));
             result.with_context(|| format!("fault_series[{index}] is invalid"))?;
         }
         self.random_faults.as_ref().map_or(Ok(()), RandomFaults::validate)
@@ -200,6 +200,7 @@ pub(crate) mod tests {
     fn errors_name_the_key_or_value() {
         let format_fault = |keys: &str| format!("[[faults]]\nat_progress = 0.5\naction = 'kill'\n{keys}");
         let format_partition = |keys: &str| format_fault(keys).replace("kill", "partition");
+        let format_flip = |keys: &str| format_fault(keys).replace("kill", "flip_bit");
         for (tables, expected) in [
             ("round_count = 1".into(), "round_count"),
             ("[phones]\nlost_ack = 0.1".into(), "lost_ack"),
@@ -221,6 +222,11 @@ pub(crate) mod tests {
             (format_fault("target = 'leader'\nduration_seconds = -1"), "duration_seconds=-1"),
             (format_fault("target = 'leader'\ndirection = 'inbound'"), "direction"),
             (format_fault("target = 'leader'\npeers = ['helper']"), "only a partition has peers"),
+            (format_fault("target = 'leader.worker.0'\nmemory = 'key'"), "only flip_bit"),
+            (format_flip("target = 'leader.worker.0'"), "requires memory"),
+            (format_flip("target = 'leader'\nmemory = 'key'"), "require workers"),
+            (format_flip("target = 'leader.worker.0'\nmemory = 'noise'"), "differential_privacy"),
+            ("phones.false_checksum = 0.1".into(), "updates.source"),
             (format_partition("target = 'leader'\npeers = []"), "peers is empty"),
             (format_partition("target = 'leader'\npeers = ['helper.worker.4']"), "helper.worker.4"),
         ] {

@@ -87,6 +87,7 @@ fn change_last_version(versions: &mut BTreeMap<Version, Download>, change: impl 
 fn add_outage(evidence: &mut Evidence, start_us: u64, end_us: u64) {
     evidence.history.faults.push(FaultInterval {
         action: Action::Kill,
+        memory: None,
         target: "helper".into(),
         nodes: Vec::new(),
         peers: None,
