@@ -8,8 +8,10 @@ use std::{
 };
 
 use anyhow::Result;
+use axum::body::Body;
 use http_body_util::BodyExt;
 use hyper::{
+    body::Incoming,
     server::conn::{http1, http2},
     service::service_fn,
 };
@@ -22,7 +24,8 @@ use tokio::{
 use tower_service::Service;
 
 use crate::{
-    Tls,
+    ConnectionHandle, Tls,
+    draining::DrainingBody,
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
     tls::ALPN_HTTP2,
 };
@@ -44,23 +47,31 @@ const MAX_CONCURRENT_STREAMS: u32 = 256;
 
 /// Serves `router` over HTTP/1.1 and HTTP/2 with server-only TLS, until this future is dropped.
 ///
-/// Beyond `max_connections`, new connections wait in the listener's backlog.
+/// At `max_connections`, a new connection evicts one that no handler [protects](ConnectionHandle::protect). A handler may
+/// answer without reading the request's body, and the client still receives the response.
 pub async fn serve_https(listener: TcpListener, tls: Tls, router: axum::Router, max_connections: usize) -> Result<()> {
     // `with_state` builds the routes once, instead of for each request.
     let router = router.with_state(());
-    accept_connections(listener, max_connections, move |stream| serve_connection(stream, tls.clone(), router.clone()))
-        .await
+    accept_connections(listener, max_connections, move |stream, handle| {
+        serve_connection(stream, handle, tls.clone(), router.clone())
+    })
+    .await
 }
 
-async fn serve_connection(stream: TcpStream, tls: Tls, router: axum::Router) -> Result<()> {
+async fn serve_connection(stream: TcpStream, handle: ConnectionHandle, tls: Tls, router: axum::Router) -> Result<()> {
     let mut stream = timeout(HANDSHAKE_TIMEOUT, tls.get_https_acceptor().accept(stream)).await??;
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(BUFFER_BYTES));
     let is_http2 = session.alpn_protocol() == Some(ALPN_HTTP2);
 
     let activity = Arc::new(Mutex::new(Activity { request_count: 0, progressed_at: Instant::now() }));
-    let service = service_fn(|request| {
+    let service = service_fn(|mut request: http::Request<Incoming>| {
         let guard = RequestGuard::new(activity.clone());
+        request.extensions_mut().insert(handle.clone());
+        // Draining a body that the client has not been asked for would ask for it.
+        let needs_draining = !is_http2 && !request.headers().contains_key(http::header::EXPECT);
+        let request =
+            request.map(|body| if needs_draining { Body::new(DrainingBody::new(body)) } else { Body::new(body) });
         let response = router.clone().call(request);
         async move {
             let record_frame = move |frame| {

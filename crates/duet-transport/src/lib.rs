@@ -9,7 +9,9 @@
 mod affiliation;
 mod client;
 mod codec;
+mod connections;
 mod dialer;
+mod draining;
 mod https;
 mod identity;
 mod listener;
@@ -24,6 +26,7 @@ mod validity;
 
 pub use affiliation::Affiliation;
 pub use client::{Client, RpcError};
+pub use connections::{ConnectionHandle, ProtectionGuard, Source};
 pub use dialer::Resolver;
 pub use https::serve_https;
 pub use identity::{Role, Side};

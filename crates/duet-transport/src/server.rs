@@ -27,7 +27,8 @@ const MAX_CONCURRENT_CALLS: u32 = 8192;
 /// Serves `router` over mutual TLS to the nodes of both operators, until this future is dropped.
 pub async fn serve_rpc(listener: TcpListener, tls: Tls, router: Router) -> Result<()> {
     let router = Arc::new(router);
-    accept_connections(listener, usize::MAX, move |stream| serve_connection(stream, tls.clone(), router.clone())).await
+    accept_connections(listener, usize::MAX, move |stream, _| serve_connection(stream, tls.clone(), router.clone()))
+        .await
 }
 
 async fn serve_connection(stream: TcpStream, tls: Tls, router: Arc<Router>) -> Result<()> {

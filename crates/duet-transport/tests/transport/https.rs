@@ -2,9 +2,9 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
-use axum::routing::post;
+use axum::{Extension, body::Body, routing::post};
 use bytes::Bytes;
-use duet_transport::{Role, Side, issue_credential, serve_https};
+use duet_transport::{ConnectionHandle, Role, Side, issue_credential, serve_https};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::{
@@ -34,6 +34,13 @@ impl Server {
         let operators = Operators::generate();
         let (listener, address) = bind_loopback();
         let router = axum::Router::new().route("/echo", post(|body: Bytes| async { body }));
+        let router = router.route("/refuse", post("refused")).route(
+            "/protected",
+            post(async |Extension(connection): Extension<ConnectionHandle>, body: Body| {
+                let _guard = connection.protect();
+                body.collect().await.unwrap().to_bytes()
+            }),
+        );
         tokio::spawn(serve_https(listener, operators.load_tls(Side::Own, Role::Worker), router, max_connections));
         Self { operators, address }
     }
@@ -81,10 +88,9 @@ async fn serves_both_http_versions_under_both_names() {
     }
 }
 
-/// Each connection takes the server's only slot, so the next one also shows that the slot was released.
 #[tokio::test]
 async fn silent_connections_are_closed() {
-    let server = Server::start(1);
+    let server = Server::start(10);
     assert_closed(TcpStream::connect(&server.address).await.unwrap()).await;
     for (protocol, prefix) in [
         ("h2", ""),
@@ -112,13 +118,49 @@ async fn assert_closed(mut stream: impl AsyncReadExt + Unpin) {
 }
 
 #[tokio::test]
-async fn connections_beyond_the_limit_wait() {
-    let server = Server::start(1);
-    let first = server.connect(WORKER_NAME, "http/1.1").await;
-    let mut second = std::pin::pin!(server.connect(WORKER_NAME, "http/1.1"));
-    assert!(timeout(Duration::from_millis(300), &mut second).await.is_err());
-    drop(first);
-    second.await;
+async fn a_connection_beyond_the_limit_evicts_one_that_is_not_protected() {
+    let server = Server::start(2);
+    let mut protected = server.connect(WORKER_NAME, "http/1.1").await;
+    let head = "POST /protected HTTP/1.1\r\nHost: duet.internal\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n";
+    protected.write_all(head.as_bytes()).await.unwrap();
+    read_until(&mut protected, "100 Continue\r\n\r\n").await;
+    let mut idle = server.connect(WORKER_NAME, "http/1.1").await;
+    let _newest = server.connect(WORKER_NAME, "http/1.1").await;
+    // A timeout would have closed it in order, with a TLS alert.
+    assert!(idle.read_to_end(&mut Vec::new()).await.is_err());
+    protected.write_all(b"body").await.unwrap();
+    read_until(&mut protected, "\r\n\r\nbody").await;
+}
+
+async fn read_until(stream: &mut TlsStream<TcpStream>, expected_end: &str) {
+    let mut received = Vec::new();
+    while !received.ends_with(expected_end.as_bytes()) {
+        received.push(stream.read_u8().await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_response_precedes_an_unread_body_and_does_not_break_the_connection() {
+    let server = Server::start(10);
+    let body = Bytes::from(vec![7; 1 << 20]);
+    let mut stream = server.connect(WORKER_NAME, "http/1.1").await;
+    for option in ["keep-alive", "close"] {
+        let head =
+            format!("POST /refuse HTTP/1.1\r\nHost: a\r\nConnection: {option}\r\nContent-Length: 1048576\r\n\r\n");
+        stream.write_all(head.as_bytes()).await.unwrap();
+        read_until(&mut stream, "refused").await;
+        stream.write_all(&body).await.unwrap();
+        stream.flush().await.unwrap();
+    }
+    assert_eq!(stream.read_to_end(&mut Vec::new()).await.unwrap(), 0);
+
+    let stream = TokioIo::new(server.connect(WORKER_NAME, "h2").await);
+    let (mut sender, driver) = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+    tokio::spawn(driver);
+    for _ in 0..50 {
+        let request = http::Request::post("https://duet.internal/refuse").body(Full::new(body.clone())).unwrap();
+        assert_eq!(sender.send_request(request).await.unwrap().collect().await.unwrap().to_bytes(), "refused");
+    }
 }
 
 #[tokio::test]
