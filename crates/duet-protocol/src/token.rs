@@ -47,13 +47,27 @@ pub fn issue_token(issuer_key: &SigningKey, subject: &str, device_key: &PublicKe
         .expect("an Ed25519 key signs any claims")
 }
 
-/// Returns the device that one of `issuers` certified as the owner of `device_key` at `unix_time`.
-pub fn verify_token(
-    issuers: &[PublicKey],
-    token: &str,
-    device_key: &PublicKey,
-    unix_time: Duration,
-) -> Result<DeviceId, TokenError> {
+/// What a trusted issuer has certified. It authorizes only requests that the device's key has signed.
+#[derive(Clone)]
+pub struct VerifiedToken {
+    device: DeviceId,
+    jwk: Jwk,
+}
+
+impl VerifiedToken {
+    /// Returns the device that the token names. Whoever presented the token may not be that device.
+    pub fn get_subject(&self) -> DeviceId {
+        self.device
+    }
+
+    /// Returns the device, if the token certifies it as the owner of `device_key`.
+    pub fn authorize_key(&self, device_key: &PublicKey) -> Result<DeviceId, TokenError> {
+        if self.jwk == Jwk::new(device_key) { Ok(self.device) } else { Err(TokenError::WrongDevice) }
+    }
+}
+
+/// Checks that one of `issuers` signed `token`, and that it is valid at `unix_time`.
+pub fn verify_token(issuers: &[PublicKey], token: &str, unix_time: Duration) -> Result<VerifiedToken, TokenError> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err(TokenError::Malformed);
     }
@@ -66,10 +80,9 @@ pub fn verify_token(
         let result = jsonwebtoken::decode::<VerifiedClaims>(token, &DecodingKey::from_ed_der(&issuer.0), &validation);
         return match result.map(|data| data.claims).map_err(|error| error.into_kind()) {
             Ok(claims) if !claims.is_valid_at(unix_time.as_secs_f64()) => Err(TokenError::Expired),
-            Ok(claims) if claims.cnf.jwk == Jwk::new(device_key) => {
-                Ok(DeviceId(hash_value(Domain::Device, &claims.sub).truncate()))
+            Ok(VerifiedClaims { sub, cnf, .. }) => {
+                Ok(VerifiedToken { device: DeviceId(hash_value(Domain::Device, &sub).truncate()), jwk: cnf.jwk })
             }
-            Ok(_) => Err(TokenError::WrongDevice),
             Err(ErrorKind::InvalidSignature) => continue,
             Err(_) => Err(TokenError::Malformed),
         };
@@ -106,7 +119,7 @@ struct Confirmation {
 }
 
 /// An Ed25519 public key as in RFC 8037.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Jwk {
     kty: String,
     crv: String,

@@ -29,7 +29,7 @@ pub use coordinator::{bind_coordinator_directory, run_coordinator};
 pub use duet_ledger::{Change, Policy};
 pub use failure::Failure;
 pub use monitor::Monitor;
-pub use options::{NodeOptions, WorkerOptions};
+pub use options::{NodeOptions, Resources, WorkerOptions};
 pub use primary::PrimaryClient;
 pub use segment::Segment;
 pub use worker::{EventQueue, MemoryFault, MemoryFaults, MemoryRegion, run_worker};

@@ -34,8 +34,21 @@ pub struct WorkerOptions {
     pub zone: String,
     /// The number of cores that the kernels use.
     pub thread_count: usize,
+    /// What the process may use.
+    pub resources: Resources,
     /// Uploads are refused while the worker stores more than this.
     pub max_disk_bytes: Option<u64>,
     /// Whether an administrator may flip bits in the worker's memory, for tests.
     pub allows_memory_faults: bool,
+}
+
+/// The limits that the machine sets for a process.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    /// The lowest of the limits on memory.
+    pub memory_bytes: u64,
+    /// Names that limit in an error.
+    pub memory_limit_name: &'static str,
+    /// The limit on open files.
+    pub descriptor_count: u64,
 }

@@ -24,7 +24,7 @@ fn issue(subject: &str, expires_at_seconds: u64) -> String {
 /// The issuer is second in the list, as it is during a key rotation.
 fn verify(token: &str) -> Result<DeviceId, TokenError> {
     let issuers = [Secret([7; 32]), ISSUER_SEED].map(|seed| SigningKey::from_seed(&seed).get_public_key());
-    verify_token(&issuers, token, &DEVICE_KEY, Duration::from_secs(NOW_SECONDS))
+    verify_token(&issuers, token, Duration::from_secs(NOW_SECONDS))?.authorize_key(&DEVICE_KEY)
 }
 
 /// Builds a token without the crate's issuer, as an account service would.

@@ -8,6 +8,7 @@ use duet_protocol::http::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use super::keyring::Token;
 use crate::Failure;
 
 /// At full scale this is several seconds of one worker's work.
@@ -18,7 +19,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request whose phone waits for the response body.
 pub(super) struct Job {
     pub(super) request: Request,
-    pub(super) token: String,
+    pub(super) token: Token,
     arrival_time: Instant,
     response: oneshot::Sender<Result<Vec<u8>, Failure>>,
 }
@@ -50,7 +51,7 @@ pub(super) struct Queue(mpsc::Sender<Job>);
 
 impl Queue {
     /// Queues a request and returns the body of its response.
-    pub(super) async fn process_request(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    pub(super) async fn process_request(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         let (response, receiver) = oneshot::channel();
         self.0
             .try_send(Job { request, token, arrival_time: Instant::now(), response })
@@ -99,6 +100,8 @@ pub(super) fn create_overload_failure() -> Failure {
 
 #[cfg(test)]
 mod tests {
+    use duet_protocol::token::{issue_token, verify_token};
+    use duet_protocol::{Secret, SigningKey};
     use futures::FutureExt;
     use tokio::task::JoinHandle;
 
@@ -109,12 +112,19 @@ mod tests {
 
     type Response = JoinHandle<Result<Vec<u8>, Failure>>;
 
+    fn create_token() -> Token {
+        let key = SigningKey::from_seed(&Secret([1; 32]));
+        let text = issue_token(&key, "device", &key.get_public_key(), 0);
+        Token { claims: verify_token(&[key.get_public_key()], &text, Duration::ZERO).unwrap(), text }
+    }
+
     async fn queue_requests(request_count: usize) -> (Arc<Queue>, Batches, Vec<Response>) {
         let (queue, batches) = create_queue();
         let (queue, request) = (Arc::new(queue), create_upload(&create_deployment(), 0));
+        let token = create_token();
         let send = |_| {
-            let (queue, request) = (queue.clone(), request.clone());
-            tokio::spawn(async move { queue.process_request(request, String::new()).await })
+            let (queue, request, token) = (queue.clone(), request.clone(), token.clone());
+            tokio::spawn(async move { queue.process_request(request, token).await })
         };
         let responses = (0..request_count).map(send).collect();
         while queue.0.capacity() > QUEUE_CAPACITY - request_count {
@@ -146,7 +156,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_request_is_refused_if_the_queue_is_full_or_no_slot_is_free_in_time() {
         let (queue, mut batches, responses) = queue_requests(QUEUE_CAPACITY).await;
-        let excess = queue.process_request(create_upload(&create_deployment(), 0), String::new()).now_or_never();
+        let excess = queue.process_request(create_upload(&create_deployment(), 0), create_token()).now_or_never();
         assert_eq!(excess, Some(Err(create_overload_failure())));
         let slots = Arc::new(Semaphore::new(0));
         assert!(tokio::time::timeout(2 * QUEUE_TIMEOUT, batches.gather_batch(32, || LINGER, &slots)).await.is_err());

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, RawQuery, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
@@ -21,10 +22,11 @@ use futures::FutureExt;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use super::admission::AdmissionControl;
+use super::admission::{AdmissionControl, RequestPermit};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
 use super::ingest::Ingest;
+use super::keyring::{Keyring, Token};
 use super::storage::Storage;
 use super::view::View;
 use super::{Identity, Shared};
@@ -35,6 +37,7 @@ use crate::monitor::{WorkerMetrics, get_code_name};
 const MAX_ENDPOINT_COUNT: usize = 32;
 /// A drained worker or a rotated key goes out of use within this time.
 const SERVICE_MAX_AGE_SECONDS: u32 = 10;
+const OUT_OF_SERVICE: &str = "this worker is out of service";
 
 type ApiState = State<Arc<PhoneApi>>;
 
@@ -44,6 +47,7 @@ pub(crate) struct PhoneApi {
     view: Arc<View>,
     metrics: Arc<WorkerMetrics>,
     admission: Arc<AdmissionControl>,
+    keyring: Arc<Keyring>,
     storage: Arc<Storage>,
     tables: Arc<ServingTables>,
     ingest: Arc<Ingest>,
@@ -63,6 +67,7 @@ impl PhoneApi {
             view: shared.view.clone(),
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
+            keyring: shared.keyring.clone(),
             storage,
             tables,
             ingest,
@@ -81,47 +86,55 @@ impl PhoneApi {
         if self.identity.party == Party::Leader {
             router = router
                 .route(OUTCOME_PATH, post(post_outcome_query))
-                .route(FETCH_PATH, post(|state, headers, body| post_request(state, RequestKind::Fetch, headers, body)))
-                .route(
-                    UPLOAD_PATH,
-                    post(|state, headers, body| post_request(state, RequestKind::Upload, headers, body)),
-                );
+                .route(FETCH_PATH, post(|state, head, body| post_request(state, RequestKind::Fetch, head, body)))
+                .route(UPLOAD_PATH, post(|state, head, body| post_request(state, RequestKind::Upload, head, body)));
         }
         let not_found = async || Failure::new(ErrorCode::NotFound, "this worker has no such path and method");
         router.fallback(not_found).method_not_allowed_fallback(not_found).with_state(self.clone())
     }
 
-    /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
-    async fn handle_request(&self, kind: RequestKind, request: Request, token: String) -> Result<Vec<u8>, Failure> {
-        let create_failure = |code| Failure::new(code, "this worker is out of service");
+    /// Verifies the token, and admits a body of `max_bytes`. Until then a request holds nothing but its connection.
+    fn admit_request(&self, head: &Parts, max_bytes: usize) -> Result<(Token, RequestPermit<'_>), Failure> {
+        let token = self.keyring.verify_token(get_bearer_token(&head.headers)?)?;
+        let permit = self.admission.admit_request(token.claims.get_subject(), head.extensions.get(), max_bytes)?;
+        Ok((token, permit))
+    }
+
+    /// Fails if this worker would refuse any request of `kind`.
+    async fn check_availability(&self, kind: RequestKind) -> Result<(), Failure> {
         match (self.view.get_state(), kind) {
-            (WorkerState::Active, _) | (WorkerState::Draining, RequestKind::Fetch) => {}
-            _ => return Err(create_failure(ErrorCode::Unavailable)),
+            (WorkerState::Active, RequestKind::Upload) => self.ingest.check_availability().await,
+            (WorkerState::Active | WorkerState::Draining, RequestKind::Fetch) => {
+                self.fetcher.check_availability().await
+            }
+            _ => Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
         }
+    }
+
+    /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
+    async fn handle_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+        // The body may have taken a minute.
+        self.check_availability(kind).await?;
         let (response, code) = match kind {
             RequestKind::Fetch => (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable),
             RequestKind::Upload => (self.ingest.handle_upload(request, token).right_future(), ErrorCode::NoVerdict),
         };
         tokio::select! {
             response = response => response,
-            () = self.view.wait_for_cordon() => Err(create_failure(code)),
+            () = self.view.wait_for_cordon() => Err(Failure::new(code, OUT_OF_SERVICE)),
         }
     }
 }
 
-async fn post_request(
-    State(api): ApiState,
-    kind: RequestKind,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Vec<u8>, Failure> {
+/// Every refusal that does not depend on the body comes before it is read, so that a phone need not send it.
+async fn post_request(State(api): ApiState, kind: RequestKind, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
     let result = async {
-        let max_bytes = Request::get_length(api.identity.deployment.get_catalog(), kind);
-        let (bytes, _memory) = api.admission.read_body(&api.identity.deployment, body, max_bytes).await?;
+        let deployment = &api.identity.deployment;
+        let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_catalog(), kind))?;
+        api.check_availability(kind).await?;
+        let bytes = permit.read_body(deployment, body).await?;
         let start_time = Instant::now();
-        let token = get_bearer_token(&headers)?;
-        let request = Request::decode(&api.identity.deployment, kind, bytes)?;
-        let response = api.handle_request(kind, request, token).await?;
+        let response = api.handle_request(kind, Request::decode(deployment, kind, bytes)?, token).await?;
         Ok::<_, Failure>((response, start_time.elapsed()))
     }
     .await;
@@ -131,10 +144,10 @@ async fn post_request(
     result.map(|(response, _)| response)
 }
 
-async fn post_outcome_query(State(api): ApiState, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Failure> {
-    let (bytes, _memory) = api.admission.read_body(&api.identity.deployment, body, OutcomeQuery::ENCODED_BYTES).await?;
-    let (token, query) = (get_bearer_token(&headers)?, decode(&bytes)?);
-    let _permit = api.admission.admit_public_read().await?;
+async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
+    let (token, permit) = api.admit_request(&head, OutcomeQuery::ENCODED_BYTES)?;
+    let query = decode(&permit.read_body(&api.identity.deployment, body).await?)?;
+    let _read_permit = api.admission.admit_public_read().await?;
     Ok(api.ingest.handle_outcome_query(query, token).await?.encode())
 }
 
@@ -142,10 +155,7 @@ async fn post_outcome_query(State(api): ApiState, headers: HeaderMap, body: Body
 ///
 /// An SDK of that version repeats every failed read of the service or of the latest version, and shows none of their
 /// errors, so those two reads succeed. Of the codes that it knows, only this one ends its retries and keeps its outbox.
-async fn request_upgrade(State(api): ApiState, body: Body) -> Failure {
-    // The SDK would take a response that interrupts its body for a broken connection.
-    let max_bytes = Request::get_length(api.identity.deployment.get_catalog(), RequestKind::Upload);
-    let _ = api.admission.read_body(&api.identity.deployment, body, max_bytes).await;
+async fn request_upgrade() -> Failure {
     let detail = "this deployment no longer accepts wire version 1 (Duet 0.2.2 and earlier): \
         upgrade the Duet SDK or the duet command. The phone's state and its outbox stay valid";
     Failure::new(ErrorCode::NotFound, detail)
@@ -195,13 +205,13 @@ async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Resul
     find_version(&api, Version(parse_number(&version)?)).await.map(Json)
 }
 
-async fn get_list(State(api): ApiState, Path(round): Path<String>) -> Result<Bytes, Failure> {
+async fn get_list(State(api): ApiState, Path(round): Path<String>, head: Parts) -> Result<Bytes, Failure> {
     let _permit = api.admission.admit_public_read().await?;
     let round = Round(parse_number(&round)?);
     let hash = find_version(&api, round.get_output_version()).await?.record.list.hash;
     let list = api.storage.load_blob(BlobId::List { round, hash }, &[]).await;
     let list = list.map_err(|error| Failure::from_outage("no copy of the list is reachable", error))?;
-    api.admission.admit_response(list.0)
+    api.admission.admit_response(head.extensions.get(), list.0)
 }
 
 async fn find_version(api: &PhoneApi, version: Version) -> Result<SignedVersion, Failure> {

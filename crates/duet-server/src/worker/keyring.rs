@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::token::verify_token;
-use duet_protocol::{DeviceId, OpeningKey, PublicKey, Request, RequestKind, SealingKeyId, WorkerSecrets};
+use duet_protocol::token::{VerifiedToken, verify_token};
+use duet_protocol::{DeviceId, OpeningKey, Party, Request, RequestKind, SealingKeyId, SealingKeys, WorkerSecrets};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -17,14 +17,24 @@ use tokio::time::timeout;
 
 use super::Identity;
 use super::compute::{Compute, Priority};
+use super::key_lookups::KeyLookups;
+use super::view::View;
 use crate::Failure;
 use crate::api::GetOpeningSeed;
 use crate::check_in::Clock;
 use crate::gateway::Uplink;
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(3);
-/// Far more HPKE keys than are in use at once.
-const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(64).unwrap();
+/// Invented IDs take five minutes to displace a key, even at the rate that [`KeyLookups`] allows.
+const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(1024).unwrap();
+
+/// A device token that this worker has verified.
+#[derive(Clone)]
+pub(crate) struct Token {
+    /// The leader passes this on to the helper, which verifies it again.
+    pub(crate) text: String,
+    pub(crate) claims: VerifiedToken,
+}
 
 /// An upload that has been authenticated and opened.
 pub(super) struct OpenedUpload {
@@ -38,14 +48,31 @@ pub(crate) struct Keyring {
     compute: Arc<Compute>,
     uplink: Arc<Uplink>,
     clock: Arc<Clock>,
+    view: Arc<View>,
+    lookups: Mutex<KeyLookups>,
     secrets: OnceLock<WorkerSecrets>,
     opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
 }
 
 impl Keyring {
-    pub(super) fn new(identity: Arc<Identity>, compute: Arc<Compute>, uplink: Arc<Uplink>, clock: Arc<Clock>) -> Self {
+    pub(super) fn new(
+        identity: Arc<Identity>,
+        compute: Arc<Compute>,
+        uplink: Arc<Uplink>,
+        clock: Arc<Clock>,
+        view: Arc<View>,
+    ) -> Self {
         let opening_keys = Mutex::new(LruCache::new(MAX_OPENING_KEYS));
-        Self { identity, compute, uplink, clock, secrets: OnceLock::new(), opening_keys }
+        Self {
+            identity,
+            compute,
+            uplink,
+            clock,
+            view,
+            lookups: Mutex::default(),
+            secrets: OnceLock::new(),
+            opening_keys,
+        }
     }
 
     /// The secrets are the same in every session.
@@ -57,42 +84,50 @@ impl Keyring {
         self.secrets.get().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))
     }
 
-    /// Helper: decodes the requests that the leader has relayed, each with its token.
+    pub(crate) fn verify_token(&self, text: String) -> Result<Token, Failure> {
+        let issuers = &self.identity.deployment.get_profile(self.identity.party).token_issuers;
+        Ok(Token { claims: verify_token(issuers, &text, self.clock.get_unix_time())?, text })
+    }
+
+    /// Helper: decodes the requests that the leader has relayed, and verifies their tokens.
     pub(super) async fn decode_requests(
         self: &Arc<Self>,
         kind: RequestKind,
         requests: Vec<(Bytes, String)>,
-    ) -> Vec<Result<(Request, String), Failure>> {
+    ) -> Vec<Result<(Request, Token), Failure>> {
         self.compute
             .run_with(self, Priority::Check, move |keyring| {
                 requests
-                    .into_iter()
-                    .map(|(bytes, token)| Ok((Request::decode(&keyring.identity.deployment, kind, bytes)?, token)))
+                    .into_par_iter()
+                    .map(|(bytes, token)| {
+                        Ok((Request::decode(&keyring.identity.deployment, kind, bytes)?, keyring.verify_token(token)?))
+                    })
                     .collect()
             })
             .await
     }
 
-    /// Checks each request's token and signature, and applies `open` to those that pass.
+    /// Checks that each request is signed with the key in its token, and applies `open` to those that pass.
     pub(super) async fn open_requests<T: Send + 'static>(
         self: &Arc<Self>,
-        requests: Vec<Result<(Request, String), Failure>>,
+        requests: Vec<Result<(Request, Token), Failure>>,
         open: fn(&Identity, &Request, DeviceId, &OpeningKey) -> Result<T, duet_protocol::Error>,
     ) -> Vec<Result<T, Failure>> {
-        let authenticate = move |keyring: &Self| -> Vec<_> {
+        let authenticate = move || -> Vec<_> {
             requests
                 .into_par_iter()
-                .map(|request| request.and_then(|(request, token)| keyring.authenticate_request(request, &token)))
+                .map(|request| request.and_then(|(request, token)| authenticate_request(request, &token)))
                 .collect()
         };
         // Keys are requested only now, so that unauthenticated requests cannot make the worker call its primary.
         let add_key = async |result: Result<(Request, DeviceId), Failure>| {
             let (request, device) = result?;
-            self.get_opening_key(request.get_key_id(self.identity.party)).await.map(|key| (request, device, key))
+            let id = request.get_key_id(self.identity.party);
+            self.admit_key_id(id, device)?;
+            self.get_opening_key(id).await.map(|key| (request, device, key))
         };
         // Concurrent requests cost a batch one timeout while the primary is unreachable, instead of one for each.
-        let keyed: Vec<_> =
-            self.compute.run_with(self, Priority::Check, authenticate).await.into_iter().map(add_key).collect();
+        let keyed: Vec<_> = self.compute.run(Priority::Check, authenticate).await.into_iter().map(add_key).collect();
         let keyed = futures::future::join_all(keyed).await;
         self.compute
             .run_with(self, Priority::Check, move |keyring| {
@@ -130,15 +165,25 @@ impl Keyring {
         key.cloned().map_err(|error| Failure::from_outage("an operator's ledger is unreachable", error))
     }
 
-    /// Returns the device that `token` names, if it certifies `device_key`.
-    pub(crate) fn authorize_device(&self, token: &str, device_key: &PublicKey) -> Result<DeviceId, Failure> {
-        let issuers = &self.identity.deployment.get_profile(self.identity.party).token_issuers;
-        Ok(verify_token(issuers, token, device_key, self.clock.get_unix_time())?)
+    /// The current key is always looked up, so no flood of other IDs can keep it from a worker that has just started.
+    fn admit_key_id(&self, id: SealingKeyId, device: DeviceId) -> Result<(), Failure> {
+        if self.opening_keys.lock().contains(&id) {
+            return Ok(());
+        }
+        let status = self.view.get_status()?;
+        let get_current_id = |keys: &SealingKeys| match self.identity.party {
+            Party::Leader => keys.leader.value.id,
+            Party::Helper => keys.helper.value.id,
+        };
+        match status.sealing_keys.as_ref().map(get_current_id) == Some(id) {
+            true => Ok(()),
+            false => self.lookups.lock().admit_lookup(device),
+        }
     }
+}
 
-    fn authenticate_request(&self, request: Request, token: &str) -> Result<(Request, DeviceId), Failure> {
-        let device = self.authorize_device(token, &request.get_header().device_key)?;
-        request.verify_signature()?;
-        Ok((request, device))
-    }
+fn authenticate_request(request: Request, token: &Token) -> Result<(Request, DeviceId), Failure> {
+    let device = token.claims.authorize_key(&request.get_header().device_key)?;
+    request.verify_signature()?;
+    Ok((request, device))
 }

@@ -23,7 +23,9 @@ mod fetch;
 mod health;
 mod https;
 mod ingest;
+mod key_lookups;
 mod keyring;
+mod limits;
 mod memory_faults;
 mod network;
 mod session;
@@ -50,6 +52,7 @@ use self::health::SelfTest;
 use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
+use self::limits::Limits;
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
 use self::session::PrimarySession;
@@ -64,12 +67,12 @@ use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
 use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 
-/// An idle connection costs about 30 KB, so this many fit in 500 MB.
-const MAX_PHONE_CONNECTIONS: usize = 16_384;
-
 /// Runs a worker until a listener fails.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
+    let phone_limits = Limits::derive(&options.resources, deployment.get_parameters().catalog_rows)?;
+    let Limits { connection_count, body_bytes } = phone_limits;
+    tracing::info!(max_connections = connection_count, max_body_bytes = body_bytes, "derived the limits for phones");
     crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
@@ -77,6 +80,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let identity = Identity::new(party, info, deployment);
     let client = Client::new(tls.clone(), source_address);
     let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, StallMonitor::start()?, monitor);
+    let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
     let store = shared.open_store(disk, options.max_disk_bytes)?;
     let Worker { mut rpc_router, https_router, mut loops } = Worker::start(&shared, store);
@@ -88,7 +92,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         rpc_router = rpc_router.merge(route(&shared.faults, count_flips));
     }
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
-    loops.spawn(serve_https(https_listener, tls, https_router, MAX_PHONE_CONNECTIONS));
+    loops.spawn(serve_https(https_listener, tls, https_router, connection_count));
     loops.join_next().await.expect("the set has tasks")?
 }
 
@@ -172,7 +176,13 @@ impl Shared {
         let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
         Self {
             evaluator: Arc::new(Evaluator::new(identity.deployment.get_catalog().clone(), backend)),
-            keyring: Arc::new(Keyring::new(identity.clone(), compute.clone(), uplink.clone(), clock.clone())),
+            keyring: Arc::new(Keyring::new(
+                identity.clone(),
+                compute.clone(),
+                uplink.clone(),
+                clock.clone(),
+                view.clone(),
+            )),
             view,
             events,
             admission: Arc::default(),

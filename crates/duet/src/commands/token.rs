@@ -67,9 +67,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let device_id = token::verify_token(
                 &operator.get_config().token_issuers,
                 text.trim(),
-                &device_key,
                 SystemTime::UNIX_EPOCH.elapsed()?,
-            )?;
+            )
+            .and_then(|token| token.authorize_key(&device_key))?;
             println!("The token is valid, for device {device_id}.");
         }
     }

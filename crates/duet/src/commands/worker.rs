@@ -8,7 +8,7 @@ use duet_config::{parse_endpoint_host, split_address};
 use duet_server::WorkerOptions;
 use duet_transport::{Role, choose_listen_address};
 
-use crate::node::NodeArguments;
+use crate::node::{NodeArguments, measure_resources};
 use crate::runtime;
 
 const DEFAULT_HTTPS_PORT: u16 = 7443;
@@ -57,6 +57,7 @@ pub fn run(
         url: url.unwrap_or_else(|| format!("https://{host}:{}", https_listen.port())),
         zone: zone.unwrap_or_default(),
         thread_count,
+        resources: measure_resources()?,
         max_disk_bytes,
         allows_memory_faults: allow_memory_faults,
     };

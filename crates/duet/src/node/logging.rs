@@ -1,10 +1,17 @@
 //! The log of a server, on standard error.
 
 use std::io::{self, IsTerminal};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+
+use super::log_queue::LogQueue;
+
+/// A process that ends waits this long for the reader of its log.
+pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The logging options of a server.
 #[derive(clap::Args)]
@@ -28,20 +35,23 @@ impl LogArguments {
     /// Installs the global subscriber, and a panic hook that logs and stops the process.
     ///
     /// A panic is a violated invariant. Without the hook, a build that unwinds would lose one task and carry on.
-    pub fn install(&self) -> Result<()> {
+    pub fn install(&self) -> Result<Arc<LogQueue>> {
         let filter = EnvFilter::try_new(&self.log).with_context(|| format!("--log={:?} is invalid", self.log))?;
-        // The subscriber would report a failed write on standard error, and panic when that fails too.
+        let queue = LogQueue::start(io::stderr()).context("cannot start the thread that writes the log")?;
+        // The subscriber would write its own errors straight to standard error.
         let builder =
-            tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue.clone()).log_internal_errors(false);
         match self.log_format {
             LogFormat::Json => builder.json().flatten_event(true).init(),
             LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
         }
-        std::panic::set_hook(Box::new(|panic| {
+        let hook_queue = queue.clone();
+        std::panic::set_hook(Box::new(move |panic| {
             tracing::error!(%panic, "panicked");
+            hook_queue.wait_until_written(FLUSH_TIMEOUT);
             std::process::abort();
         }));
-        Ok(())
+        Ok(queue)
     }
 }
 

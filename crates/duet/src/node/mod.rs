@@ -1,7 +1,10 @@
 //! What `duet worker` and `duet coordinator` share: their options, their log and their monitoring server.
 
+mod log_queue;
 mod logging;
 mod monitoring;
+mod resources;
+mod signals;
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -11,7 +14,8 @@ use duet_config::{Operator, get_party_name, split_address};
 use duet_server::{Admin, Monitor, NodeOptions};
 use duet_transport::{Client, Role, choose_listen_address};
 
-use self::logging::LogArguments;
+use self::logging::{FLUSH_TIMEOUT, LogArguments};
+pub use self::resources::measure_resources;
 use crate::operator::ConfigArgument;
 use crate::runtime;
 
@@ -70,7 +74,29 @@ impl NodeArguments {
         thread_count: usize,
         serve: impl AsyncFnOnce(&Operator, NodeOptions, Monitor) -> Result<()>,
     ) -> Result<()> {
-        self.log.install()?;
+        let log = self.log.install()?;
+        let result = self.run_server(role, thread_count, serve);
+        match &result {
+            Ok(()) => tracing::info!("stopped"),
+            Err(error) => tracing::error!(error = format!("{error:#}"), "failed"),
+        }
+        log.wait_until_written(FLUSH_TIMEOUT);
+        if result.is_err() {
+            // The caller prints the error, which blocks if the log is not being read. The node must end to be restarted.
+            std::thread::spawn(|| {
+                std::thread::sleep(FLUSH_TIMEOUT);
+                std::process::exit(1)
+            });
+        }
+        result
+    }
+
+    fn run_server(
+        &self,
+        role: Role,
+        thread_count: usize,
+        serve: impl AsyncFnOnce(&Operator, NodeOptions, Monitor) -> Result<()>,
+    ) -> Result<()> {
         let operator = self.identity.config.open()?;
         let options = self.load_options(&operator, role)?;
         let monitor = Monitor::default();
@@ -86,6 +112,7 @@ impl NodeArguments {
             tracing::warn!("allow_unsafe_settings is on; use this deployment for development only");
         }
         runtime::run_until_signal(thread_count, async {
+            signals::ignore_stray_signals()?;
             let listener = duet_transport::bind_listener(self.monitor_listen)?;
             let client = Client::new(options.tls.clone(), options.source_address);
             let admin = Admin::new(client, options.deployment.clone(), options.party);
@@ -95,9 +122,7 @@ impl NodeArguments {
                 result = serve(&operator, options, monitor) => result,
             }
         })
-        .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "failed"))?;
-        tracing::info!("stopped");
-        Ok(())
+        .map(|_| ())
     }
 
     fn load_options(&self, operator: &Operator, role: Role) -> Result<NodeOptions> {

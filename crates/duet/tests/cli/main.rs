@@ -7,6 +7,7 @@ mod ledger;
 mod local;
 mod maintenance;
 mod model;
+mod node;
 mod ownership;
 mod setup;
 mod standalone;

@@ -14,7 +14,7 @@ use tokio::process::Child;
 use crate::support::phones::Phones;
 use crate::support::{build_command, collect_output, run_duet, start_cluster, start_cluster_with, wait_until};
 
-fn list_leader_nodes(cluster: &LocalCluster, role: NodeRole) -> Vec<&Node> {
+pub fn list_leader_nodes(cluster: &LocalCluster, role: NodeRole) -> Vec<&Node> {
     cluster.list_nodes().iter().filter(|node| (node.id.party, node.id.role) == (Party::Leader, role)).collect()
 }
 
@@ -35,7 +35,7 @@ async fn get_page(address: SocketAddr, path: &str) -> String {
 }
 
 /// Uploads from `count` phones in turn, and waits until the last one's round is served.
-async fn publish_uploads(phones: &Phones, count: usize) {
+pub async fn publish_uploads(phones: &Phones, count: usize) {
     let mut version = Default::default();
     for _ in 0..count {
         version = phones.upload().await.unwrap().get_round().get_output_version();
@@ -43,14 +43,19 @@ async fn publish_uploads(phones: &Phones, count: usize) {
     assert_eq!(phones.count_updates(version).await, count);
 }
 
-/// Starts a leader worker that advertises `address`, and listens on the ports of `node`, which must be stopped.
-fn start_worker_as(directory: &Path, node: &Node, address: &str) -> Child {
+/// Returns the arguments of a leader worker that advertises `address`, and listens on the ports of `node`.
+pub fn format_worker_arguments(node: &Node, address: &str) -> String {
     let (Node { rpc, monitor, .. }, https) = (node, node.https.unwrap().listen);
-    let arguments = format!(
+    format!(
         "worker --config leader/duet.toml --threads 1 --address {address} --url https://{https} --listen {} \
          --https-listen {https} --monitor-listen {monitor} --data-dir data/{}",
         rpc.listen, node.id
-    );
+    )
+}
+
+/// Starts that worker in the place of `node`, which must be stopped.
+fn start_worker_as(directory: &Path, node: &Node, address: &str) -> Child {
+    let arguments = format_worker_arguments(node, address);
     build_command(directory, &arguments).stderr(fs::File::create(&node.log_file).unwrap()).spawn().unwrap()
 }
 

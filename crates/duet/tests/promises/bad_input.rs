@@ -224,7 +224,7 @@ async fn slow_senders_block_nobody_and_time_out() {
     let (head, tail) = bytes.split_at(bytes.len() - 1);
     let mut requests = Vec::new();
     for _ in 0..200 {
-        requests.push(RawRequest::start_post(&cluster, UPLOAD_PATH, &upload.token, bytes.len()).await);
+        requests.push(RawRequest::start_post(&cluster, UPLOAD_PATH, &cluster.create_device().token, bytes.len()).await);
         requests.last_mut().unwrap().write(head).await;
     }
     let stalled = requests.swap_remove(0);

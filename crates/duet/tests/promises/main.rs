@@ -1,5 +1,6 @@
 //! Checks the promises against real clusters, in which every node is a process of the `duet` binary.
 
+mod admission;
 mod altered_answer;
 mod bad_input;
 mod damaged_copies;

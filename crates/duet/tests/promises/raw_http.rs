@@ -46,17 +46,30 @@ impl RawRequest {
 
     /// Ignores errors, because a worker may answer and close the connection before the body has ended.
     pub async fn write(&mut self, bytes: &[u8]) {
-        _ = self.0.write_all(bytes).await;
-        _ = self.0.flush().await;
+        _ = self.try_write(bytes).await;
+    }
+
+    pub async fn try_write(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.write_all(bytes).await?;
+        self.0.flush().await
+    }
+
+    /// Returns the head of the next response, in lower case.
+    pub async fn read_head(&mut self) -> String {
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(timeout(TIMEOUT, self.0.read_u8()).await.expect("the worker answers").unwrap());
+        }
+        String::from_utf8_lossy(&head).to_lowercase()
     }
 
     /// Returns the head, in lower case, and the body of the response.
     pub async fn read_response(mut self) -> (String, Vec<u8>) {
-        let mut bytes = Vec::new();
-        let result = timeout(TIMEOUT, self.0.read_to_end(&mut bytes)).await.expect("the worker answers");
-        let end = bytes.windows(4).position(|window| window == b"\r\n\r\n");
-        let (head, body) = bytes.split_at(end.unwrap_or_else(|| panic!("no response: {result:?}")) + 4);
-        (String::from_utf8_lossy(head).to_lowercase(), body.to_vec())
+        let head = self.read_head().await;
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        let mut body = vec![0; length.unwrap_or_else(|| panic!("no length in {head}"))];
+        timeout(TIMEOUT, self.0.read_exact(&mut body)).await.expect("the worker answers").unwrap();
+        (head, body)
     }
 
     /// Returns the response, which must be well-formed problem details.

@@ -14,6 +14,7 @@ use super::Fetcher;
 use crate::Failure;
 use crate::api::RelayFetches;
 use crate::worker::batching::{Job, respond_to_failures};
+use crate::worker::keyring::Token;
 
 /// One batch is scanned while others wait for the helper.
 const BATCH_SLOTS: usize = 3;
@@ -24,13 +25,17 @@ const LINGER_PER_ROW: Duration = Duration::from_nanos(1000);
 const MAX_LINGER: Duration = Duration::from_millis(400);
 
 impl Fetcher {
-    /// Returns the encoded response to `request`.
-    pub(crate) async fn handle_fetch(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    /// Fails if any fetch would be refused.
+    pub(crate) async fn check_availability(&self) -> Result<(), Failure> {
         // Under overload, sessions are refused at their start, before any work is spent on them.
         if let Some(refusal) = self.view.find_refusal().await.filter(|refusal| refusal.code == ErrorCode::Overloaded) {
             return Err(refusal);
         }
-        self.network.check_peer_links()?;
+        self.network.check_peer_links()
+    }
+
+    /// Returns the encoded response to `request`.
+    pub(crate) async fn handle_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         self.tables.wait_for_version(request.get_header().version).await?;
         self.queue.process_request(request, token).await
     }
@@ -82,7 +87,7 @@ impl Fetcher {
         let version = table.locations.version.clone();
         let request = RelayFetches {
             version: version.record.version,
-            fetches: jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.clone())).collect(),
+            fetches: jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.text.clone())).collect(),
         };
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
         let ((_, helper_answers), answers) = tokio::try_join!(

@@ -14,6 +14,7 @@ use duet_transport::Side;
 use super::Ingest;
 use crate::Failure;
 use crate::api::SignQueryReceipt;
+use crate::worker::keyring::Token;
 
 const UNOPENED_EPOCH: u64 = u64::MAX;
 /// The shares differ, so an unlisted upload has the verdict of a failed check, and a void receipt has another.
@@ -22,10 +23,10 @@ const HELPER_SHARE: CheckShare = [1; 8];
 
 impl Ingest {
     /// Leader: returns the ack of the upload, or [`ErrorCode::Expired`] if it is in no round.
-    pub(crate) async fn handle_outcome_query(&self, query: OutcomeQuery, token: String) -> Result<Ack, Failure> {
-        self.keyring.authorize_device(&token, &query.device_key)?;
+    pub(crate) async fn handle_outcome_query(&self, query: OutcomeQuery, token: Token) -> Result<Ack, Failure> {
+        token.claims.authorize_key(&query.device_key)?;
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
-        let request = SignQueryReceipt { query: query.clone(), token };
+        let request = SignQueryReceipt { query: query.clone(), token: token.text };
         let (_, receipt) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
         let expected_upload = Some((query.upload_id, query.base_version));
         let named_upload =
@@ -47,7 +48,8 @@ impl Ingest {
         self: Arc<Self>,
         SignQueryReceipt { query, token }: SignQueryReceipt,
     ) -> Result<Result<Signed<Receipt>, Failure>> {
-        Ok(self.keyring.authorize_device(&token, &query.device_key).and_then(|device| {
+        Ok(self.keyring.verify_token(token).and_then(|token| {
+            let device = token.claims.authorize_key(&query.device_key)?;
             let upload = CheckedUpload {
                 id: query.upload_id,
                 device,

@@ -18,7 +18,7 @@ use super::Ingest;
 use crate::Failure;
 use crate::api::{CheckOpening, CheckResult, RepeatCheck};
 use crate::worker::compute::Priority;
-use crate::worker::keyring::{Keyring, OpenedUpload};
+use crate::worker::keyring::{Keyring, OpenedUpload, Token};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -26,7 +26,7 @@ impl Ingest {
     /// Authenticates and opens `requests`. A failure that would reject an upload is confirmed first.
     pub(super) async fn open_uploads(
         self: &Arc<Self>,
-        requests: Vec<Result<(Request, String), Failure>>,
+        requests: Vec<Result<(Request, Token), Failure>>,
     ) -> Vec<Result<OpenedUpload, Failure>> {
         let copies: Vec<_> =
             requests.iter().map(|result| result.as_ref().ok().map(|(request, _)| request.clone())).collect();

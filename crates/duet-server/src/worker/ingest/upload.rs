@@ -19,6 +19,7 @@ use crate::api::{CheckOpening, FinishRelay, RelaySegment, Submit};
 use crate::worker::aggregation::SegmentKeys;
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::compute::Priority;
+use crate::worker::keyring::Token;
 use crate::worker::storage::create_disk_full_failure;
 use crate::{Failure, Segment};
 
@@ -40,19 +41,23 @@ struct StoredSegment {
 }
 
 impl Ingest {
-    /// Returns the encoded ack of `request`.
-    pub(crate) async fn handle_upload(&self, request: Request, token: String) -> Result<Vec<u8>, Failure> {
+    /// Fails if any upload would be refused.
+    pub(crate) async fn check_availability(&self) -> Result<(), Failure> {
         if let Some(refusal) = self.view.find_refusal().await {
             return Err(refusal);
         }
+        self.storage.check_space()?;
+        self.network.check_peer_links()
+    }
+
+    /// Returns the encoded ack of `request`.
+    pub(crate) async fn handle_upload(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         // The ledger would decline it too, but only after both operators had built the check table of that version. The
         // status may be one publication behind.
         let base_version = request.get_header().version;
         if base_version > self.view.get_status()?.next_version {
             return Err(create_unknown_version_failure(base_version));
         }
-        self.storage.check_space()?;
-        self.network.check_peer_links()?;
         self.queue.process_request(request, token).await
     }
 
@@ -114,7 +119,7 @@ impl Ingest {
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let keys = SegmentKeys::new(keys.into_iter().map(Some).collect(), &self.faults);
         self.first_pass.claim_segment(segment.id, keys.clone());
-        let tokens = jobs.iter().map(|job| job.token.clone()).collect();
+        let tokens = jobs.iter().map(|job| job.token.text.clone()).collect();
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };
         let check = async {
             let (checks, (helper, openings)) = tokio::try_join!(

@@ -1,0 +1,158 @@
+//! Reads a request's body with one copy, into a buffer whose pages are already mapped.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use duet_protocol::http::ErrorCode;
+use duet_protocol::{Deployment, Request};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Failure;
+
+/// No deployment has longer requests. A shorter body that is too long here may be valid elsewhere, which its header shows.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// An upload takes 15 s at 100 kbit/s.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Keeps the buffers of finished requests, because the allocator would return their pages to the kernel.
+pub(super) struct BufferPool {
+    max_idle_bytes: usize,
+    /// The empty buffers, by their capacity. Each kind of request has one length.
+    idle_buffers: Mutex<BTreeMap<usize, Vec<Vec<u8>>>>,
+}
+
+struct PooledBuffer {
+    pool: Arc<BufferPool>,
+    bytes: Vec<u8>,
+}
+
+impl BufferPool {
+    pub(super) fn new(max_idle_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { max_idle_bytes, idle_buffers: Mutex::default() })
+    }
+
+    /// Returns a body of at most `max_bytes`. Its buffer returns to the pool with the last reference to it.
+    pub(super) async fn read_body(
+        self: &Arc<Self>,
+        deployment: &Deployment,
+        body: Body,
+        max_bytes: usize,
+    ) -> Result<Bytes, Failure> {
+        let create_size_failure = || Failure::new(ErrorCode::TooLarge, format!("the body exceeds {max_bytes} bytes"));
+        if body.size_hint().lower() > MAX_REQUEST_BYTES as u64 {
+            return Err(create_size_failure());
+        }
+        let idle_buffer = self.idle_buffers.lock().get_mut(&max_bytes).and_then(Vec::pop);
+        let bytes = idle_buffer.unwrap_or_else(|| Vec::with_capacity(max_bytes));
+        let mut buffer = PooledBuffer { pool: self.clone(), bytes };
+        let deadline = Instant::now() + BODY_TIMEOUT;
+        let mut chunks = body.into_data_stream();
+        loop {
+            let length = buffer.bytes.len();
+            let create_failure =
+                |event| Failure::new(ErrorCode::SlowRequest, format!("the body {event} after {length} bytes"));
+            match timeout_at(deadline.min(Instant::now() + SILENCE_TIMEOUT), chunks.next()).await {
+                Ok(None) => return Ok(Bytes::from_owner(buffer)),
+                Ok(Some(Ok(chunk))) if length + chunk.len() <= max_bytes => buffer.bytes.extend_from_slice(&chunk),
+                Ok(Some(Ok(chunk))) => {
+                    Request::check_deployment(deployment, &[&buffer.bytes, &chunk[..]].concat())?;
+                    return Err(create_size_failure());
+                }
+                Ok(Some(Err(_))) => return Err(create_failure("ended")),
+                Err(_) => return Err(create_failure("stalled")),
+            }
+        }
+    }
+}
+
+impl AsRef<[u8]> for PooledBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for PooledBuffer {
+    fn drop(&mut self) {
+        let mut idle_buffers = self.pool.idle_buffers.lock();
+        let idle_bytes: usize = idle_buffers.iter().map(|(capacity, buffers)| capacity * buffers.len()).sum();
+        if idle_bytes + self.bytes.capacity() <= self.pool.max_idle_bytes {
+            self.bytes.clear();
+            idle_buffers.entry(self.bytes.capacity()).or_default().push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use duet_protocol::http::Outcome;
+    use duet_protocol::{Party, RequestKind};
+    use futures::{Stream, stream};
+
+    use super::*;
+    use crate::fixture::{create_deployment, create_upload};
+
+    const MAX_BYTES: usize = 1000;
+
+    fn create_chunks(length: usize) -> impl Stream<Item = Result<Vec<u8>, Infallible>> + use<> {
+        stream::iter((0..length).map(|index| Ok(vec![index as u8])))
+    }
+
+    #[tokio::test]
+    async fn a_body_may_not_exceed_max_bytes_and_shows_nothing_of_its_buffers_last_use() {
+        let (pool, deployment) = (BufferPool::new(MAX_BYTES), create_deployment());
+        let read = |length| pool.read_body(&deployment, Body::from_stream(create_chunks(length)), MAX_BYTES);
+        assert_eq!(read(MAX_BYTES + 1).await.unwrap_err().code, ErrorCode::TooLarge);
+        let idle_address = pool.idle_buffers.lock()[&MAX_BYTES][0].as_ptr();
+        let (short, full) = (read(2).await.unwrap(), read(MAX_BYTES).await.unwrap());
+        assert_eq!((&short[..], short.as_ptr()), (&[0, 1][..], idle_address));
+        assert_eq!(full, Vec::from_iter((0..MAX_BYTES).map(|index| index as u8)));
+        drop((short, full));
+        assert_eq!(pool.idle_buffers.lock()[&MAX_BYTES].len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_request_for_another_deployment_is_refused_whatever_its_length() {
+        let (pool, deployment) = (BufferPool::new(0), create_deployment());
+        let max_bytes = Request::get_length(deployment.get_catalog(), RequestKind::Upload);
+        for catalog_rows in [16, 1025, duet_dpf::MAX_CATALOG_ROWS] {
+            let [leader, helper] = [Party::Leader, Party::Helper].map(|party| {
+                let mut profile = deployment.get_profile(party).clone();
+                profile.parameters.catalog_rows = catalog_rows;
+                profile
+            });
+            let upload = create_upload(&Deployment::new(leader, helper).unwrap(), 0);
+            let body = pool.read_body(&deployment, upload.as_bytes().clone().into(), max_bytes).await;
+            let result = body.and_then(|bytes| Ok(Request::decode(&deployment, RequestKind::Upload, bytes)?));
+            let code = result.err().unwrap().code;
+            assert_eq!(
+                (code, code.get_outcome()),
+                (ErrorCode::WrongDeployment, Outcome::Refused),
+                "{catalog_rows} rows"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_stalls_or_trickles_times_out() {
+        let (pool, deployment) = (BufferPool::new(0), create_deployment());
+        for (interval, expected_duration) in
+            [(2 * SILENCE_TIMEOUT, SILENCE_TIMEOUT), (SILENCE_TIMEOUT / 2, BODY_TIMEOUT)]
+        {
+            let chunks = create_chunks(MAX_BYTES).then(move |chunk| async move {
+                tokio::time::sleep(interval).await;
+                chunk
+            });
+            let start_time = Instant::now();
+            let failure = pool.read_body(&deployment, Body::from_stream(chunks), MAX_BYTES).await.unwrap_err();
+            assert_eq!((failure.code, start_time.elapsed()), (ErrorCode::SlowRequest, expected_duration));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Admits requests within fixed limits of memory and time.
+
+mod body;
+mod budget;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use duet_protocol::http::ErrorCode;
+use duet_protocol::{Deployment, DeviceId};
+use duet_transport::{ConnectionHandle, ProtectionGuard};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use self::body::BufferPool;
+use self::budget::{Budget, Reservation};
+use super::batching::create_overload_failure;
+use super::limits::Limits;
+use crate::Failure;
+
+/// A phone has one request in progress. The others are attempts whose connections broke, and that have yet to time out.
+const MAX_REQUESTS_PER_DEVICE: usize = 4;
+/// The memory for the lists that clients have yet to read: 20 lists of 200,000 uploads.
+const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
+/// Reads of records and lists need no token, so only this many run at once.
+const MAX_PUBLIC_READS: usize = 8;
+/// The batches that a helper worker processes at once. Each takes up to 12 MB.
+const MAX_RELAYS: usize = 32;
+
+pub(super) struct AdmissionControl {
+    /// The number of requests in progress for each device that has any.
+    request_counts: Mutex<BTreeMap<DeviceId, usize>>,
+    body_budget: Arc<Budget>,
+    buffers: Arc<BufferPool>,
+    response_budget: Arc<Budget>,
+    public_reads: Semaphore,
+    relays: Semaphore,
+}
+
+/// An authenticated request's claim to its connection and to the memory for its body.
+pub(super) struct RequestPermit<'a> {
+    admission: &'a AdmissionControl,
+    device: DeviceId,
+    max_bytes: usize,
+    _memory: Reservation,
+    _protection: Option<ProtectionGuard>,
+}
+
+impl Default for AdmissionControl {
+    fn default() -> Self {
+        Self::new(Limits::MAX)
+    }
+}
+
+impl AdmissionControl {
+    pub(super) fn new(limits: Limits) -> Self {
+        Self {
+            request_counts: Mutex::default(),
+            body_budget: Budget::new(limits.body_bytes),
+            buffers: BufferPool::new(limits.body_bytes / 4),
+            response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+            public_reads: Semaphore::new(MAX_PUBLIC_READS),
+            relays: Semaphore::new(MAX_RELAYS),
+        }
+    }
+
+    /// Reserves all that a body of `max_bytes` needs, so that no request fails for lack of memory once it is being sent.
+    /// A worker that is embedded without sockets has no `connection`.
+    pub(super) fn admit_request(
+        &self,
+        device: DeviceId,
+        connection: Option<&ConnectionHandle>,
+        max_bytes: usize,
+    ) -> Result<RequestPermit<'_>, Failure> {
+        let mut request_counts = self.request_counts.lock();
+        if request_counts.get(&device) >= Some(&MAX_REQUESTS_PER_DEVICE) {
+            let detail =
+                format!("the device already has {MAX_REQUESTS_PER_DEVICE} requests in progress at this worker");
+            return Err(Failure::new(ErrorCode::Overloaded, detail));
+        }
+        let _memory = self.body_budget.reserve_bytes(connection.map(ConnectionHandle::get_source), max_bytes)?;
+        *request_counts.entry(device).or_default() += 1;
+        let _protection = connection.map(ConnectionHandle::protect);
+        Ok(RequestPermit { admission: self, device, max_bytes, _memory, _protection })
+    }
+
+    /// Returns `bytes`, which count against the budget for responses until the connection has sent or dropped them.
+    pub(super) fn admit_response(&self, connection: Option<&ConnectionHandle>, bytes: Bytes) -> Result<Bytes, Failure> {
+        let size_bytes = bytes.len().min(RESPONSE_BUDGET_BYTES / 2);
+        let _memory = self.response_budget.reserve_bytes(connection.map(ConnectionHandle::get_source), size_bytes)?;
+        Ok(Bytes::from_owner(AdmittedResponse { bytes, _memory }))
+    }
+
+    pub(super) fn admit_relay(&self) -> Result<SemaphorePermit<'_>, Failure> {
+        self.relays.try_acquire().map_err(|_| create_overload_failure())
+    }
+
+    pub(super) async fn admit_public_read(&self) -> Result<SemaphorePermit<'_>, Failure> {
+        let permit = tokio::time::timeout(Duration::from_secs(1), self.public_reads.acquire()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(create_overload_failure)
+    }
+}
+
+impl RequestPermit<'_> {
+    /// Returns the request's body. A client that expects `100 Continue` sends it only now.
+    pub(super) async fn read_body(&self, deployment: &Deployment, body: Body) -> Result<Bytes, Failure> {
+        self.admission.buffers.read_body(deployment, body, self.max_bytes).await
+    }
+}
+
+impl Drop for RequestPermit<'_> {
+    fn drop(&mut self) {
+        let mut request_counts = self.admission.request_counts.lock();
+        if let Some(count @ 2..) = request_counts.remove(&self.device) {
+            request_counts.insert(self.device, count - 1);
+        }
+    }
+}
+
+struct AdmittedResponse {
+    bytes: Bytes,
+    _memory: Reservation,
+}
+
+impl AsRef<[u8]> for AdmittedResponse {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_device_has_a_few_requests_at_once_and_a_refusal_uses_up_none() {
+        let admission = AdmissionControl::default();
+        let admit = |byte, max_bytes| admission.admit_request(DeviceId([byte; 16]), None, max_bytes);
+        assert!(admit(0, Limits::MAX.body_bytes).is_err());
+        let mut permits = Vec::from_iter((0..MAX_REQUESTS_PER_DEVICE).map(|_| admit(0, 1).unwrap()));
+        assert_eq!(admit(0, 1).err().unwrap().code, ErrorCode::Overloaded);
+        assert!(admit(1, 1).is_ok());
+        permits.pop();
+        assert!(admit(0, 1).is_ok());
+        drop(permits);
+        assert!(admission.request_counts.lock().is_empty());
+    }
+
+    #[test]
+    fn a_response_counts_against_the_budget_until_its_last_part_is_dropped() {
+        let admission = AdmissionControl::default();
+        let bytes = Bytes::from(vec![0; RESPONSE_BUDGET_BYTES + 1]);
+        let unsent_part = admission.admit_response(None, bytes.clone()).unwrap().slice(1..);
+        assert!(admission.admit_response(None, bytes.clone()).is_err());
+        drop(unsent_part);
+        assert!(admission.admit_response(None, bytes).is_ok());
+    }
+}

@@ -1,0 +1,84 @@
+//! Divides the memory and the descriptors that a worker has, or finds that they are too few.
+
+use anyhow::{Result, ensure};
+
+use crate::Resources;
+
+const MIB: u64 = 1 << 20;
+/// The memory that does not depend on the catalog: the batches in progress, [`MIN_BODY_BYTES`] and [`MIN_CONNECTIONS`].
+const BASE_MEMORY_BYTES: u64 = 256 * MIB;
+/// Two serving tables of 112 bytes a row, three accumulators of mostly 80, and the widths and sums that go with them.
+const MEMORY_BYTES_PER_ROW: u64 = 500;
+const MIN_BODY_BYTES: u64 = 64 * MIB;
+/// About 1,400 uploads at 2,000,000 rows.
+const MAX_BODY_BYTES: u64 = 256 * MIB;
+const MIN_CONNECTIONS: u64 = 1024;
+const MAX_CONNECTIONS: u64 = 16_384;
+/// An idle connection takes about 30 KB, and one that receives a request fills two more buffers.
+const CONNECTION_BYTES: u64 = 64 << 10;
+/// Half of these cover the disk's 64 operations, the listeners, and the connections within a small cluster.
+const MIN_DESCRIPTORS: u64 = 256;
+
+/// What phones may hold at a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Limits {
+    pub(super) connection_count: usize,
+    pub(super) body_bytes: usize,
+}
+
+impl Limits {
+    /// The limits on a machine with plenty of everything.
+    pub(super) const MAX: Self =
+        Self { connection_count: MAX_CONNECTIONS as usize, body_bytes: MAX_BODY_BYTES as usize };
+
+    /// Gives phones at most half of the descriptors, and half of the memory beyond the minimum.
+    pub(super) fn derive(resources: &Resources, catalog_rows: u32) -> Result<Self> {
+        let Resources { memory_bytes, memory_limit_name, descriptor_count } = *resources;
+        let required_bytes = BASE_MEMORY_BYTES + MEMORY_BYTES_PER_ROW * u64::from(catalog_rows);
+        ensure!(
+            memory_bytes >= required_bytes,
+            "a worker needs at least {} MiB of memory for catalog_rows={catalog_rows}, but {memory_limit_name} is {} MiB",
+            required_bytes.div_ceil(MIB),
+            memory_bytes / MIB
+        );
+        ensure!(
+            descriptor_count >= MIN_DESCRIPTORS,
+            "a worker needs at least {MIN_DESCRIPTORS} descriptors, but the limit on open files (ulimit -n) is {descriptor_count}"
+        );
+        let share_bytes = (memory_bytes - required_bytes) / 4;
+        let connection_count = (MIN_CONNECTIONS + share_bytes / CONNECTION_BYTES).min(MAX_CONNECTIONS);
+        Ok(Self {
+            connection_count: connection_count.min(descriptor_count / 2) as usize,
+            body_bytes: (MIN_BODY_BYTES + share_bytes).min(MAX_BODY_BYTES) as usize,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROWS: u32 = 2_000_000;
+    const REQUIRED_BYTES: u64 = BASE_MEMORY_BYTES + ROWS as u64 * MEMORY_BYTES_PER_ROW;
+
+    fn derive_limits(memory_bytes: u64, descriptor_count: u64) -> Result<Limits> {
+        Limits::derive(&Resources { memory_bytes, memory_limit_name: "the cgroup's limit", descriptor_count }, ROWS)
+    }
+
+    #[test]
+    fn the_limits_follow_the_scarcer_resource() {
+        assert_eq!(derive_limits(u64::MAX, u64::MAX).unwrap(), Limits::MAX);
+        assert_eq!(derive_limits(u64::MAX, 1024).unwrap(), Limits { connection_count: 512, ..Limits::MAX });
+        let expected = Limits { connection_count: 2048, body_bytes: 128 << 20 };
+        assert_eq!(derive_limits(REQUIRED_BYTES + 256 * MIB, 20_000).unwrap(), expected);
+    }
+
+    #[test]
+    fn a_shortage_is_an_error_that_names_both_numbers() {
+        assert!(derive_limits(REQUIRED_BYTES, MIN_DESCRIPTORS).is_ok());
+        let message = derive_limits(512 * MIB, 1024).unwrap_err().to_string();
+        let required = format!("{} MiB", REQUIRED_BYTES.div_ceil(MIB));
+        assert!(message.contains(&required) && message.ends_with("the cgroup's limit is 512 MiB"), "{message}");
+        assert!(derive_limits(REQUIRED_BYTES, 255).unwrap_err().to_string().ends_with("is 255"));
+    }
+}
