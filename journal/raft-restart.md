@@ -87,7 +87,7 @@ number in the running group, and joins it. A copy that is older than two recover
 - **A primary without a quorum kept a follower from voting.** In a group of 5 with one member down, a primary that
   reached only one follower blocked the other three; the test was stopped after 25 s. openraft's
   `quorum_loss_probe_interval` addresses this, but goes silent after one missed lease (0.8 s), so it would turn short
-  stalls into elections. The monitor does the same after 2 s.
+  stalls into elections. The monitor did the same after 2 s, and now resigns instead ([leadership.md](leadership.md)).
 - **An idle replica used a whole core.** The monitor set openraft's election switch on every change of the metrics, and
   setting it publishes metrics. A 3.9 s test used 3.9 s of CPU, and 0.2 s after the fix.
 - **A learner reported a healthy group after the quorum was lost**, because the last voter still sent it heartbeats.

@@ -74,3 +74,20 @@ mimalloc (one run each; kernel socket buffers are not included):
 
 With a limit of 40 file descriptors and 100 connections, the server kept running, and served curl on HTTP/1.1 and HTTP/2
 once they had closed.
+
+## Names that move, and certificates that expire
+
+Each connection attempt already resolved its name again. Two faults remained with stale DNS records. The addresses of a name were
+tried in turn, so one that dropped packets hid the others; they are now tried at once. And an old IP address can belong to another
+node of the same role, whose certificate is just as good. That connection never fails, and a worker could even store its second copy
+on itself.
+
+| Option | Verdict |
+|---|---|
+| The server refuses calls that were dialed to another address | Chosen for workers. A coordinator's old and new name are both valid while its address is being changed, and Raft checks its own IDs. |
+| Resolve again after a failed call | The wrong coordinator answers "not the primary", which is no failure. |
+| Resolve every connection's name for ever | About 100,000 connections among 1,000 workers would each ask every few seconds. |
+| Resolve again every 3 s for a connection's first 90 s | Chosen. Only a connection that was opened during the staleness can be wrong. |
+
+In TLS 1.3 the server refuses a client's certificate after the client has finished its handshake, so the alert surfaced as a call
+with no answer. A new connection now waits for the server's first bytes, which costs one round trip, and both ends record the cause.

@@ -1,0 +1,67 @@
+# Moving the leadership off a primary that half fails
+
+## The problem
+
+Raft replaces a primary only when its heartbeats stop. These faults leave them running. The figures are from
+`scenarios/primary-*.toml` with 4 workers and 3 coordinators for each operator, in a debug build, on a shared
+AMD EPYC whose load average was 100 to 240 on 32 cores.
+The new figures are the worst of three runs, and each run has the fault once at each operator.
+
+| Fault of the primary | Before | Slowest upload now, s | Slowest publication now, s |
+|---|---|---|---|
+| No link to its workers | Stalled until the run was stopped at 60 s | 4.5 | 4.6 |
+| No link to the other primary | The same | 5.7 | 4.3 |
+| Runs 2 ms in every 200 ms | Up to 8.7 s between versions, for as long as the fault lasted | 5.9 | 5.1 |
+| Its disk hangs, or fails | Passed: the followers' disks are a quorum | 3.2 | 2.2 |
+| Receives nothing, or nothing from its followers | See below | 4.1 | 3.4 |
+
+With all inbound traffic of the helper's primary cut, the longest time without an ack was 9.07, 9.05 and 9.10 s before, and is
+2.21, 1.23 and 2.21 s, in alternating runs.
+
+## What to measure
+
+| Option | Verdict |
+|---|---|
+| The primary steps down when it has no workers or no peer | Flaps for ever when nobody can reach them. Not built. |
+| Followers ping the workers that the primary names | A primary that is cut off from its start knows no workers. The ping also opens the connection in the direction that no session uses. Not built. |
+| Workers that find no primary complain to the followers | A follower then hears only of the primary's gaps and not of its own, so it needs a memory of its last term to avoid a circle. Not built. |
+| Every worker checks in with every coordinator (chosen) | The measure is the same for every coordinator and does not depend on who is the primary. |
+
+Because a handover changes no measurement within an operator, and goes only to strictly fewer impairments, it cannot go in a
+circle. The link between the primaries is the exception, since both ends can move. With the links 0-0 and 1-1 broken they would
+swap for ever, so the helper waits longer than the leader needs. A seeded test draws 200 sets of lasting faults and requires that
+the leadership settles.
+
+A check-in counts only if the worker's previous one was answered. Otherwise a primary whose replies are lost would look well
+connected until its connections time out, after 7 s.
+
+The interval grows by 10 ms for each worker, so a coordinator gets about 100 check-ins a second at any size, and the counts are a
+sample. A worker calls all coordinators at the same moment, which makes the samples comparable. This was run with 36 workers for
+each operator, and not with hundreds. The risk there is the collapse in [scaling.md](scaling.md): a new primary is busy with
+registrations, and a handover would repeat them. So a primary that lacks workers waits 20 ms longer for each recent check-in.
+
+## Wrong guesses
+
+- **Late timers mean starvation.** They also mean a busy primary, and that load follows the leadership. The first version
+  compared the lateness with the process's CPU time. An idle thread of its own is simpler, and the workers already had one.
+- **The inbound cut is slow because of Raft's timeouts.** The primary paused its heartbeats for 2 s in every 4 s, and an election
+  that missed the first pause waited for the second. With only the followers' traffic cut, one upload took 9.0 s. The primary now
+  resigns for good after 3.2 s without a quorum, which by itself gave 3.8 s with a delay of 2 s and 4.5 s with 3.2 s. The longer
+  delay keeps the tolerance that a busy primary needs. One that hears no node at all is not busy, and resigns after 1.2 s.
+- **A fast handover is a fast recovery.** With the handover done after 1.2 s, one run in three still had no ack for 8.6 s, and with
+  36 workers an upload took 11.5 s. Only reports looked for a successor. A worker that had just lost its session sent its
+  registration to the old primary, and waited for the connection's timeout. Now any call looks for a successor once the primary has
+  answered nothing for 0.7 s. The slowest upload with 36 workers then took 7.2 and 7.9 s.
+
+## False handovers
+
+A saturated cluster with all its nodes and phones on one core published 4 rounds in about 2 minutes with no handover. At a load
+average of 590 on 32 cores, where uploads took 30 to 50 s, six runs had four handovers for lack of workers that no fault explained.
+
+## The agreed time
+
+A worker whose clock was a month ahead refused every token. The primary's clock alone would only move the single point of
+failure, and a median of the coordinators needs three of them. So the check-in carries the worker's clock, each coordinator answers
+with the median of all clocks that it hears, and the worker takes the median of the answers. With one helper worker and one helper
+coordinator 30 days ahead, `scenarios/example.toml` passes, and both nodes log their skew. The other operator's clocks are not
+trusted. Certificates are still judged by each machine's own clock, because they are needed before any check-in.
