@@ -1,4 +1,4 @@
-//! The step that all levels and all widths share: expand a few nodes to 8 vectors, and apply the selected words.
+//! The step that all levels and all widths share: expand a few nodes to 8 to 10 vectors, and apply the selected words.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -8,7 +8,7 @@ use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
 use crate::update::LEAF_BLOCKS;
 
-/// Vectors that are encrypted together: the latency of an AES round times the number of AES units.
+/// The fewest vectors that are encrypted together: the latency of an AES round times the number of AES units.
 pub(super) const GROUP_VECTORS: usize = 8;
 /// An offset counts eighths of a vector, which is the largest unit that an x86 address scales by at no cost.
 const OFFSETS_PER_VECTOR: usize = 8;

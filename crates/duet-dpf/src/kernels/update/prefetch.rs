@@ -35,6 +35,7 @@ impl<'a, V: Vector> Prefetcher<'a, V> {
     #[inline(always)]
     pub(super) fn prefetch_step(&mut self) {
         V::prefetch(self.next_totals);
+        V::prefetch(self.next_totals.wrapping_add(self.step_bytes / 2));
         self.next_totals = self.next_totals.wrapping_add(self.step_bytes);
         if let Some(&pair) = self.word_pairs.next() {
             for offset in (0..2 * size_of::<V>()).step_by(CACHE_LINE_BYTES) {
