@@ -106,15 +106,6 @@ pub(crate) trait Vector: Pod {
         blocks
     }
 
-    /// Transposes 4 by 4 lanes at each block position.
-    #[inline(always)]
-    fn transpose_lanes([a, b, c, d]: [Self; 4]) -> [Self; 4] {
-        let ([ac_low, ac_high], [bd_low, bd_high]) = (a.interleave_integers::<4>(c), b.interleave_integers::<4>(d));
-        let ([first, second], [third, fourth]) =
-            (ac_low.interleave_integers::<4>(bd_low), ac_high.interleave_integers::<4>(bd_high));
-        [first, second, third, fourth]
-    }
-
     /// Exchanges the odd fields of `field_bits` bits with the even fields of `other`.
     #[inline(always)]
     fn exchange_fields(self, other: Self, field_bits: u32) -> [Self; 2] {

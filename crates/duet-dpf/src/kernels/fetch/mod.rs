@@ -10,7 +10,9 @@ mod sums;
 
 use std::ops::Range;
 
-pub(super) use self::matrices::{BitMatrices, Column, Matrices, NibbleTables};
+#[cfg(target_arch = "x86_64")]
+pub(super) use self::matrices::Matrices;
+pub(super) use self::matrices::{BitMatrices, Column, NibbleTables};
 pub(crate) use self::plan::ScanPlan;
 use self::selections::{KeyBits, Selections};
 use self::sums::Sums;

@@ -49,7 +49,7 @@ impl BitMatrices<Avx512> for Gfni {
                 let (low, high) = (cast(*columns[index]), cast(*columns[index + 4]));
                 vectors[index] = Avx512(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high)).pin();
             }
-            for (slice, lanes) in slices[..4].iter_mut().zip(Avx512::transpose_lanes(vectors)) {
+            for (slice, lanes) in slices[..4].iter_mut().zip(transpose_lanes(vectors)) {
                 *slice = transpose_bits(permute_bytes(lanes, &LANE_TRANSPOSITION), UNIT_VECTORS.swap_bytes());
             }
         }
@@ -58,7 +58,7 @@ impl BitMatrices<Avx512> for Gfni {
             for index in 0..4 {
                 vectors[index] = permute_bytes(transpose_bits(sums[index], UNIT_VECTORS), &LANE_RESTORATION);
             }
-            let [[a, e], [b, f], [c, g], [d, h]]: [[Column; 2]; 4] = cast(Avx512::transpose_lanes(vectors));
+            let [[a, e], [b, f], [c, g], [d, h]]: [[Column; 2]; 4] = cast(transpose_lanes(vectors));
             [a, b, c, d, e, f, g, h]
         }
         fn build_matrices(key_bits: &[u64], _: usize, matrices: &mut Matrices) {
@@ -82,4 +82,13 @@ intrinsic_methods! {
     fn transpose_bits(words: Avx512, selectors: u64) -> Avx512 {
         Avx512(_mm512_gf2p8affine_epi64_epi8::<0>(_mm512_set1_epi64(selectors as i64), words.0))
     }
+}
+
+/// Transposes 4 by 4 lanes at each block position.
+#[inline(always)]
+fn transpose_lanes([a, b, c, d]: [Avx512; 4]) -> [Avx512; 4] {
+    let ([ac_low, ac_high], [bd_low, bd_high]) = (a.interleave_integers::<4>(c), b.interleave_integers::<4>(d));
+    let [first, second] = ac_low.interleave_integers::<4>(bd_low);
+    let [third, fourth] = ac_high.interleave_integers::<4>(bd_high);
+    [first, second, third, fourth]
 }
