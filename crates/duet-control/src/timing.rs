@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use duet_ledger::EPOCH_DURATION;
+
 /// The timing of every node.
 pub const TIMING: Timing = Timing {
     retry_delay: Duration::from_millis(50),
@@ -16,6 +18,10 @@ pub const TIMING: Timing = Timing {
     session_outage_delay: Duration::from_millis(3500),
     registration_period: Duration::from_millis(1500),
     reconnect_timeout: Duration::from_secs(1),
+    repair_delay: Duration::from_millis(1500),
+    gateway_search_timeout: Duration::from_secs(3),
+    query_timeout: Duration::from_secs(5),
+    submit_timeout: Duration::from_secs(8),
 
     probe_interval: Duration::from_secs(1),
     link_check_delay: Duration::from_millis(750),
@@ -77,6 +83,15 @@ pub struct Timing {
     pub registration_period: Duration,
     /// The time that a worker whose connection to the primary has closed has to register again.
     pub reconnect_timeout: Duration,
+    /// A copy counts as missing after this long, because the report of a new copy may still be on its way. A blob that has
+    /// lost every copy is repaired at once, because it now depends on the other operator's disks alone.
+    pub repair_delay: Duration,
+    /// A gateway that has found no primary after this long sends its callers elsewhere. It outlasts most elections.
+    pub gateway_search_timeout: Duration,
+    /// The limit for a worker's question to the primary, with its retries.
+    pub query_timeout: Duration,
+    /// The limit for a submission to the ledger, and so for a gateway's batch. It outlasts an election.
+    pub submit_timeout: Duration,
 
     /// A worker tests a few links this often, and its disk if nothing else has written to it.
     pub probe_interval: Duration,
@@ -185,6 +200,15 @@ const _: () = {
     assert!(is_ascending(&[timing.poll_duration, timing.session_call_timeout]));
     // One lost report ends a session, and does not yet refuse uploads.
     assert!(is_ascending(&[timing.report_interval.saturating_add(timing.report_timeout), timing.session_outage_delay]));
+    // A new copy is reported before it counts as missing.
+    assert!(is_ascending(&[timing.report_interval, timing.repair_delay]));
+    // A caller whose gateway finds no primary has time left for another route, while its segment's epoch is open.
+    assert!(is_ascending(&[
+        timing.gateway_search_timeout,
+        timing.query_timeout,
+        timing.submit_timeout,
+        EPOCH_DURATION
+    ]));
     // The answers to routine reports spare a gateway the checks of its links.
     assert!(is_ascending(&[timing.report_interval, timing.link_check_delay]));
     assert!(is_ascending(&[

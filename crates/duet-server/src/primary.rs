@@ -157,7 +157,8 @@ where
     retry(create_backoff().with_timeout(total_timeout), || call(deadline - Instant::now()), is_unanswered).await
 }
 
-/// Its bound stays far below the time of an election, so that the winner is found as soon as there is one.
-fn create_backoff() -> Backoff {
+/// Returns the delays between calls to the primary. They stay far below the time of an election,
+/// so that the winner is found as soon as there is one.
+pub(crate) fn create_backoff() -> Backoff {
     Backoff::new(TIMING.retry_delay, 4 * TIMING.retry_delay)
 }

@@ -114,13 +114,14 @@ impl FailureDetector {
     /// Starts and ends the cordons that are due. `workers` are the registered ones.
     pub fn update(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
         self.samples.values_mut().for_each(|samples| samples.retain(|id, _| workers.contains(id)));
+        // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
+        let is_void = |id: &WorkerId, fault| fault == Fault::Unreachable && !workers.contains(id);
+        self.cordons.retain(|id, cordon| !is_void(id, cordon.fault));
         self.evidence.retain(|accusation, evidence| {
             // A late time stands until a good one refutes it, so a worker gains nothing by timing out in between.
             let is_lasting = accusation.fault == Fault::WrongResult || self.samples.contains_key(&accusation.fault);
-            // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
-            let is_void = accusation.fault == Fault::Unreachable && !workers.contains(&accusation.target);
             let lifetime = if is_lasting { TIMING.lasting_evidence_lifetime } else { TIMING.evidence_lifetime };
-            !is_void && now < evidence.last_time + lifetime
+            !is_void(&accusation.target, accusation.fault) && now < evidence.last_time + lifetime
         });
         self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);
         self.judge_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);

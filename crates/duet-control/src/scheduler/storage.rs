@@ -9,11 +9,8 @@ use duet_protocol::{Digest, Round, Version};
 
 use super::archive::{ArchiveSweep, RepairProgress};
 use super::membership::Membership;
-use crate::{Task, WorkerCommand, WorkerId};
+use crate::{TIMING, Task, WorkerCommand, WorkerId};
 
-/// A copy counts as missing after this long, because the report of a new copy may still be on its way. A blob that has
-/// lost every copy is repaired at once, because it now depends on the other operator's disks alone.
-const REPAIR_DELAY: Duration = Duration::from_millis(1500);
 /// Spreads the repair of a lost disk over all workers.
 const MAX_TASKS_PER_WORKER: usize = 32;
 
@@ -158,7 +155,7 @@ impl Storage {
         membership: &mut Membership,
         copy_count: usize,
     ) {
-        let delay = REPAIR_DELAY + 2 * membership.get_batch_interval();
+        let delay = TIMING.repair_delay + 2 * membership.get_batch_interval();
         let in_progress = membership.list_tasks();
         let underreplicated = self.find_underreplicated(now, chain, membership, copy_count);
         let mut repair_times = BTreeMap::new();
@@ -235,7 +232,7 @@ impl Storage {
             );
         let Some(target) = target.map(|(id, _)| **id) else { return false };
         self.repair_count += 1;
-        membership.workers.entry(target).and_modify(|worker| worker.start_task(task));
+        membership.workers.get_mut(&target).expect("a candidate is registered").start_task(task);
         true
     }
 }

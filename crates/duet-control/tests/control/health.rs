@@ -79,6 +79,20 @@ fn a_worker_that_is_late_before_and_after_a_timeout_is_cordoned_at_once() {
 }
 
 #[test]
+fn a_worker_that_was_unreachable_because_it_had_stopped_returns_without_a_cordon() {
+    let mut harness = Harness::new(3);
+    harness.run_for(3 * SECOND, |detector, now, _| {
+        detector.record_report(now, WorkerId(1), WorkerId(0), Fault::Unreachable)
+    });
+    assert_eq!(harness.list_faults(), [(0, Fault::Unreachable)]);
+    harness.workers.remove(&WorkerId(0));
+    harness.run_for(TIMING.report_interval, |_, _, _| {});
+    harness.workers.insert(WorkerId(0));
+    harness.run_for(TIMING.report_interval, |_, _, _| {});
+    assert_eq!(harness.list_faults(), []);
+}
+
+#[test]
 fn a_saturated_operator_with_random_stalls_cordons_nobody() {
     for seed in 0..50 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

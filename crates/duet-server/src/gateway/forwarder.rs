@@ -13,11 +13,6 @@ use super::{Call, Reply};
 use crate::PrimaryClient;
 use crate::api::ExecuteCalls;
 
-/// Outlasts most elections. A gateway that has found no primary by then sends its callers elsewhere.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
-/// Outlasts a submission's wait for a block. Callers have their own, shorter timeouts.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(8);
-
 pub(crate) struct Forwarder {
     primary: Arc<PrimaryClient>,
     queue: Mutex<Vec<PendingCall>>,
@@ -46,7 +41,7 @@ impl Forwarder {
     pub(crate) async fn run(self: &Arc<Self>, get_interval: impl Fn() -> Duration) {
         loop {
             self.queue_signal.notified().await;
-            let has_primary = timeout(SEARCH_TIMEOUT, self.primary.find_primary()).await.is_ok();
+            let has_primary = timeout(TIMING.gateway_search_timeout, self.primary.find_primary()).await.is_ok();
             let mut calls = std::mem::take(&mut *self.queue.lock());
             calls.retain(|pending| !pending.response.is_closed());
             if !has_primary {
@@ -66,7 +61,7 @@ impl Forwarder {
             return;
         }
         let request = ExecuteCalls { calls: batch.iter().map(|pending| pending.call.clone()).collect() };
-        match self.primary.call(request, BATCH_TIMEOUT).await {
+        match self.primary.call(request, TIMING.submit_timeout).await {
             Ok(replies) => {
                 for (pending, result) in batch.into_iter().zip(replies.unpack().unwrap_or_default()) {
                     let has_no_commands = matches!(&result, Ok(Reply::PollCommands(commands)) if commands.is_empty());
@@ -79,8 +74,9 @@ impl Forwarder {
             }
             // The next batch goes to the new primary, if there is one.
             Err(error @ RpcError::NotSent(_)) => {
-                let (recent, expired): (Vec<_>, _) =
-                    batch.into_iter().partition(|pending| pending.arrival_time.elapsed() < SEARCH_TIMEOUT);
+                let (recent, expired): (Vec<_>, _) = batch
+                    .into_iter()
+                    .partition(|pending| pending.arrival_time.elapsed() < TIMING.gateway_search_timeout);
                 recent.into_iter().for_each(|pending| self.enqueue_call(pending));
                 fail_calls(expired, &error);
             }

@@ -1,9 +1,9 @@
 //! Turns the ledger's verdict into the phone's answer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::TIMING;
 use duet_ledger::{BlobId, Decline, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Ack, InclusionProof, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
@@ -13,8 +13,6 @@ use super::Ingest;
 use crate::Failure;
 use crate::api::{GetVersion, SearchList};
 use crate::worker::compute::Priority;
-
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Ingest {
     pub(crate) async fn create_ack(
@@ -51,7 +49,7 @@ impl Ingest {
     }
 
     pub(crate) async fn get_signed_version(&self, version: Version) -> Result<Option<SignedVersion>, Failure> {
-        let result = self.uplink.call_with_retry(GetVersion { version }, QUERY_TIMEOUT).await;
+        let result = self.uplink.call_with_retry(GetVersion { version }, TIMING.query_timeout).await;
         result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))
     }
 
@@ -89,7 +87,7 @@ impl Ingest {
                 let holder = holders.into_iter().find(|holder| self.network.is_available(*holder));
                 anyhow::Ok(
                     self.network
-                        .call_worker(Side::Own, holder.unwrap_or(self.identity.id), request, QUERY_TIMEOUT)
+                        .call_worker(Side::Own, holder.unwrap_or(self.identity.id), request, TIMING.query_timeout)
                         .await?,
                 )
             };

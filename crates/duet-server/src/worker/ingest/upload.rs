@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::TIMING;
 use duet_control::WorkerId;
 use duet_dpf::{CheckState, UpdateKey};
 use duet_ledger::{BlobId, SegmentId, Submission, SubmissionResult};
@@ -11,11 +12,12 @@ use duet_protocol::Request;
 use duet_protocol::http::ErrorCode;
 use duet_transport::{RpcError, Side};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
 use crate::api::{CheckOpening, FinishRelay, RelaySegment, Submit};
+use crate::primary::create_backoff;
 use crate::worker::aggregation::SegmentKeys;
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::compute::Priority;
@@ -29,9 +31,6 @@ const MAX_BATCH_UPLOADS: usize = 32;
 const BATCH_SLOTS: usize = 6;
 /// The helper answers at once, unless it has a failed check confirmed.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
-/// Outlasts an election, and stays within the time for which the segment's epoch is open.
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(8);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A segment that both operators have stored.
 struct StoredSegment {
@@ -162,7 +161,8 @@ impl Ingest {
 
     /// Returns the ledger's verdicts. A failure is a refusal only if no call can have reached the ledger.
     pub(super) async fn submit_segment(&self, submission: Submission) -> Result<SubmissionResult, Failure> {
-        let deadline = Instant::now() + SUBMIT_TIMEOUT;
+        let deadline = Instant::now() + TIMING.submit_timeout;
+        let mut backoff = create_backoff().with_timeout(TIMING.submit_timeout);
         let mut is_ambiguous = false;
         let refusal = loop {
             // Once the outage is known there is no point in waiting for a primary, or for the helper's signature.
@@ -181,10 +181,9 @@ impl Ingest {
                 Err(error) => error,
             };
             is_ambiguous |= !matches!(error, RpcError::NotSent(_));
-            if Instant::now() >= deadline {
+            if !backoff.wait(self.view.get_batch_interval().mul_f64(rand::random())).await {
                 break Failure::from_outage("the ledger is unreachable", error);
             }
-            sleep(RETRY_DELAY + self.view.get_batch_interval().mul_f64(rand::random())).await;
         };
         Err(if is_ambiguous {
             Failure::new(ErrorCode::NoVerdict, format!("the upload may be saved, but {refusal}"))

@@ -8,7 +8,6 @@ pub(crate) mod store;
 mod timer;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{TIMING, WorkerId, WorkerInfo};
@@ -29,7 +28,6 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Shared, route};
 
-const LOCATE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESTORES: usize = 4;
 
 /// The blobs of both operators, as this worker reaches them.
@@ -105,7 +103,7 @@ impl Storage {
     pub(crate) async fn locate_blob(&self, id: BlobId) -> Result<Vec<WorkerId>> {
         Ok(self
             .uplink
-            .call_with_retry(LocateBlob { id }, LOCATE_TIMEOUT)
+            .call_with_retry(LocateBlob { id }, TIMING.query_timeout)
             .await?
             .iter()
             .map(WorkerInfo::get_id)
