@@ -11,7 +11,6 @@ use duet_server::embedded::Disk;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 
 use crate::checkers::SharedCheckers;
@@ -79,14 +78,13 @@ impl Files {
         }
     }
 
-    /// Flips one bit of a random file.
-    pub fn corrupt_file(&mut self) {
-        let files = self.contents.iter_mut().filter(|(name, _)| !self.corrupt_names.contains(*name));
-        if let Some((name, bytes)) = files.choose(&mut rand::rng()) {
-            let mut damaged = bytes.to_vec();
-            damaged[rand::random_range(0..bytes.len())] ^= 1;
-            *bytes = damaged.into();
-            self.corrupt_names.insert(name.clone());
+    /// Flips one bit of the file `name`, if it is here and intact.
+    pub fn corrupt_file(&mut self, name: &str) {
+        if self.has_intact_copy(name) {
+            let mut bytes = self.contents[name].to_vec();
+            bytes[rand::random_range(0..self.contents[name].len())] ^= 1;
+            self.contents.insert(name.to_owned(), bytes.into());
+            self.corrupt_names.insert(name.to_owned());
         }
     }
 
@@ -149,13 +147,9 @@ impl Disk for WorkerDisk {
 
     fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
         async move {
-            let is_discarded_as_corrupt = !self.files.lock().has_intact_copy(&name);
             self.device.wait_for_write().await?;
-            let mut files = self.files.lock();
-            if !is_discarded_as_corrupt {
-                self.checkers.lock().storage.observe_deletion(self.node, &name);
-            }
-            files.change_file(&name, None);
+            self.checkers.lock().storage.observe_deletion(self.node, &name);
+            self.files.lock().change_file(&name, None);
             Ok(())
         }
         .boxed()

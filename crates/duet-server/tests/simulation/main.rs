@@ -70,7 +70,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("discarding an accumulator whose batches were reassigned", 32),
     ("the helper's ledger is behind; sending it the co-signed checkpoint", 400),
     ("this ledger is behind; adopting the other operator's checkpoint", 32),
-    ("dropped an unreadable blob", 400),
+    ("a stored copy is damaged or missing", 400),
+    ("reconstructed a blob from damaged copies", 400),
 ];
 
 #[test]

@@ -46,6 +46,8 @@ pub struct Phone {
     pub checkers: SharedCheckers,
     pub update_kinds: Vec<UpdateKind>,
     pub index: usize,
+    /// Uploads start at multiples of this, so that they share segments and race for the end of a round.
+    pub upload_interval: Duration,
     /// No session starts after this time.
     pub end_time: Duration,
 }
@@ -60,7 +62,8 @@ struct Device {
 impl Phone {
     pub async fn run_sessions(self) {
         // Phone 6 belongs to the account of phone 0.
-        let (subject, key) = (format!("account-{}", self.index % 6), SigningKey::from_seed(&Secret(rand::random())));
+        let account = if self.index == 6 { 0 } else { self.index };
+        let (subject, key) = (format!("account-{account}"), SigningKey::from_seed(&Secret(rand::random())));
         let token =
             issue_token(&self.topology.token_issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 86_400);
         let device = Device { id: DeviceId(hash_value(Domain::Device, &subject).truncate()), key, token };
@@ -73,6 +76,8 @@ impl Phone {
             let keys = self.get_sealing_keys().await;
             version = self.fetch_rows(&device, &keys, version).await;
             self.draw_offline_period().await;
+            let interval_ms = self.upload_interval.as_millis() as u64;
+            sleep(Duration::from_millis(interval_ms - get_time().as_millis() as u64 % interval_ms)).await;
             self.send_upload(&device, &keys, version).await;
         }
     }

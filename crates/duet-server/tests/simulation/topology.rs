@@ -10,7 +10,9 @@ use duet_transport::Role;
 use rand::seq::IndexedRandom;
 
 pub const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
-pub const COORDINATOR_COUNT: usize = 3;
+
+/// From this many workers on, an operator's calls to its primary go through gateways.
+const GATEWAY_WORKER_COUNT: usize = 32;
 
 /// Names a coordinator, a worker, or a client. The leader's client also stands for the phones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,6 +56,8 @@ pub struct Topology {
     pub secrets: [OperatorSecret; 2],
     pub token_issuer: SigningKey,
     pub nodes: Vec<NodeId>,
+    pub coordinator_count: usize,
+    pub phone_count: usize,
     /// Workers are assigned to this many zones in turn. With 0 they have none.
     zone_count: usize,
 }
@@ -70,31 +74,50 @@ impl Topology {
             parameters.learning.unit = 64;
             parameters.catalog_rows = 1100;
         }
+        // Only a crowd fills segments and passes, and has rounds that are larger than the uploads in flight.
+        let is_crowded = rand::random_bool(0.08);
+        let (phone_count, round_size) = match is_crowded {
+            true => (rand::random_range(20..80), rand::random_range(5..100)),
+            false => (rand::random_range(3..=7), rand::random_range(1..=5)),
+        };
+        let (coordinator_count, copy_count) = (choose(&[3, 3, 3, 3, 3, 5]), choose(&[2, 2, 2, 2, 2, 3]));
         let policy = Policy {
+            copy_count,
             round_deadline: Duration::from_secs(rand::random_range(1..=4)),
             retained_lists: choose(&[0, 100]),
             retained_list_days: 0,
             retained_hourly_models: 0,
             retained_daily_models: 0,
-            ..Policy::new(rand::random_range(1..=5))
+            ..Policy::new(round_size)
         };
         let create_nodes = |party| {
-            let worker_count = choose(&[2, 3, 3, 4, 4, 5, 6]);
-            let coordinators = (0..COORDINATOR_COUNT).map(move |index| NodeId::new(party, Role::Coordinator, index));
+            let spare_count = choose(&[0, 1, 1, 2, 2, 3, 4]);
+            let worker_count =
+                if rand::random_bool(0.015) { GATEWAY_WORKER_COUNT + spare_count } else { copy_count + spare_count };
+            let coordinators = (0..coordinator_count).map(move |index| NodeId::new(party, Role::Coordinator, index));
             coordinators.chain((0..worker_count).map(move |index| NodeId::new(party, Role::Worker, index)))
         };
         let nodes: Vec<_> = PARTIES.into_iter().flat_map(create_nodes).collect();
         let secrets = PARTIES.map(|_| OperatorSecret(Secret(rand::random())));
         let token_issuer = SigningKey::from_seed(&Secret(rand::random()));
         let [leader, helper] = PARTIES.map(|party| Profile {
-            coordinators: (0..COORDINATOR_COUNT)
+            coordinators: (0..coordinator_count)
                 .map(|index| NodeId::new(party, Role::Coordinator, index).get_address())
                 .collect(),
             token_issuers: vec![token_issuer.get_public_key()],
             ..Profile::new(secrets[party as usize].derive_public_keys(), parameters.clone())
         });
         let deployment = Deployment::new(leader, helper).unwrap();
-        Self { deployment, policy, secrets, token_issuer, nodes, zone_count: choose(&[0, 2, 3]) }
+        Self {
+            deployment,
+            policy,
+            secrets,
+            token_issuer,
+            nodes,
+            coordinator_count,
+            phone_count,
+            zone_count: choose(&[0, 2, 3]),
+        }
     }
 
     pub fn list_nodes(&self, party: Party, role: Role) -> Vec<NodeId> {

@@ -61,7 +61,7 @@ impl World {
         let mut world = Self {
             nodes: ids.map(|id| (id, Node::new(id, directory))).collect(),
             network: Network::new(&topology.nodes, checkers.clone()),
-            faults: Faults::draw(),
+            faults: Faults::draw(&topology),
             images: DiskImages::default(),
             settings: Default::default(),
             rejoining: BTreeMap::new(),
@@ -102,7 +102,7 @@ impl World {
             self.run_step(now + draw_duration(1..max_step_ms), &mut activities);
             self.update_faults(&activities);
         }
-        self.check_stuck_bit();
+        self.check_cordons();
         trace::create_report(std::mem::take(&mut self.checkers.lock().progress.longest_waits))
     }
 
@@ -152,13 +152,15 @@ impl World {
         let id = NodeId::new(Party::Leader, Role::Admin, 0);
         let update_kinds =
             if self.faults.has_only_stuck_bit() { vec![UpdateKind::Small] } else { UpdateKind::draw_mix() };
-        for index in 0..rand::random_range(3..=7) {
+        let upload_interval = Duration::from_millis(choose(&[1, 1000]));
+        for index in 0..self.topology.phone_count {
             let phone = Phone {
                 topology: self.topology.clone(),
                 endpoint: self.network.create_endpoint(id),
                 checkers: self.checkers.clone(),
                 update_kinds: update_kinds.clone(),
                 index,
+                upload_interval,
                 end_time: self.faults.end_time,
             };
             self.phones.push(self.nodes[&id].process.as_ref().unwrap().runtime.spawn(phone.run_sessions()));
@@ -197,7 +199,7 @@ impl World {
         for (id, height) in self.rejoining.clone() {
             let is_voter = |status: ReplicaStatus| {
                 matches!(status.role, ReplicaRole::Primary | ReplicaRole::Follower)
-                    && status.members.len() == crate::topology::COORDINATOR_COUNT
+                    && status.members.len() == self.topology.coordinator_count
                     && status.members.iter().all(|member| member.is_voter)
             };
             if self.get_height(id) >= height.max(1) && self.get_replica_status(id).is_some_and(is_voter) {
@@ -216,7 +218,7 @@ impl World {
         }
     }
 
-    fn check_stuck_bit(&self) {
+    fn check_cordons(&self) {
         if self.faults.has_only_stuck_bit() {
             let checkers = self.checkers.lock();
             checkers.cordons.check_repeated_errors(checkers.totals.count_repeated_rounds());

@@ -8,8 +8,8 @@ use duet_protocol::Round;
 use crate::system::get_time;
 
 /// The limits count from the start of the wait, or from the last start or end of a fault if that is later.
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(20);
-const PHONE_TIMEOUT: Duration = Duration::from_secs(30);
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const PHONE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {

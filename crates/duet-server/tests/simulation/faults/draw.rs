@@ -6,6 +6,7 @@ use std::time::Duration;
 use duet_protocol::{Party, SealingKeyId};
 use duet_server::{MemoryFault, MemoryRegion};
 use duet_transport::Role;
+use rand::seq::IteratorRandom;
 
 use super::DiskBudget;
 use super::effects::Effect;
@@ -164,21 +165,33 @@ impl World {
         match &mut self.faults.disk_budget {
             // A group survives the loss of one disk at a time.
             _ if nodes[0].get_role() == Role::Coordinator => self.is_group_complete(party).then_some(())?,
+            DiskBudget::Reconstruction => return self.corrupt_all_copies(),
             DiskBudget::Disks(count) => *count = count.checked_sub(nodes.len() as u32)?,
             DiskBudget::Operator(budget_party) => (*budget_party == party).then_some(())?,
         }
         let effect = if kind == FaultKind::CorruptFile {
-            self.nodes[&nodes[0]].files.lock().corrupt_file();
+            let files = &mut *self.nodes[&nodes[0]].files.lock();
+            files.corrupt_file(&files.contents.keys().choose(&mut rand::rng())?.clone());
             Effect::None
         } else {
             let image_index = (kind == FaultKind::RestoreDisk).then(|| self.images.choose_image());
-            self.replace_disks(nodes, image_index)
+            self.replace_disks(nodes.clone(), image_index)
         };
-        for name in self.checkers.lock().storage.list_needed_files() {
+        let is_worker = nodes[0].get_role() == Role::Worker;
+        for name in self.checkers.lock().storage.list_needed_files().filter(|_| is_worker) {
             let has_copy = self.nodes.values().any(|node| node.files.lock().has_intact_copy(name));
             assert!(has_copy, "P1: the last copy of {name} is lost");
         }
         Some(effect)
+    }
+
+    fn corrupt_all_copies(&mut self) -> Option<Effect> {
+        let name = self.checkers.lock().storage.list_needed_files().choose(&mut rand::rng())?.clone();
+        // In a list of a few bytes, several copies could get the same error.
+        (!name.starts_with("list")).then_some(())?;
+        self.nodes.values().for_each(|node| node.files.lock().corrupt_file(&name));
+        self.faults.disk_budget = DiskBudget::Disks(0);
+        Some(Effect::None)
     }
 
     /// The other operator must hold the latest block, and no message from before its own last rollback may be in flight.

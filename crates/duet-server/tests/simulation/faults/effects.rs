@@ -11,7 +11,7 @@ use crate::disk::DiskMode;
 use crate::network::Links;
 use crate::node::Conditions;
 use crate::system::get_time;
-use crate::topology::{COORDINATOR_COUNT, NodeId, PARTIES};
+use crate::topology::{NodeId, PARTIES};
 use crate::world::World;
 
 /// A throttled process runs for this long in each of its periods.
@@ -72,10 +72,12 @@ impl World {
         let Some(affected) = self.list_affected_nodes() else { return false };
         let list_healthy =
             |party, role| self.topology.list_nodes(party, role).into_iter().filter(|id| !affected.contains(id));
-        // A coordinator that has restarted takes part only after it has heard from both others.
+        let coordinator_count = self.topology.coordinator_count;
+        // A coordinator that has restarted takes part only after it has heard from more than a quorum.
         let has_quorum = |party| {
-            list_healthy(party, Role::Coordinator).count() == COORDINATOR_COUNT
-                || list_healthy(party, Role::Coordinator).filter(|id| !self.rejoining.contains_key(id)).count() >= 2
+            list_healthy(party, Role::Coordinator).count() == coordinator_count
+                || list_healthy(party, Role::Coordinator).filter(|id| !self.rejoining.contains_key(id)).count()
+                    > coordinator_count / 2
         };
         let has_workers = |party| list_healthy(party, Role::Worker).count() >= self.topology.policy.copy_count;
         let workers = Vec::from_iter(PARTIES.into_iter().flat_map(|party| list_healthy(party, Role::Worker)));

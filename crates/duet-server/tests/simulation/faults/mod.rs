@@ -15,7 +15,7 @@ use self::draw::FaultKind;
 use self::effects::Effect;
 pub use self::images::DiskImages;
 use crate::system::get_time;
-use crate::topology::{NodeId, PARTIES, choose, draw_duration};
+use crate::topology::{NodeId, PARTIES, Topology, choose, draw_duration};
 use crate::trace::{count_occurrence, print_line};
 use crate::world::World;
 
@@ -58,10 +58,12 @@ enum DiskBudget {
     Disks(u32),
     /// Any number on this operator.
     Operator(Party),
+    /// None, but all copies of one file may be damaged, once.
+    Reconstruction,
 }
 
 impl Faults {
-    pub fn draw() -> Self {
+    pub fn draw(topology: &Topology) -> Self {
         let probability = choose(&[0.1, 0.3, 0.6]);
         let kinds = match rand::random_range(0..20) {
             0 => Vec::new(),
@@ -78,7 +80,11 @@ impl Faults {
             kinds,
             aimed: Vec::new(),
             active: Vec::new(),
-            disk_budget: choose(&[DiskBudget::Disks(3), DiskBudget::Operator(choose(&PARTIES))]),
+            disk_budget: match rand::random_range(0..5) {
+                0 => DiskBudget::Reconstruction,
+                1 | 2 => DiskBudget::Operator(choose(&PARTIES)),
+                _ => DiskBudget::Disks(2 * topology.policy.copy_count as u32 - 1),
+            },
             rollbacks: [None; 2],
         };
         print_line(format_args!("faults until {:?}: {:?}", faults.end_time, faults.kinds));
