@@ -12,11 +12,17 @@ An update is up to 82 KB, so three full rounds are tens of GB.
 | Store every update | about 48,000 | Kept for `--record` only. |
 | A random linear form modulo 2^32 | 4 | Misses an error in a lane's top bit half of the time. 32 independent forms would need 128 bytes. |
 | Row and lane coefficients modulo 2^64 | 8 | About 2^-28 on paper, because the product of two even numbers loses bits. |
-| Row and lane coefficients modulo 2^61 - 1, on the signed difference of two versions | 8 | Chosen: 2^-60. |
+| Row and lane coefficients modulo 2^61 - 1, on the signed difference of two versions | 8 | The first choice: 2^-60. It needs sums that do not wrap. |
+| One form modulo 2^32 for each of 32 random row and lane coefficient pairs | 128 | A top-bit error passes each form 3 times in 4, so 2^-13 in all. |
+| A random Hankel matrix of bits, with 32 rows | 128 | Chosen: 2^-32 for every error, from 99 random bits a row and no multiplication. |
 
-Only the last was built. It checks equality over the integers, which is stricter than the promise, and would report a
-round whose updates overflow a lane. Fetched rows need no storage either: ratings are a function of the seed and the
-phone, so the checker regenerates the row indices and compares one CRC-32. A session's record is 55 bytes.
+Only the two choices were built. The first checked equality over the integers, and had to go when phones began to send any `i32`: nearly
+every total then wraps. No linear form modulo 2^32 does better than one bit of confidence against an error in a top bit, so the 128 bytes are
+the price of 2^-32. A session's record grew from 55 bytes to about 180 (computed). Fetched rows need no storage: ratings are a function of the seed,
+the phone and the round of its hits, so the checker regenerates the row indices and compares one CRC-32.
+
+In the differential-privacy mode the sum could have been checked only within the noise's range, which would miss every small error in
+the noise itself. The checker has both operators' secrets anyway, so it samples their noise again and stays exact.
 
 ## When sessions stop starting
 
@@ -71,6 +77,53 @@ session would no longer run the real SDK.
 The checker's time went into regenerating each fetch's ratings and reading its rows from memory. It now draws only the row indices,
 into a hash set, and combines a CRC-32 of each row. On a record of about 20,000 fetches at 200,000 rows, its user time on one core fell from
 2.0 to 2.4 s to 1.0 to 1.4 s in three runs each, downloads included. A cheaper Zipf sampler would change every scenario's ratings.
+
+**A connection for each session.** Shared sockets hid the handshakes from the servers' time, and a whole `Connection` for each phone would
+repeat service discovery and forget failed workers. Sessions now share those two and own their sockets. That made `worker_retention` pointless
+here, and harmful, because it kept phones on a cordoned worker for a minute; the load no longer sets it.
+
+**CPU, with generated updates.** Shares of the simulator's samples at 200,000 rows, from one profile before and one after:
+
+| Part | Change | Before | After |
+|---|---|---|---|
+| ChaCha, with the SDK's own use | Update values come from Xoshiro | 3.9% | 2.3% |
+| `round` | Add a half and truncate | 0.8% | none |
+| The fingerprint | Expand the masks a byte at a time | 1.6% | 0.9% |
+
+A session still went from 3.3 to 3.9 ms, because the wider update key and the authenticated fetch arrived between the two profiles. The rest is the SDK:
+keys 25%, elliptic curves 19%, the kernel 11%. Reusing keys between sessions would save much of it, and was rejected because the servers' caches and
+the check for omitted rows should see fresh keys.
+
+## Disk faults without privileges
+
+| Option | Verdict |
+|---|---|
+| FUSE, or device-mapper targets | Need a device or root. |
+| A fault-injecting trait inside the nodes | Tests another path than production's, and does not cover the database library. |
+| A preloaded library that keeps the synced state itself | The logic would be in C, and its own files would have to survive `SIGKILL` at any instruction. |
+| A preloaded library that only asks the simulator | Chosen. The C is about 120 lines, and the state is in Rust, outside the killed process, with a randomized test against a reference. |
+
+Intercepting renames and deletions would not work, because `tempfile` renames through raw system calls. The simulator instead lists a directory
+when it is synced, and keeps a hard link to each listed file. Copying a file at each sync would copy the whole Raft database at each commit, so
+it saves the old bytes of a page at the first write after a sync.
+
+Two mistakes showed up. The descriptors that the simulator receives lacked close-on-exec. With 206 nodes, workers were still starting while a coordinator
+already wrote, so one inherited the database's lock, and that coordinator could not restart. And the proof that the library was loaded was at first the
+node's first sync, which failed in the very check that removes syncs; the library now announces itself.
+
+The check for missing syncs removes them with a second preloaded library instead of patching the source, so it needs no rebuild and survives a refactoring. Each of
+the three runs loses acked data and stops at version 1, and passes when `kill` replaces `power_loss`. The coordinators' directory syncs are not covered, because a short run writes no snapshot.
+
+## Descriptors of the proxies
+
+With 100 workers for each operator, one process for all proxies held 13,900 descriptors after 50 s, and the number was still rising. A later version of the workers
+opened about twice as many connections, which would have needed over 30,000. Proxying only the links that a scenario cuts would not help, since a delay between the operators covers
+half of all pairs and random faults cover all. With one proxy process for each 16 nodes, the largest held 1,518 and then 3,337.
+
+## Bit flips
+
+A single flip has no visible effect on a correct cluster, so a fault that never hit any data would pass unnoticed. The worker counts its flips, and a fault ends only once that count has
+risen. The first persistent flip of partial sums got no worker cordoned: where one worker was both the adder and the root, it flipped the same bit twice. A flip that stays set now adds the bit.
 
 ## An idle period under overload
 
