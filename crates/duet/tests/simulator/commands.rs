@@ -86,10 +86,12 @@ fn the_ledger_benchmark_publishes_rounds_that_split_its_batches() {
 #[test]
 fn a_proxy_that_exhausts_its_file_descriptors_is_named_as_the_cause() {
     let directory = TempDir::new().unwrap();
-    let scenario = write_scenario(directory.path(), "[cluster]\noperator_round_trip_ms = 1");
+    // 400 phones hold a connection for a long time. That takes 400 descriptors in the simulator, and 800 in the proxy.
+    let keys = "extra_uploads = 360\nphones.uplink_kbit_per_second = 8\ncluster.operator_round_trip_ms = 1";
+    let scenario = write_scenario(directory.path(), keys);
     let mut command = Command::new("/bin/sh");
-    command.args(["-c", r#"ulimit -n 100 && exec "$0" simulate "$1" --output-dir "$2""#, PROGRAM]);
+    command.args(["-c", r#"ulimit -n 600 && exec "$0" simulate "$1" --output-dir "$2""#, PROGRAM]);
     let output = command.arg(scenario).arg(directory.path()).output().unwrap();
     let text = describe_output(&output);
-    assert!(!output.status.success() && text.contains("a proxy") && text.contains("limit of 100 file"), "{text}");
+    assert!(!output.status.success() && text.contains("a proxy") && text.contains("limit of 600 file"), "{text}");
 }
