@@ -22,6 +22,8 @@ use crate::huge_pages::MappedBlocks;
 use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, SECTION_ROWS};
 use crate::{Error, FetchKey, ServingTable, TILE_ROWS};
 
+/// Sections whose selection bits are computed while a key's correction words are in the cache.
+const WINDOW_SECTIONS: usize = 4;
 const ROW_COLUMNS: usize = size_of::<RowRecord>() / size_of::<Column>();
 const QUAD_COLUMNS: usize = size_of::<QuadRecord>() / size_of::<Column>();
 
@@ -54,11 +56,15 @@ impl Kernel for AnswerFetches<'_> {
         let mut row_sums = Sums::<V, ROW_COLUMNS>::new(row_sums, keys.len());
         let mut quad_sums = Sums::<V, QUAD_COLUMNS>::new(quad_sums, keys.len());
         let mut tags = vec![0; keys.len()];
-        for first_row in rows.clone().step_by(SECTION_ROWS) {
+        for (index, first_row) in rows.clone().step_by(SECTION_ROWS).enumerate() {
             let (section, end_row) =
                 (&table.get_sections()[first_row / SECTION_ROWS], rows.end.min(first_row + SECTION_ROWS));
-            let leaves = first_row / ROWS_PER_LEAF..end_row.div_ceil(ROWS_PER_LEAF);
-            selections.expand::<V>(&plan.candidates, keys, leaves, &section.root_halves, &mut tags);
+            let window_section = index % WINDOW_SECTIONS;
+            if window_section == 0 {
+                let window_end = rows.end.min(first_row + WINDOW_SECTIONS * SECTION_ROWS);
+                let leaves = first_row / ROWS_PER_LEAF..window_end.div_ceil(ROWS_PER_LEAF);
+                selections.expand::<V>(&plan.candidates, keys, leaves, table, &mut tags);
+            }
             let chunks = bytemuck::cast_slice::<_, [Column; ROW_COLUMNS]>(&section.records).as_chunks().0;
             for (chunk_index, chunk_start) in (first_row..end_row).step_by(CHUNK_RECORDS).enumerate() {
                 let chunk_end = end_row.min(chunk_start + CHUNK_RECORDS);
@@ -68,10 +74,18 @@ impl Kernel for AnswerFetches<'_> {
                         return Err(Error::DamagedTable);
                     }
                 }
-                key_bits.transpose::<V>(selections, chunk_index, keys.len(), chunk_end - chunk_start);
+                key_bits.transpose::<V>(
+                    selections.get_chunk(window_section, chunk_index),
+                    keys.len(),
+                    chunk_end - chunk_start,
+                );
                 row_sums.add_chunk(&chunks[chunk_index], &plan.row_orders[chunk_start / CHUNK_RECORDS], key_bits);
             }
-            key_bits.transpose::<V>(selections, QUAD_ROWS, keys.len(), (end_row - first_row).div_ceil(QUAD_ROWS));
+            key_bits.transpose::<V>(
+                selections.get_chunk(window_section, QUAD_ROWS),
+                keys.len(),
+                (end_row - first_row).div_ceil(QUAD_ROWS),
+            );
             quad_sums.add_chunk(
                 bytemuck::cast_ref(&section.quads),
                 &plan.quad_orders[first_row / SECTION_ROWS],

@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use super::matrices::{BitMatrices, Column, Matrices};
 use super::plan::ChunkOrder;
 use super::selections::{KeyBits, get_word_index};
-use crate::blocks::AlignedBlocks;
+use crate::blocks::{AlignedBlocks, CACHE_LINE_BYTES};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::BLOCK_BYTES;
@@ -14,6 +14,7 @@ use crate::slots::{SLOT_COUNT, TABLE_SIZE};
 
 /// Terms that are sliced before they are added. Their slices take 12 KiB, and stay in the L1 cache.
 const PART_TERMS: usize = 16;
+const MAX_PART_RECORDS: usize = 8 * PART_TERMS;
 /// The size of a sliced column, of a term's records or of an octet's sums.
 const SLICED_BYTES: usize = 8 * size_of::<Column>();
 /// Vectors of one octet that are held in registers while the terms pass by.
@@ -26,6 +27,40 @@ pub(super) struct Sums<'a, V, const COLUMNS: usize> {
     /// For each term of a part, its sliced columns.
     slices: AlignedBlocks,
     matrices: [Matrices; PART_TERMS],
+}
+
+/// The records of one slot that are added together, and their selection bits.
+struct Part<'a, const COLUMNS: usize> {
+    slot: usize,
+    /// Whole terms.
+    record_count: usize,
+    records: [&'a [Column; COLUMNS]; MAX_PART_RECORDS],
+    key_bits: [u64; MAX_PART_RECORDS],
+}
+
+impl<'a, const COLUMNS: usize> Part<'a, COLUMNS> {
+    fn new(any_record: &'a [Column; COLUMNS]) -> Self {
+        Self { slot: 0, record_count: 0, records: [any_record; _], key_bits: [0; _] }
+    }
+
+    /// Looks up the records at `offsets`, and prefetches them.
+    #[inline(always)]
+    fn gather<V: Vector>(
+        &mut self,
+        records: &'a [[Column; COLUMNS]; CHUNK_RECORDS],
+        key_bits: &KeyBits,
+        slot: usize,
+        offsets: &[u16],
+    ) {
+        (self.slot, self.record_count) = (slot, offsets.len());
+        let words = key_bits.get_table(slot / TABLE_SIZE);
+        for ((record, key_bits), &offset) in self.records.iter_mut().zip(&mut self.key_bits).zip(offsets) {
+            (*record, *key_bits) = (&records[usize::from(offset) % CHUNK_RECORDS], words[get_word_index(offset)]);
+            for column in record.iter().step_by(CACHE_LINE_BYTES / size_of::<Column>()) {
+                V::prefetch(column);
+            }
+        }
+    }
 }
 
 impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
@@ -50,48 +85,45 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         order: &ChunkOrder,
         key_bits: &KeyBits,
     ) {
+        // Each part is added while the next one's records arrive in the cache. The first is empty.
+        let (mut part, mut next_part) = (&mut Part::new(&records[0]), &mut Part::new(&records[0]));
         for (slot, (start, record_count)) in order.list_slots().enumerate() {
             let offsets = &order.offsets[start..][..record_count.next_multiple_of(Self::TERM_RECORDS)];
-            let key_bits = key_bits.get_table(slot / TABLE_SIZE);
             for offsets in offsets.chunks(PART_TERMS * Self::TERM_RECORDS) {
-                let mut words = [0; PART_TERMS * 8];
-                for (word, &offset) in words.iter_mut().zip(offsets) {
-                    *word = key_bits[get_word_index(offset)];
-                }
-                self.slice_records(records, offsets);
-                let term_count = offsets.len() / Self::TERM_RECORDS;
-                for (matrices, words) in
-                    self.matrices[..term_count].iter_mut().zip(words.chunks_exact(Self::TERM_RECORDS))
-                {
-                    V::Matrices::build_matrices(words, self.octet_count, matrices);
-                }
-                for octet in (0..self.octet_count - 1).step_by(2) {
-                    self.add_terms::<2>(slot, octet, term_count);
-                }
-                if self.octet_count % 2 == 1 {
-                    self.add_terms::<1>(slot, self.octet_count - 1, term_count);
-                }
+                next_part.gather::<V>(records, key_bits, slot, offsets);
+                self.add_part(part);
+                std::mem::swap(&mut part, &mut next_part);
             }
         }
+        self.add_part(part);
     }
 
     #[inline(always)]
-    fn slice_records(&mut self, records: &[[Column; COLUMNS]; CHUNK_RECORDS], offsets: &[u16]) {
-        let terms = bytemuck::cast_slice_mut::<_, V>(&mut self.slices).chunks_exact_mut(Self::RECORD_VECTORS);
-        for (slices, offsets) in terms.zip(offsets.chunks_exact(Self::TERM_RECORDS)) {
-            let mut term = [&records[0]; 8];
-            for index in 0..Self::TERM_RECORDS {
-                term[index] = &records[usize::from(offsets[index]) % CHUNK_RECORDS];
-            }
+    fn add_part(&mut self, part: &Part<COLUMNS>) {
+        let term_count = (part.record_count / Self::TERM_RECORDS).min(PART_TERMS);
+        let slices = &mut bytemuck::cast_slice_mut::<_, V>(&mut self.slices)[..PART_TERMS * Self::RECORD_VECTORS];
+        for term in 0..term_count {
+            let records = &part.records[term * Self::TERM_RECORDS..];
             unroll!(column in [0, 1, 2] {
                 if column < COLUMNS {
-                    let mut columns = [&term[0][column]; 8];
+                    let mut columns = [&records[0][column]; 8];
                     for index in 0..Self::TERM_RECORDS {
-                        columns[index] = &term[index][column];
+                        columns[index] = &records[index][column];
                     }
-                    V::Matrices::slice_column(columns, &mut slices[column * Self::COLUMN_VECTORS..]);
+                    V::Matrices::slice_column(columns, &mut slices[term * Self::RECORD_VECTORS + column * Self::COLUMN_VECTORS..]);
                 }
             });
+            V::Matrices::build_matrices(
+                &part.key_bits[term * Self::TERM_RECORDS..],
+                self.octet_count,
+                &mut self.matrices[term],
+            );
+        }
+        for octet in (0..self.octet_count - 1).step_by(2) {
+            self.add_terms::<2>(part.slot, octet, term_count);
+        }
+        if self.octet_count % 2 == 1 {
+            self.add_terms::<1>(part.slot, self.octet_count - 1, term_count);
         }
     }
 
@@ -106,6 +138,12 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         for tile in 0..Self::RECORD_VECTORS / TILE_VECTORS {
             let mut tiles = [[V::zeroed(); TILE_VECTORS]; OCTETS];
             for octet in 0..OCTETS {
+                // The sums of the next slot, which the other slots have pushed out of the L2 cache since the last chunk.
+                let next_tile =
+                    sums.as_ptr().wrapping_add((self.octet_count + octet) * Self::RECORD_VECTORS + tile * TILE_VECTORS);
+                for line in 0..(TILE_VECTORS * size_of::<V>()).div_ceil(CACHE_LINE_BYTES) {
+                    V::prefetch(next_tile.wrapping_byte_add(line * CACHE_LINE_BYTES));
+                }
                 tiles[octet]
                     .copy_from_slice(&sums[octet * Self::RECORD_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]);
             }
