@@ -83,11 +83,14 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         &mut self,
         records: &[[Column; COLUMNS]; CHUNK_RECORDS],
         order: &ChunkOrder,
+        pair: usize,
         key_bits: &KeyBits,
     ) {
         // Each part is added while the next one's records arrive in the cache. The first is empty.
         let (mut part, mut next_part) = (&mut Part::new(&records[0]), &mut Part::new(&records[0]));
-        for (slot, (start, record_count)) in order.list_slots().enumerate() {
+        for (slot, (start, record_count)) in
+            order.list_slots().enumerate().skip(pair * 2 * TABLE_SIZE).take(2 * TABLE_SIZE)
+        {
             let offsets = &order.offsets[start..][..record_count.next_multiple_of(Self::TERM_RECORDS)];
             for offsets in offsets.chunks(PART_TERMS * Self::TERM_RECORDS) {
                 next_part.gather::<V>(records, key_bits, slot, offsets);
