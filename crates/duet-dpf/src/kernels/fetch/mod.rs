@@ -22,9 +22,8 @@ use crate::huge_pages::MappedBlocks;
 use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, SECTION_ROWS};
 use crate::{Error, FetchKey, ServingTable, TILE_ROWS};
 
-/// Sections whose selection bits are computed while a key's correction words are in the cache.
-const WINDOW_SECTIONS: usize = 262_144 / SECTION_ROWS;
-const PAIR_COUNT: usize = crate::slots::TABLE_COUNT / 2;
+/// Sections whose selection bits are computed while a key's correction words are in the cache. A full batch's take 10 MiB.
+const WINDOW_SECTIONS: usize = 8;
 const ROW_COLUMNS: usize = size_of::<RowRecord>() / size_of::<Column>();
 const QUAD_COLUMNS: usize = size_of::<QuadRecord>() / size_of::<Column>();
 
@@ -57,48 +56,41 @@ impl Kernel for AnswerFetches<'_> {
         let mut row_sums = Sums::<V, ROW_COLUMNS>::new(row_sums, keys.len());
         let mut quad_sums = Sums::<V, QUAD_COLUMNS>::new(quad_sums, keys.len());
         let mut tags = vec![0; keys.len()];
-        for first_row in rows.clone().step_by(WINDOW_SECTIONS * SECTION_ROWS) {
-            let window = first_row..rows.end.min(first_row + WINDOW_SECTIONS * SECTION_ROWS);
-            let leaves = window.start / ROWS_PER_LEAF..window.end.div_ceil(ROWS_PER_LEAF);
-            selections.expand::<V>(&plan.candidates, keys, leaves, table, &mut tags);
-            for pair in 0..PAIR_COUNT {
-                for start in window.clone().step_by(CHUNK_RECORDS) {
-                    let (section, chunk) =
-                        (&table.get_sections()[start / SECTION_ROWS], start % SECTION_ROWS / CHUNK_RECORDS);
-                    let end = window.end.min(start + CHUNK_RECORDS);
-                    let records =
-                        &bytemuck::cast_slice::<_, [Column; ROW_COLUMNS]>(&section.records).as_chunks().0[chunk];
-                    if pair == 0 {
-                        for tile in start / TILE_ROWS..end.div_ceil(TILE_ROWS) {
-                            if !section.is_tile_intact(tile) {
-                                return Err(Error::DamagedTable);
-                            }
-                        }
-                    } else {
-                        touch::<V>(bytemuck::cast_slice(&records[..end - start]));
+        for (index, first_row) in rows.clone().step_by(SECTION_ROWS).enumerate() {
+            let (section, end_row) =
+                (&table.get_sections()[first_row / SECTION_ROWS], rows.end.min(first_row + SECTION_ROWS));
+            let window_section = index % WINDOW_SECTIONS;
+            if window_section == 0 {
+                let window_end = rows.end.min(first_row + WINDOW_SECTIONS * SECTION_ROWS);
+                let leaves = first_row / ROWS_PER_LEAF..window_end.div_ceil(ROWS_PER_LEAF);
+                selections.expand::<V>(&plan.candidates, keys, leaves, table, &mut tags);
+            }
+            let chunks = bytemuck::cast_slice::<_, [Column; ROW_COLUMNS]>(&section.records).as_chunks().0;
+            for (chunk_index, chunk_start) in (first_row..end_row).step_by(CHUNK_RECORDS).enumerate() {
+                let chunk_end = end_row.min(chunk_start + CHUNK_RECORDS);
+                // This sequential pass also brings the chunk into the cache.
+                for tile in chunk_start / TILE_ROWS..chunk_end.div_ceil(TILE_ROWS) {
+                    if !section.is_tile_intact(tile) {
+                        return Err(Error::DamagedTable);
                     }
-                    key_bits.transpose::<V>(
-                        selections.get_words((start - first_row) / SECTION_ROWS, chunk, pair),
-                        keys.len(),
-                        end - start,
-                    );
-                    row_sums.add_chunk(records, &plan.row_orders[start / CHUNK_RECORDS], pair, key_bits);
                 }
+                key_bits.transpose::<V>(
+                    selections.get_chunk(window_section, chunk_index),
+                    keys.len(),
+                    chunk_end - chunk_start,
+                );
+                row_sums.add_chunk(&chunks[chunk_index], &plan.row_orders[chunk_start / CHUNK_RECORDS], key_bits);
             }
-            for (index, start) in window.clone().step_by(SECTION_ROWS).enumerate() {
-                let quad_count = SECTION_ROWS.min(window.end - start).div_ceil(QUAD_ROWS);
-                let quads = &table.get_sections()[start / SECTION_ROWS].quads;
-                touch::<V>(bytemuck::cast_slice(&quads[..quad_count]));
-                for pair in 0..PAIR_COUNT {
-                    key_bits.transpose::<V>(selections.get_words(index, QUAD_ROWS, pair), keys.len(), quad_count);
-                    quad_sums.add_chunk(
-                        bytemuck::cast_ref(quads),
-                        &plan.quad_orders[start / SECTION_ROWS],
-                        pair,
-                        key_bits,
-                    );
-                }
-            }
+            key_bits.transpose::<V>(
+                selections.get_chunk(window_section, QUAD_ROWS),
+                keys.len(),
+                (end_row - first_row).div_ceil(QUAD_ROWS),
+            );
+            quad_sums.add_chunk(
+                bytemuck::cast_ref(&section.quads),
+                &plan.quad_orders[first_row / SECTION_ROWS],
+                key_bits,
+            );
         }
         let mut answers: Vec<_> = keys.iter().map(|_| Vec::with_capacity(Answer::BYTES)).collect();
         row_sums.append_to(&mut answers);
@@ -107,11 +99,5 @@ impl Kernel for AnswerFetches<'_> {
             answer.extend_from_slice(&tag.to_le_bytes());
         }
         Ok(answers)
-    }
-}
-#[inline(always)]
-fn touch<V: Vector>(bytes: &[u8]) {
-    for line in bytes.chunks(64) {
-        V::prefetch(line.as_ptr());
     }
 }

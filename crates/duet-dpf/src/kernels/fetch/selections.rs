@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use super::PAIR_COUNT;
 use super::plan::PADDING_OFFSET;
-use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE, CACHE_LINE_BYTES};
+use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE};
 use crate::fetch::SELECTION_BLOCKS;
 use crate::field::reduce;
 use crate::huge_pages::MappedBlocks;
@@ -19,19 +18,17 @@ use crate::{FETCH_BATCH_SIZE, FetchKey, ServingTable};
 const _: () = assert!(FETCH_BATCH_SIZE == 64 && ROWS_PER_LEAF / QUAD_ROWS * TABLE_COUNT == 32);
 
 const SECTION_LEAVES: usize = SECTION_ROWS / ROWS_PER_LEAF;
-/// A word holds the bits of this many records for one pair of tables.
-const RECORDS_PER_WORD: usize = Block::BITS as usize / TABLE_COUNT;
-const CHUNK_WORDS: usize = CHUNK_RECORDS / RECORDS_PER_WORD;
-const LINE_WORDS: usize = CACHE_LINE_BYTES / size_of::<u64>();
-/// The words of an array. One more cache line spreads the arrays over the cache sets.
-const ARRAY_WORDS: usize = CHUNK_WORDS + LINE_WORDS;
-/// An array for each key.
-const BATCH_WORDS: usize = FETCH_BATCH_SIZE * ARRAY_WORDS;
-/// The chunks of rows, and the chunk of quads.
-const SECTION_CHUNKS: usize = QUAD_ROWS + 1;
+const RECORDS_PER_BLOCK: usize = Block::BITS as usize / TABLE_COUNT;
+const RECORDS_PER_WORD: usize = RECORDS_PER_BLOCK / 2;
+const CHUNK_BLOCKS: usize = CHUNK_RECORDS / RECORDS_PER_BLOCK;
+/// A key's blocks for the chunks of rows and the chunk of quads. One more cache line spreads the keys over the sets.
+const KEY_BLOCKS: usize = (QUAD_ROWS + 1) * CHUNK_BLOCKS + BLOCKS_PER_LINE;
+const SECTION_BLOCKS: usize = FETCH_BATCH_SIZE * KEY_BLOCKS;
+/// The words of one array of [`KeyBits`]. They end with a cache line of zeros, for the padding.
+const ARRAY_WORDS: usize = CHUNK_RECORDS / RECORDS_PER_WORD + 8;
 /// Exceeds the index that [`get_word_index`] returns for any offset, so that lookups need no bounds check.
 const TABLE_WORDS: usize = RECORDS_PER_WORD * ARRAY_WORDS + (u16::MAX as usize + 1) / RECORDS_PER_WORD;
-const _: () = assert!(get_word_index(PADDING_OFFSET) == CHUNK_WORDS);
+const _: () = assert!(get_word_index(PADDING_OFFSET) == CHUNK_RECORDS / RECORDS_PER_WORD);
 
 /// Each key's selection bits for the sections of one window.
 #[derive(Default)]
@@ -39,15 +36,16 @@ pub(super) struct Selections {
     expander: TreeExpander,
     /// One key's [`SELECTION_BLOCKS`] for each leaf.
     expansions: AlignedBlocks,
-    /// For each section, each of its chunks and each pair of tables, [`BATCH_WORDS`].
-    words: MappedBlocks,
+    blocks: MappedBlocks,
 }
 
-/// For each table of a pair and each record of one chunk, a word with the selection bit of every key.
+/// The blocks of one chunk: those of the first key, and of each further key [`KEY_BLOCKS`] later.
+pub(super) struct ChunkBits<'a>(&'a [Block]);
+
+/// For each table and each record of one chunk, a word with the selection bit of every key.
 ///
-/// Array `offset % 32` of a table holds the word of record `offset` at index `offset / 32`, which is where a
-/// transposition of 64 by 64 bits leaves it. An array ends with zeros, for the padding. The bits of absent keys are
-/// arbitrary.
+/// Array `16 * table + offset % 16` holds the word of record `offset` at index `offset / 16`, which is where a
+/// transposition of 64 by 64 bits leaves it. The bits of absent keys are arbitrary.
 #[derive(Default)]
 pub(super) struct KeyBits(AlignedBlocks);
 
@@ -64,11 +62,10 @@ impl Selections {
     ) {
         let section_count = leaves.len().div_ceil(SECTION_LEAVES);
         let expansions = self.expansions.reserve(SELECTION_BLOCKS * SECTION_LEAVES + MAX_GROUP_NODES);
-        let section_words = SECTION_CHUNKS * PAIR_COUNT * BATCH_WORDS;
-        let words: &mut [u64] = bytemuck::cast_slice_mut(self.words.reserve(section_count * section_words / 2));
-        let mut quad_bits = [0_u32; SECTION_LEAVES];
+        let blocks = self.blocks.reserve(section_count * SECTION_BLOCKS);
         for (key_index, (FetchKey { tree, selection_words }, tag)) in keys.iter().zip(tags).enumerate() {
             for (section, first_leaf) in leaves.clone().step_by(SECTION_LEAVES).enumerate() {
+                let blocks = &mut blocks[section * SECTION_BLOCKS + key_index * KEY_BLOCKS..][..KEY_BLOCKS];
                 if let Some(next_key) = keys.get(key_index + 1) {
                     for words in
                         next_key.tree.levels.iter().map(|words| &words.blocks).chain([&next_key.selection_words])
@@ -81,37 +78,21 @@ impl Selections {
                 let root_halves = &table.get_sections()[first_leaf / SECTION_LEAVES].root_halves;
                 *tag ^= compute_tag::<V>(nodes.states, root_halves, leaves.len());
                 expand_nodes::<V, SELECTION_BLOCKS>(nodes, &tree.leaf_keys, selection_words, expansions);
-                let expansions: &[[u64; 4]] = &bytemuck::cast_slice(expansions)[..SECTION_LEAVES];
-                quad_bits.iter_mut().zip(expansions).for_each(|(bits, expansion)| *bits = expansion[2] as u32);
-                let words = &mut words[section * section_words + key_index * ARRAY_WORDS..];
-                for (chunk, expansions) in expansions.chunks_exact(CHUNK_WORDS).enumerate() {
-                    split_pairs(
-                        expansions.iter().map(|words| [words[0], words[1]]),
-                        &mut words[chunk * PAIR_COUNT * BATCH_WORDS..],
-                    );
+                let (row_bits, quad_bits) = blocks.split_at_mut(SECTION_LEAVES);
+                let destinations = row_bits.iter_mut().zip(bytemuck::cast_slice_mut::<_, u32>(quad_bits));
+                for ((row_bits, quad_bits), [rows, quads]) in
+                    destinations.zip(&expansions.as_chunks().0[..leaves.len()])
+                {
+                    (*row_bits, *quad_bits) = (*rows, *quads as u32);
                 }
-                let quad_blocks = quad_bits.as_chunks::<4>().0.iter().map(|bits| bytemuck::cast(*bits));
-                split_pairs(quad_blocks, &mut words[QUAD_ROWS * PAIR_COUNT * BATCH_WORDS..]);
             }
         }
     }
 
-    /// Returns the words of a chunk of the window's section `section`. The quads are its last chunk.
+    /// Returns a chunk of the window's section `section`. The quads are its last chunk.
     #[inline(always)]
-    pub(super) fn get_words(&self, section: usize, chunk: usize, pair: usize) -> &[u64; BATCH_WORDS] {
-        &bytemuck::cast_slice(&self.words).as_chunks().0[(section * SECTION_CHUNKS + chunk) * PAIR_COUNT + pair]
-    }
-}
-
-/// Splits each block into a word for each pair. Bit `4 * (r % 16) + 2 * (r / 16) + t` is for record `r` and table `t`.
-#[inline(always)]
-fn split_pairs(blocks: impl Iterator<Item = [u64; 2]>, words: &mut [u64]) {
-    let (first_pair, second_pair) = words.split_at_mut(BATCH_WORDS);
-    for (([low, high], first), second) in
-        blocks.zip(&mut first_pair[..CHUNK_WORDS]).zip(&mut second_pair[..CHUNK_WORDS])
-    {
-        let difference = (low >> 2 ^ high) & 0x3333_3333_3333_3333;
-        (*first, *second) = (low ^ difference << 2, high ^ difference);
+    pub(super) fn get_chunk(&self, section: usize, chunk: usize) -> ChunkBits<'_> {
+        ChunkBits(&self.blocks[section * SECTION_BLOCKS + chunk * CHUNK_BLOCKS..])
     }
 }
 
@@ -139,20 +120,17 @@ fn compute_tag<V: Vector>(states: &[Block], [low, high]: &[[u64; SECTION_LEAVES]
 impl KeyBits {
     /// Transposes the bits of the first `record_count` records of a chunk.
     #[inline(always)]
-    pub(super) fn transpose<V: Vector>(
-        &mut self,
-        key_words: &[u64; BATCH_WORDS],
-        key_count: usize,
-        record_count: usize,
-    ) {
-        let words: &mut [u64] = bytemuck::cast_slice_mut(self.0.reserve(TABLE_WORDS));
-        prefetch_part::<V>(bytemuck::cast_slice(&key_words[..key_count * ARRAY_WORDS]), 0, 1);
+    pub(super) fn transpose<V: Vector>(&mut self, ChunkBits(blocks): ChunkBits, key_count: usize, record_count: usize) {
+        let words: &mut [u64] = bytemuck::cast_slice_mut(self.0.reserve(TABLE_COUNT * TABLE_WORDS / 2));
         let mut octets = [[V::zeroed(); 8]; 8];
-        for word in (0..record_count.div_ceil(RECORDS_PER_WORD)).step_by(2 * V::WIDTH) {
+        for block in (0..record_count.div_ceil(RECORDS_PER_BLOCK)).step_by(V::WIDTH) {
             for octet in 0..key_count.div_ceil(8) {
                 let mut vectors = [V::zeroed(); 8];
                 for key in 0..8 {
-                    vectors[key] = V::load(&key_words[(8 * octet + key) * ARRAY_WORDS + word..]);
+                    let blocks = &blocks[(8 * octet + key) * KEY_BLOCKS + block..];
+                    // The processor's own prefetcher does not follow this many streams.
+                    V::prefetch(blocks.as_ptr().wrapping_add(2 * BLOCKS_PER_LINE));
+                    vectors[key] = V::load(blocks);
                 }
                 octets[octet] = V::transpose_fields(vectors, 1);
             }
@@ -163,10 +141,9 @@ impl KeyBits {
                     vectors[octet] = octets[octet][bit];
                 }
                 let vectors = V::transpose_fields(vectors, 8);
-                let first_array = bit / 4 + 16 * (bit / 2 % 2);
-                let words = &mut words[bit % 2 * TABLE_WORDS + first_array * ARRAY_WORDS + word..];
+                let words = &mut words[bit % TABLE_COUNT * TABLE_WORDS + bit / TABLE_COUNT * ARRAY_WORDS + 2 * block..];
                 unroll!(byte in [0, 1, 2, 3, 4, 5, 6, 7] {
-                    vectors[byte].store(&mut words[2 * byte * ARRAY_WORDS..]);
+                    vectors[byte].store(&mut words[byte * 8 / TABLE_COUNT * ARRAY_WORDS..]);
                 });
             }
         }
@@ -175,7 +152,7 @@ impl KeyBits {
     /// Returns the words of `table`, which [`get_word_index`] indexes.
     #[inline(always)]
     pub(super) fn get_table(&self, table: usize) -> &[u64; TABLE_WORDS] {
-        &bytemuck::cast_slice(&self.0).as_chunks().0[table % 2]
+        &bytemuck::cast_slice(&self.0).as_chunks().0[table]
     }
 }
 

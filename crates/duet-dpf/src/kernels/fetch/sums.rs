@@ -83,14 +83,11 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         &mut self,
         records: &[[Column; COLUMNS]; CHUNK_RECORDS],
         order: &ChunkOrder,
-        pair: usize,
         key_bits: &KeyBits,
     ) {
         // Each part is added while the next one's records arrive in the cache. The first is empty.
         let (mut part, mut next_part) = (&mut Part::new(&records[0]), &mut Part::new(&records[0]));
-        for (slot, (start, record_count)) in
-            order.list_slots().enumerate().skip(pair * 2 * TABLE_SIZE).take(2 * TABLE_SIZE)
-        {
+        for (slot, (start, record_count)) in order.list_slots().enumerate() {
             let offsets = &order.offsets[start..][..record_count.next_multiple_of(Self::TERM_RECORDS)];
             for offsets in offsets.chunks(PART_TERMS * Self::TERM_RECORDS) {
                 next_part.gather::<V>(records, key_bits, slot, offsets);
@@ -150,15 +147,20 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
                 tiles[octet]
                     .copy_from_slice(&sums[octet * Self::RECORD_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]);
             }
-            for (matrices, slices) in self.matrices[..term_count].iter().zip(slices.chunks_exact(Self::RECORD_VECTORS))
-            {
-                let slices = &slices[tile * TILE_VECTORS..][..TILE_VECTORS];
-                for octet in 0..OCTETS {
-                    let matrix = V::Matrices::load_matrix(matrices, first_octet + octet);
-                    for index in 0..TILE_VECTORS {
-                        tiles[octet][index] = tiles[octet][index].xor(V::Matrices::apply_matrix(matrix, slices[index]));
-                    }
-                }
+            // Two terms at once, so that a back end with a three-way XOR uses it.
+            for term in 0..term_count / 2 {
+                let slices = &slices[2 * term * Self::RECORD_VECTORS + tile * TILE_VECTORS..];
+                add_products::<V, OCTETS, 2>(
+                    &mut tiles,
+                    &self.matrices[2 * term..],
+                    first_octet,
+                    slices,
+                    Self::RECORD_VECTORS,
+                );
+            }
+            if term_count % 2 == 1 {
+                let slices = &slices[(term_count - 1) * Self::RECORD_VECTORS + tile * TILE_VECTORS..];
+                add_products::<V, OCTETS, 1>(&mut tiles, &self.matrices[term_count - 1..], first_octet, slices, 0);
             }
             for octet in 0..OCTETS {
                 sums[octet * Self::RECORD_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]
@@ -182,6 +184,26 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
                 for (answer, record) in answers.iter_mut().zip(&records) {
                     answer.extend_from_slice(record.as_flattened());
                 }
+            }
+        }
+    }
+}
+
+/// Adds `TERMS` terms, whose slices are `stride` apart, to the tile of each octet.
+#[inline(always)]
+fn add_products<V: Vector, const OCTETS: usize, const TERMS: usize>(
+    tiles: &mut [[V; TILE_VECTORS]; OCTETS],
+    matrices: &[Matrices],
+    first_octet: usize,
+    slices: &[V],
+    stride: usize,
+) {
+    for octet in 0..OCTETS {
+        for term in 0..TERMS {
+            let matrix = V::Matrices::load_matrix(&matrices[term], first_octet + octet);
+            for index in 0..TILE_VECTORS {
+                tiles[octet][index] =
+                    tiles[octet][index].xor(V::Matrices::apply_matrix(matrix, slices[term * stride + index]));
             }
         }
     }
