@@ -63,10 +63,15 @@ impl ShardVerifier {
             is_contradicted |= row
                 .latest
                 .is_some_and(|earlier| !total.is_congruent(&decode_total(&self.totals, earlier), earlier.1.min(width)));
+            // A wider pass that finds the same lanes has not explained why the row failed.
+            let may_have_wrapped =
+                row.latest.is_none_or(|earlier| decode_total(&self.totals, earlier).lanes != total.lanes);
             let verdict = match total.compute_residual() {
                 _ if kind == PassKind::Replicated => Verdict::Verified,
                 0 => Verdict::Verified,
-                residual if width == Width::Bits32 && residual as u32 == 0 => Verdict::WeaklyVerified,
+                residual if width == Width::Bits32 && residual as u32 == 0 && may_have_wrapped => {
+                    Verdict::WeaklyVerified
+                }
                 _ => Verdict::Failed,
             };
             *row = RowState { latest: Some((offset as u32, width)), verdict };
@@ -202,6 +207,14 @@ mod tests {
         let (changes, passes) = verify_shard(&totals, vec![Width::Bits32; 2], corrupt);
         assert_eq!(changes, totals.map(|total| total.lanes));
         assert_eq!(passes[1..], [(Widened, vec![(1, Width::Bits32)]), (Replicated, vec![(0, Width::Bits32)])]);
+    }
+
+    #[test]
+    fn a_repeated_error_in_the_high_half_of_a_checksum_reaches_the_replicated_pass() {
+        let mut totals = vec![sum_updates(0, &[3]); SPARSE_FAILURE_RATIO];
+        totals[0].checksum ^= 1 << 41;
+        let (_, passes) = verify_shard(&totals, vec![Width::Bits8; totals.len()], |_, _, _| {});
+        assert_eq!(passes[1..], [Widened, Replicated].map(|kind| (kind, vec![(0, Width::Bits32)])));
     }
 
     #[test]
