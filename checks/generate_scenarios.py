@@ -1,0 +1,194 @@
+#!/usr/bin/env python3
+"""Writes the fault campaign's scenario files: generate_scenarios.py OUTPUT_DIRECTORY.
+
+Every scenario runs a closed loop that saturates a few cores, so each fault fires at peak traffic.
+"""
+
+import json
+import sys
+import zlib
+from pathlib import Path
+from typing import Any
+
+Table = dict[str, Any]
+
+UNRELIABLE_PHONES: Table = {
+    "drop_after_fetch": 0.03,
+    "drop_during_upload": 0.03,
+    "one_sided": 0.03,
+    "malformed": 0.04,
+    "lose_ack": 0.08,
+    "duplicate": 0.08,
+    "late": 0.04,
+}
+# Most rows fit in 8 bits, and the popular rows and the sudden hits need a further pass.
+GAUSSIAN: Table = {
+    "updates": {"source": "gaussian", "lane_mean": 1.0, "lane_deviation": 14.0},
+    "ratings": {"new_hit_count": 12},
+    "phones": UNRELIABLE_PHONES,
+}
+UNIFORM: Table = {"updates": {"source": "uniform"}, "phones": UNRELIABLE_PHONES}
+# Every round needs a replicated pass.
+FALSE_CHECKSUMS: Table = GAUSSIAN | {"phones": UNRELIABLE_PHONES | {"false_checksum": 0.03, "hostile_values": 0.01}}
+RULE: Table = {"ratings": {"hot_row_count": 3, "layout": "clustered"}, "phones": UNRELIABLE_PHONES}
+PRIVATE: Table = {
+    "differential_privacy": {"noise_multiplier": 1.5, "max_session_count": 1000},
+    "phones": UNRELIABLE_PHONES | {"malformed": 0.0},
+}
+WORKLOADS = {"gaussian": GAUSSIAN, "uniform": UNIFORM, "false-checksums": FALSE_CHECKSUMS, "rule": RULE}
+
+
+def create_fault(progress: float, action: str, target: str, seconds: float | None = 4, **options: Any) -> Table:
+    """Returns one `[[faults]]` table. With `seconds=None` the fault is permanent."""
+    duration = {} if seconds is None else {"duration_seconds": seconds}
+    return {"at_progress": progress, "action": action, "target": target} | duration | options
+
+
+def create_action_scenarios() -> dict[str, Table]:
+    """Applies each action to two workers, both primaries and both operators, with a workload that rotates."""
+    scenarios = {}
+    actions = ["kill", "pause", "wipe", "restore", "partition", "hang_disk", "fail_disk", "slow", "power_loss"]
+    workloads = list(WORKLOADS.items())
+    for index, action in enumerate(actions):
+        workload_name, workload = workloads[index % len(workloads)]
+        scenarios[f"{action}-nodes-{workload_name}"] = workload | {
+            "faults": [
+                create_fault(0.15, action, "leader.worker.1", at_phase="seal"),
+                create_fault(0.35, action, "helper.coordinator.primary", at_phase="seal"),
+                create_fault(0.55, action, "helper.worker.2", at_phase="reduce"),
+                create_fault(0.75, action, "leader.coordinator.primary"),
+            ]
+        }
+        workload_name, workload = workloads[(index + 2) % len(workloads)]
+        scenarios[f"{action}-operators-{workload_name}"] = workload | {
+            "faults": [
+                create_fault(0.3, action, "helper", 6, at_phase="seal"),
+                create_fault(0.8, action, "leader", 6),
+            ]
+        }
+    return scenarios
+
+
+def create_flip_scenarios() -> dict[str, Table]:
+    """Flips bits in each kind of memory, once and persistently."""
+    scenarios = {}
+    memories = {
+        "key": GAUSSIAN,
+        "accumulator": UNIFORM,
+        "partial_sum": FALSE_CHECKSUMS,
+        "noise": PRIVATE,
+        "shard": GAUSSIAN,
+        "serving_table": RULE,
+    }
+    for memory, workload in memories.items():
+        targets = ["leader.worker.0", "helper.worker.1", "leader.worker.2", "helper.worker.3"]
+        single_flips = [
+            create_fault(0.1 + 0.15 * index, "flip_bit", target, 1, memory=memory)
+            for index, target in enumerate(targets)
+        ]
+        scenarios[f"flip-{memory}-once"] = workload | {"faults": single_flips}
+        persistent_flips = [
+            create_fault(progress, "flip_bit", target, None, memory=memory, persistent=True)
+            for progress, target in [(0.1, "leader.worker.3"), (0.3, "helper.worker.0")]
+        ]
+        persistent_workload = {"key": FALSE_CHECKSUMS, "accumulator": FALSE_CHECKSUMS, "partial_sum": UNIFORM}
+        scenarios[f"flip-{memory}-persistent"] = persistent_workload.get(memory, workload) | {
+            "faults": persistent_flips
+        }
+    return scenarios
+
+
+def create_mixed_scenarios() -> dict[str, Table]:
+    """Combines different faults, broken links and the differential-privacy mode."""
+    no_cordons = {"expect": {"never_cordoned": ["leader", "helper"]}}
+    return {
+        "saturated-false-checksums": FALSE_CHECKSUMS | no_cordons | {"catalog_rows": 50000, "rounds": 4},
+        "single-links": FALSE_CHECKSUMS
+        | {
+            "faults": [
+                create_fault(0.1, "partition", "leader.worker.0", None, peers=["leader.worker.1"]),
+                create_fault(0.25, "partition", "helper.worker.2", None, peers=["leader.worker.2"]),
+                create_fault(0.4, "partition", "helper.worker.1", None, peers=["helper.worker.3"], direction="inbound"),
+                create_fault(0.6, "partition", "leader.coordinator.primary", 8, peers=["helper.coordinator.primary"]),
+            ]
+        },
+        "operator-links": GAUSSIAN
+        | {
+            "cluster": {"operator_round_trip_ms": 40},
+            "faults": [
+                create_fault(0.2, "partition", "leader.worker.all", 6, peers=["helper.worker.all"]),
+                create_fault(0.5, "partition", "leader.coordinator.all", 6, peers=["helper.coordinator.all"]),
+                create_fault(0.8, "partition", "helper.coordinator.primary", None, peers=["helper.worker.all"]),
+            ],
+        },
+        "role-outages": UNIFORM
+        | {
+            "faults": [
+                create_fault(0.2, "power_loss", "helper.worker.all", 5),
+                create_fault(0.45, "pause", "helper.coordinator.all", 5),
+                create_fault(0.7, "wipe", "leader.worker.all", 5, at_phase="seal"),
+            ]
+        },
+        "both-operators-lose-power": FALSE_CHECKSUMS
+        | {
+            "faults": [
+                create_fault(progress, "power_loss", "leader", 2, other_targets=["helper"], at_phase=phase)
+                for progress, phase in [(0.2, "ingest"), (0.45, "seal"), (0.7, "reduce")]
+            ]
+        },
+        "flips-and-crashes": FALSE_CHECKSUMS
+        | {
+            "cluster": {"workers_per_operator": 5},
+            "faults": [
+                create_fault(0.1, "flip_bit", "leader.worker.0", None, memory="accumulator", persistent=True),
+                create_fault(0.2, "kill", "leader.worker.1", at_phase="seal"),
+                create_fault(0.4, "kill", "leader.coordinator.primary", at_phase="seal"),
+                create_fault(0.5, "corrupt", "helper.worker.2"),
+                create_fault(0.7, "hang_disk", "helper.worker.4", None),
+            ],
+        },
+        "private-crashes": PRIVATE
+        | {
+            "faults": [
+                create_fault(0.2, "kill", "leader.worker.0", at_phase="seal"),
+                create_fault(0.4, "power_loss", "helper", at_phase="reduce"),
+                create_fault(0.7, "wipe", "leader.worker.all", at_phase="seal"),
+            ]
+        },
+    }
+
+
+def format_entries(table: Table) -> str:
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+
+
+def format_scenario(name: str, settings: Table) -> str:
+    """Returns the TOML text. The seed and the catalog size derive from `name`."""
+    seed = zlib.crc32(name.encode())
+    scenario: Table = {
+        "name": name,
+        "seed": seed,
+        "catalog_rows": [2003, 4097, 9000, 20000][seed % 4],
+        "phones_per_round": 200,
+        "rounds": 9,
+        "arrival": {"concurrency": 160},
+    } | settings
+    text = format_entries({key: value for key, value in scenario.items() if not isinstance(value, dict | list)})
+    for key, value in scenario.items():
+        if isinstance(value, dict):
+            text += f"\n[{key}]\n{format_entries(value)}"
+        elif isinstance(value, list):
+            text += "".join(f"\n[[{key}]]\n{format_entries(table)}" for table in value)
+    return text
+
+
+def write_scenarios(output_directory: Path) -> None:
+    output_directory.mkdir(parents=True, exist_ok=True)
+    for name, settings in (create_action_scenarios() | create_flip_scenarios() | create_mixed_scenarios()).items():
+        (output_directory / f"{name}.toml").write_text(format_scenario(name, settings))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    write_scenarios(Path(sys.argv[1]))
