@@ -1,21 +1,19 @@
 //! What the machine allows this process.
 
+use std::fs;
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use duet_server::Resources;
+use procfs_core::process::{MountInfo, MountInfos};
+use procfs_core::{FromRead, Meminfo, ProcessCGroup, ProcessCGroups};
 use rlimit::Resource;
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
-/// Returns the limit on descriptors, and the lowest of the limits on memory.
+/// Returns the limit on descriptors, and the lowest of the limits on memory that can be read.
 pub fn measure_resources() -> Result<Resources> {
-    let (mut system, process_id) =
-        (System::new().context("cannot read the size of the memory")?, sysinfo::Pid::from_u32(std::process::id()));
-    system.refresh_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, ProcessRefreshKind::nothing());
-    let cgroup_limits = system.process(process_id).and_then(|process| process.cgroup_limits());
     let memory_limits = [
-        // The library reports 0 if it cannot read the figure.
-        (Some(system.total_memory()).filter(|bytes| *bytes > 0), "the machine's memory"),
-        (cgroup_limits.map(|limits| limits.total_memory), "the cgroup's memory limit"),
+        (Meminfo::from_file("/proc/meminfo").ok().map(|memory| memory.mem_total), "the machine's memory"),
+        (read_cgroup_limit(Path::new("/proc/self")), "the cgroup's memory limit"),
         (Some(Resource::AS.get_soft()?), "the limit on the address space (ulimit -v)"),
         (Some(Resource::DATA.get_soft()?), "the limit on the data segment (ulimit -d)"),
     ];
@@ -24,4 +22,50 @@ pub fn measure_resources() -> Result<Resources> {
         .min_by_key(|(bytes, _)| *bytes)
         .context("no limit on memory is known")?;
     Ok(Resources { memory_bytes, memory_limit_name, descriptor_count: Resource::NOFILE.get_soft()? })
+}
+
+/// Returns the lowest memory limit of the process's cgroups and their ancestors, of version 1 or 2.
+fn read_cgroup_limit(process_directory: &Path) -> Option<u64> {
+    let groups = ProcessCGroups::from_file(process_directory.join("cgroup")).ok()?;
+    let mounts = MountInfos::from_file(process_directory.join("mountinfo")).ok()?;
+    groups.0.iter().flat_map(|group| mounts.iter().filter_map(|mount| read_mounted_limit(group, mount))).min()
+}
+
+fn read_mounted_limit(group: &ProcessCGroup, mount: &MountInfo) -> Option<u64> {
+    let file_name = match mount.fs_type.as_str() {
+        "cgroup2" if group.hierarchy == 0 => "memory.max",
+        "cgroup" if group.controllers.iter().any(|name| name == "memory") => "memory.limit_in_bytes",
+        _ => return None,
+    };
+    // A group without a limit has no such file, or `max` in it.
+    let read_limit =
+        |path: &Path| fs::read_to_string(mount.mount_point.join(path).join(file_name)).ok()?.trim().parse().ok();
+    Path::new(&group.pathname).strip_prefix(&mount.root).ok()?.ancestors().filter_map(read_limit).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lowest_limit_on_the_path_to_the_process_counts() {
+        let service_limits =
+            [("slice/memory.max", "200\n"), ("slice/duet/memory.max", "max\n"), ("other/memory.max", "1\n")];
+        for (groups, mount_root, file_system, limits, expected) in [
+            ("0::/slice/duet", "/", "cgroup2", &service_limits[..], Some(200)),
+            ("0::/", "/", "cgroup2", &[("memory.max", "300\n")], Some(300)),
+            ("0::/", "/", "cgroup2", &[("memory.max", "max\n")], None),
+            ("4:memory:/pod/a\n1:cpu:/\n0::/", "/pod/a", "cgroup", &[("memory.limit_in_bytes", "400\n")], Some(400)),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let mount_point = directory.path().display();
+            let mounts = format!("30 20 0:25 {mount_root} {mount_point} rw - {file_system} cgroup rw\n");
+            for (name, text) in [("cgroup", groups), ("mountinfo", &mounts)].iter().chain(limits) {
+                let path = directory.path().join(name);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, text).unwrap();
+            }
+            assert_eq!(read_cgroup_limit(directory.path()), expected, "{groups}");
+        }
+    }
 }
