@@ -3,7 +3,9 @@
 use std::io;
 use std::time::Duration;
 
-use duet_protocol::http::{ErrorCode, Outcome, Problem};
+use duet_protocol::http::{ErrorCode, Outcome, Problem, Window};
+
+use crate::Diagnosis;
 
 /// A failed operation. No variant holds a row index, a rating, a key or a token.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +22,10 @@ pub enum Error {
     InvalidResponse { url: String, cause: Box<dyn std::error::Error + Send + Sync> },
     #[error("no sealing keys are known, because service discovery failed: {0}")]
     Discovery(String),
+    #[error("{diagnosis}: {cause}")]
+    Diagnosed { diagnosis: Diagnosis, cause: String },
+    #[error("the leader has enough sessions now, and defers this one by at least {} s", .0.start_seconds)]
+    Deferred(Window),
     #[error("{0} within timeout={1:?}")]
     Timeout(String, Duration),
     #[error("the phone has no device token: call set_token")]
@@ -41,7 +47,11 @@ impl Error {
     pub fn get_outcome(&self) -> Outcome {
         match self {
             Self::Server { problem, .. } => problem.outcome,
-            Self::Unreachable { .. } | Self::Discovery(_) | Self::MissingToken => Outcome::Refused,
+            Self::Unreachable { .. }
+            | Self::Discovery(_)
+            | Self::Diagnosed { .. }
+            | Self::Deferred(_)
+            | Self::MissingToken => Outcome::Refused,
             _ => Outcome::Unknown,
         }
     }
@@ -50,6 +60,23 @@ impl Error {
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Server { problem, .. } => Some(problem.code),
+            _ => None,
+        }
+    }
+
+    /// Returns the cause if no worker can serve this phone. The call then ended without further retries.
+    pub fn get_diagnosis(&self) -> Option<Diagnosis> {
+        match self {
+            Self::Diagnosed { diagnosis, .. } => Some(*diagnosis),
+            _ => (self.get_code() == Some(ErrorCode::UnsupportedVersion)).then_some(Diagnosis::OutdatedSdk),
+        }
+    }
+
+    /// Returns the window in which the leader asked the phone to return, if it named one.
+    pub fn get_retry_window(&self) -> Option<Window> {
+        match self {
+            Self::Deferred(window) => Some(*window),
+            Self::Server { problem, .. } => problem.retry_window,
             _ => None,
         }
     }
@@ -72,7 +99,9 @@ impl Error {
             Self::Server { problem, .. } => {
                 problem.code == ErrorCode::Unrecognized || problem.code.get_retry_after_seconds().is_some()
             }
+            Self::Diagnosed { diagnosis, .. } => *diagnosis == Diagnosis::CaptivePortal,
             Self::Unreachable { .. }
+            | Self::Deferred(_)
             | Self::NoResponse { .. }
             | Self::InvalidResponse { .. }
             | Self::Discovery(_)

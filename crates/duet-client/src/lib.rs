@@ -5,7 +5,9 @@
 //! response. All methods must run on a Tokio runtime.
 
 mod connection;
+mod diagnosis;
 mod error;
+mod pacing;
 mod phone;
 mod retry;
 mod storage;
@@ -13,10 +15,12 @@ mod storage;
 pub use connection::{
     Attempt, BodyStream, Connection, ConnectionOptions, FetchedRows, Interceptor, SealedFetch, VerifiedAck, Worker,
 };
+pub use diagnosis::Diagnosis;
 pub use duet_model::{Rating, Row};
-pub use duet_protocol::http::{ErrorCode, Outcome};
+pub use duet_protocol::http::{ErrorCode, Outcome, Window};
 pub use duet_protocol::{Deployment, PublicKey, Round, UploadId, Version};
 pub use error::Error;
+pub use pacing::PacingLimits;
 pub use phone::{MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, SessionReport, TrainingInput};
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

@@ -11,7 +11,7 @@ pub struct RetryPolicy {
     pub initial_backoff: Duration,
     /// The limit of that bound.
     pub max_backoff: Duration,
-    /// The longest `Retry-After` that is obeyed. The random delay is added to it.
+    /// The longest wait for a worker's `Retry-After` or retry window. The random delay is added to it.
     pub max_retry_after: Duration,
     /// No retry starts later than this after the first attempt. Zero means one attempt.
     pub timeout: Duration,
@@ -31,21 +31,25 @@ impl Default for RetryPolicy {
 /// The retry state of one request.
 pub(crate) struct Backoff {
     delays: duet_io::Backoff,
-    max_retry_after: Duration,
+    policy: RetryPolicy,
 }
 
 impl Backoff {
     pub(crate) fn new(policy: RetryPolicy) -> Self {
         let delays = duet_io::Backoff::new(policy.initial_backoff, policy.max_backoff).with_timeout(policy.timeout);
-        Self { delays, max_retry_after: policy.max_retry_after }
+        Self { delays, policy }
     }
 
     /// Waits until the next attempt is due, or returns `error` if there is to be none.
     pub(crate) async fn wait_after(&mut self, error: Error) -> Result<(), Error> {
-        let retry_after = match &error {
-            Error::Server { retry_after: Some(delay), .. } => self.max_retry_after.min(*delay),
+        let requested_delay = match (&error, error.get_retry_window()) {
+            (_, Some(window)) => window.get_start() + window.get_width().mul_f64(rand::random()),
+            (Error::Server { retry_after: Some(delay), .. }, None) => *delay,
             _ => Duration::ZERO,
         };
-        if error.is_transient() && self.delays.wait(retry_after).await { Ok(()) } else { Err(error) }
+        let is_retried =
+            error.is_transient() && error.get_diagnosis().is_none() && requested_delay < self.policy.timeout;
+        let delay = requested_delay.min(self.policy.max_retry_after);
+        if is_retried && self.delays.wait(delay).await { Ok(()) } else { Err(error) }
     }
 }

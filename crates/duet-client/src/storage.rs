@@ -52,9 +52,10 @@ impl FileStorage {
         let lock_directory = || {
             duet_io::create_directory(&directory)?;
             let lock_file = create_private_file(&directory.join("lock"))?;
-            lock_file.try_lock().map_err(|error| match error {
-                fs::TryLockError::WouldBlock => io::Error::new(io::ErrorKind::WouldBlock, "in use by another phone"),
-                fs::TryLockError::Error(error) => error,
+            // The standard library's lock is unsupported on Android.
+            fs4::FileExt::try_lock(&lock_file).map_err(|error| match error {
+                fs4::TryLockError::WouldBlock => io::Error::new(io::ErrorKind::WouldBlock, "in use by another phone"),
+                fs4::TryLockError::Error(error) => error,
             })?;
             Ok(lock_file)
         };

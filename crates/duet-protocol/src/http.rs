@@ -1,9 +1,11 @@
 //! The HTTPS interface of a worker.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, SealingKeys};
+use crate::{Digest, Round, SealingKeys};
 
 /// `GET`, optionally with `?count=N` to limit the endpoints: a [`ServiceInfo`] in JSON.
 pub const SERVICE_PATH: &str = "/v2/service";
@@ -17,6 +19,9 @@ pub const OUTCOME_PATH: &str = "/v2/outcome";
 pub const VERSIONS_PATH: &str = "/v2/versions";
 /// `GET` with `/N` appended: the list of round N, as [`encode_list`](crate::encode_list) writes it.
 pub const LISTS_PATH: &str = "/v2/lists";
+/// A request header of an upload that was refused with [`ErrorCode::DeviceBusy`]: the problem's `open_round`. While
+/// that round is open, the worker refuses the upload again without reading it.
+pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";
 /// The name for which every worker's certificate is valid, whatever its address.
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
 
@@ -34,6 +39,39 @@ pub struct ServiceInfo {
     pub out_of_service_urls: Vec<String>,
     /// The time after which a client asks again.
     pub max_age_seconds: u32,
+    /// When to run training sessions.
+    pub pacing: Pacing,
+}
+
+/// The leader's advice on the time of training sessions. It is the same whichever phone asks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pacing {
+    /// When to return after a session that is acked now.
+    pub next_session: Window,
+    /// If present, a phone starts no session now and returns in this window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deferral: Option<Window>,
+}
+
+/// An interval in which a phone draws a uniformly random time. It is relative, so it does not depend on any clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    /// The time from the response to the start of the interval.
+    pub start_seconds: u32,
+    /// The length of the interval.
+    pub width_seconds: u32,
+}
+
+impl Window {
+    /// Returns `start_seconds`.
+    pub fn get_start(self) -> Duration {
+        Duration::from_secs(self.start_seconds.into())
+    }
+
+    /// Returns `width_seconds`.
+    pub fn get_width(self) -> Duration {
+        Duration::from_secs(self.width_seconds.into())
+    }
 }
 
 /// One worker that takes requests.
@@ -165,4 +203,10 @@ pub struct Problem {
     pub code: ErrorCode,
     /// What the problem means for an upload.
     pub outcome: Outcome,
+    /// When to repeat a fetch that was refused under load. `Retry-After` holds the start of this window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_window: Option<Window>,
+    /// With [`ErrorCode::DeviceBusy`], the value for [`BUSY_ROUND_HEADER`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open_round: Option<Round>,
 }

@@ -9,13 +9,15 @@ use std::{
 
 use anyhow::Result;
 use axum::body::Body;
+use futures::FutureExt;
+use http::Request;
 use http_body_util::BodyExt;
 use hyper::{
     body::Incoming,
-    server::conn::{http1, http2},
+    server::conn::http1,
     service::service_fn,
 };
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -26,6 +28,7 @@ use tower_service::Service;
 use crate::{
     ConnectionHandle, Tls,
     draining::DrainingBody,
+    http2::Http2Connection,
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
     tls::ALPN_HTTP2,
 };
@@ -38,12 +41,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The limit of each of the HTTP and TLS buffers of a connection, and of a request head: one TLS record.
 const BUFFER_BYTES: usize = 16 << 10;
-/// The HTTP/2 window of a stream. An upload needs no window update.
-const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-/// The HTTP/2 window of a connection. It takes memory only while handlers do not read their bodies.
-const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
-/// A phone needs one stream. Proxies and load generators put many phones on one connection.
-const MAX_CONCURRENT_STREAMS: u32 = 256;
 
 /// Serves `router` over HTTP/1.1 and HTTP/2 with server-only TLS, until this future is dropped.
 ///
@@ -65,31 +62,29 @@ async fn serve_connection(stream: TcpStream, handle: ConnectionHandle, tls: Tls,
     let is_http2 = session.alpn_protocol() == Some(ALPN_HTTP2);
 
     let activity = Arc::new(Mutex::new(Activity { request_count: 0, progressed_at: Instant::now() }));
-    let service = service_fn(|mut request: http::Request<Incoming>| {
+    let handler = |mut request: Request<Body>| {
         let guard = RequestGuard::new(activity.clone());
         request.extensions_mut().insert(handle.clone());
-        // Draining a body that the client has not been asked for would ask for it.
-        let needs_draining = !is_http2 && !request.headers().contains_key(http::header::EXPECT);
-        let request =
-            request.map(|body| if needs_draining { Body::new(DrainingBody::new(body)) } else { Body::new(body) });
         let response = router.clone().call(request);
         async move {
             let record_frame = move |frame| {
                 guard.record_progress();
                 frame
             };
-            Ok::<_, Infallible>(response.await?.map(|body| body.map_frame(record_frame)))
+            let Ok(response) = response.await;
+            response.map(|body| Body::new(body.map_frame(record_frame)))
         }
-    });
+    };
     if is_http2 {
-        let connection = http2::Builder::new(TokioExecutor::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
-            .max_send_buf_size(BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        run_until_inactive(pin!(connection), http2::Connection::graceful_shutdown, &activity).await
+        let connection = timeout(HANDSHAKE_TIMEOUT, Http2Connection::accept(stream, handler)).await??;
+        run_until_inactive(pin!(connection), Http2Connection::graceful_shutdown, &activity).await
     } else {
+        let service = service_fn(|request: Request<Incoming>| {
+            // Draining a body that the client has not been asked for would ask for it.
+            let needs_draining = !request.headers().contains_key(http::header::EXPECT);
+            let wrap_body = |body| if needs_draining { Body::new(DrainingBody::new(body)) } else { Body::new(body) };
+            handler(request.map(wrap_body)).map(Ok::<_, Infallible>)
+        });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
@@ -99,7 +94,7 @@ async fn serve_connection(stream: TcpStream, handle: ConnectionHandle, tls: Tls,
     }
 }
 
-async fn run_until_inactive<C: Future<Output = hyper::Result<()>>>(
+async fn run_until_inactive<C: Future<Output = Result<(), E>>, E: std::error::Error + Send + Sync + 'static>(
     mut connection: Pin<&mut C>,
     shut_down: fn(Pin<&mut C>),
     activity: &Mutex<Activity>,

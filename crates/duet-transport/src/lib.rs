@@ -12,6 +12,7 @@ mod codec;
 mod connections;
 mod dialer;
 mod draining;
+mod http2;
 mod https;
 mod identity;
 mod listener;

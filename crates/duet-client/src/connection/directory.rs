@@ -13,13 +13,15 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{Instant, timeout};
 
 use super::ConnectionOptions;
+use super::dialer::Dialer;
+use super::exchange::Traffic;
 use super::pool::SocketPool;
-use super::socket::{RequestBody, Traffic, build_connector};
-use super::worker::{Dialer, Worker};
+use super::worker::Worker;
 use crate::Error;
 
-/// A read also goes to the next worker after this time. It is several round trips on a mobile network.
-const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// A read also goes to the next worker if the handshakes, or the response after them, take longer than this. It is three
+/// round trips on a slow mobile network.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// One read tries this many discovered workers before the profile's endpoints.
 const MAX_DISCOVERED_READ_COUNT: usize = 3;
 /// One read tries at most this many workers.
@@ -29,6 +31,25 @@ const MAX_READ_COUNT: usize = 8;
 const SILENCE_DOUBLING_TIME: Duration = Duration::from_millis(500);
 
 pub(super) type DecodeError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Which healthy worker a read tries first.
+#[derive(Clone, Copy)]
+pub(super) enum ReadOrder {
+    /// The one that a session is connected to.
+    LastChoiceFirst,
+    /// Any, so that repeated reads get past a worker whose answer is stale.
+    Random,
+}
+
+/// The error of each worker that a read tried.
+pub(super) struct ReadErrors(pub Vec<Error>);
+
+impl From<ReadErrors> for Error {
+    /// A worker's answer says more than another worker's silence.
+    fn from(ReadErrors(errors): ReadErrors) -> Self {
+        errors.into_iter().min_by_key(|error| error.get_code().is_none()).unwrap_or_else(create_no_endpoint_error)
+    }
+}
 
 pub(super) struct Directory {
     dialer: Arc<Dialer>,
@@ -58,20 +79,18 @@ impl WeightedWorker {
 }
 
 impl Directory {
-    pub(super) fn new(profile: &Profile, options: ConnectionOptions) -> Result<Self, Error> {
-        let connector = build_connector(&profile.authority_pem)
-            .map_err(|error| Error::InvalidArgument(format!("a profile's authority_pem is invalid: {error}")))?;
-        let dialer = Arc::new(Dialer { connector, options });
+    pub(super) fn new(profile: &Profile, options: ConnectionOptions, proxy_url: Option<&str>) -> Result<Self, Error> {
+        let dialer = Arc::new(Dialer::new(&profile.authority_pem, options, proxy_url)?);
         let seeds = profile.endpoints.iter().map(|url| Worker::new(url, dialer.clone())).collect::<Result<_, _>>()?;
         let pool = SocketPool::new(options.max_idle_connections);
         Ok(Self { dialer, pool, seeds, discovered: Mutex::default(), last_choice: Mutex::default() })
     }
 
     /// Replaces the discovered workers with a sample of `endpoints` and of those within `worker_retention`. It prefers
-    /// known workers, which keep their connections.
-    pub(super) fn set_endpoints(&self, mut endpoints: Vec<Endpoint>) {
+    /// known workers, which keep their connections, and makes `source`, which sent the list, the next choice.
+    pub(super) fn set_endpoints(&self, mut endpoints: Vec<Endpoint>, source: &Worker) {
         let mut discovered = self.discovered.lock();
-        let known_workers = || discovered.iter().map(|entry| &entry.worker);
+        let known_workers = || discovered.iter().map(|entry| &entry.worker).chain([source]);
         let is_retained = |entry: &&WeightedWorker| {
             entry.listed_at.elapsed() < self.dialer.options.worker_retention
                 && !entry.worker.has_failed_recently()
@@ -79,14 +98,29 @@ impl Directory {
         };
         let retained: Vec<_> = discovered.iter().filter(is_retained).cloned().collect();
         endpoints.shuffle(&mut rand::rng());
-        endpoints.sort_by_cached_key(|endpoint| known_workers().all(|worker| worker.get_url() != endpoint.url));
+        endpoints.sort_by_cached_key(|endpoint| {
+            (endpoint.url != source.get_url(), known_workers().all(|worker| worker.get_url() != endpoint.url))
+        });
         let entries = endpoints.into_iter().filter(|endpoint| endpoint.weight > 0).filter_map(|endpoint| {
             let known_worker = known_workers().chain(&self.seeds).find(|worker| worker.get_url() == endpoint.url);
             let worker = known_worker.cloned().or_else(|| Worker::new(&endpoint.url, self.dialer.clone()).ok())?;
             Some(WeightedWorker::new(worker, endpoint.weight))
         });
         *discovered = retained.into_iter().chain(entries).take(self.dialer.options.max_worker_count).collect();
-        *self.last_choice.lock() = None;
+        *self.last_choice.lock() = Some(source.clone());
+    }
+
+    /// Makes the worker at `url` the first that is asked, unless one has been chosen or `url` is invalid.
+    pub(super) fn suggest_worker(&self, url: &str) {
+        let seed = self.seeds.iter().find(|seed| seed.get_url() == url).cloned();
+        let mut last_choice = self.last_choice.lock();
+        *last_choice = last_choice.take().or(seed).or_else(|| Worker::new(url, self.dialer.clone()).ok());
+    }
+
+    /// Draws one of the discovered workers by weight.
+    pub(super) fn draw_url(&self) -> Option<String> {
+        let discovered = self.discovered.lock();
+        Some(discovered.choose_weighted(&mut rand::rng(), |entry| entry.weight).ok()?.worker.get_url().into())
     }
 
     /// Avoids the known workers among `urls`, which also ends their retention.
@@ -123,29 +157,34 @@ impl Directory {
         self.list_candidates(excluded).into_iter().map(|entry| entry.worker).find(|worker| worker.get_url() == url)
     }
 
-    /// Reads `path` from any worker, and returns the first body that `decode` accepts.
+    /// Reads `path` from any worker, and returns the first body that `decode` accepts, with that worker.
     pub(super) async fn read<T>(
         &self,
         path: &str,
+        order: ReadOrder,
         max_body_bytes: usize,
         decode: impl Fn(Bytes) -> Result<T, DecodeError>,
-    ) -> Result<T, Error> {
+    ) -> Result<(T, Worker), ReadErrors> {
         let read_from = async |worker: Worker| {
-            let request = http::Request::get(path).body(RequestBody::default()).expect("read paths are valid URIs");
-            let body = worker.send(&self.pool, request, max_body_bytes, &mut Traffic::default()).await?;
-            decode(body).map_err(|cause| worker.reject_response(cause))
+            let message = http::Request::get(path).body(None).expect("read paths are valid URIs");
+            let body = worker.send(&self.pool, message, max_body_bytes, &mut Traffic::default()).await?;
+            Ok((decode(body).map_err(|cause| worker.reject_response(cause))?, worker))
         };
-        let mut workers = self.list_read_order().into_iter();
+        let mut workers = self.list_read_order(order).into_iter();
         let mut reads = FuturesUnordered::new();
-        let mut error = create_no_endpoint_error();
+        let mut errors = Vec::new();
         loop {
-            reads.extend(workers.next().map(&read_from));
-            match timeout(HEDGE_DELAY, reads.next()).await {
+            let worker = workers.next();
+            reads.extend(worker.clone().map(&read_from));
+            let mut result = timeout(HEDGE_DELAY, reads.next()).await;
+            if result.is_err() && worker.is_some_and(|worker| worker.has_responded_within(HEDGE_DELAY)) {
+                result = timeout(HEDGE_DELAY, reads.next()).await;
+            }
+            match result {
                 Ok(Some(Ok(value))) => return Ok(value),
-                // A worker's answer says more than another worker's silence.
-                Ok(Some(Err(next_error))) if error.get_code().is_none() => error = next_error,
-                Ok(None) => return Err(error),
-                Ok(Some(Err(_))) | Err(_) => {}
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) => return Err(ReadErrors(errors)),
+                Err(_) => {}
             }
         }
     }
@@ -167,7 +206,7 @@ impl Directory {
         filters.into_iter().map(list_matches).find(|matches| !matches.is_empty()).unwrap_or_default()
     }
 
-    fn list_read_order(&self) -> Vec<Worker> {
+    fn list_read_order(&self, order: ReadOrder) -> Vec<Worker> {
         let order_by_health = |mut workers: Vec<Worker>| {
             workers.shuffle(&mut rand::rng());
             workers.sort_by_cached_key(Worker::has_failed_recently);
@@ -177,6 +216,10 @@ impl Directory {
         workers.truncate(MAX_DISCOVERED_READ_COUNT);
         let other_seeds = self.seeds.iter().filter(|seed| !workers.contains(seed)).cloned().collect();
         workers.extend(order_by_health(other_seeds));
+        if let (ReadOrder::LastChoiceFirst, Some(last_choice)) = (order, self.last_choice.lock().clone()) {
+            workers.retain(|worker| *worker != last_choice);
+            workers.insert(0, last_choice);
+        }
         workers.truncate(MAX_READ_COUNT);
         workers.sort_by_cached_key(Worker::has_failed_recently);
         workers

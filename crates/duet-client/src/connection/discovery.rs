@@ -3,12 +3,13 @@
 use std::io;
 use std::time::Duration;
 
-use duet_protocol::http::{SERVICE_PATH, ServiceInfo};
+use duet_protocol::http::{Pacing, SERVICE_PATH, ServiceInfo};
 use duet_protocol::{Party, SealingKeys};
 use tokio::time::{Instant, sleep};
 
+use super::directory::{ReadErrors, ReadOrder};
 use super::{Connection, Worker};
-use crate::Error;
+use crate::{Diagnosis, Error};
 
 /// Allows 1,000 endpoints with URLs of 200 bytes.
 const MAX_SERVICE_BYTES: usize = 256 << 10;
@@ -20,11 +21,15 @@ pub(super) struct ServiceCache {
     service: Option<Service>,
     attempted_at: Option<Instant>,
     last_error: String,
+    /// What every worker's failure pointed to in the last two refreshes. One refresh may have reached just one worker,
+    /// through a load balancer.
+    diagnoses: [Option<Diagnosis>; 2],
 }
 
 struct Service {
     sealing_keys: SealingKeys,
     out_of_service_urls: Vec<String>,
+    pacing: Pacing,
     received_at: Instant,
     max_age: Duration,
 }
@@ -33,21 +38,58 @@ impl Connection {
     /// Returns both operators' current sealing keys, verified. Old keys stay valid, so a failed refresh returns those.
     pub async fn get_sealing_keys(&self) -> Result<SealingKeys, Error> {
         self.update_service().await;
+        self.check_diagnosis()?;
         let cache = self.shared.service_cache.lock();
         let keys = cache.service.as_ref().map(|service| service.sealing_keys.clone());
         keys.ok_or_else(|| Error::Discovery(cache.last_error.clone()))
     }
 
-    /// Refreshes the cache if it is due. Only a caller that finds it empty or long expired waits for that.
+    /// Returns the leader's last advice on the time of sessions.
+    pub(crate) fn get_pacing(&self) -> Pacing {
+        self.shared.service_cache.lock().service.as_ref().map(|service| service.pacing).unwrap_or_default()
+    }
+
+    /// Makes the worker at `url` the first that service discovery asks, unless it has already run.
+    pub(crate) fn suggest_worker(&self, url: &str) {
+        self.get_directory(Party::Leader).suggest_worker(url);
+    }
+
+    /// Returns the URL of a worker drawn by weight, at which a later session can start.
+    pub(crate) fn draw_worker_url(&self) -> Option<String> {
+        self.get_directory(Party::Leader).draw_url()
+    }
+
+    /// Returns once service discovery has a diagnosis, which another caller must keep current.
+    pub(crate) async fn wait_for_diagnosis(&self) -> Error {
+        loop {
+            sleep(MIN_REFRESH_INTERVAL).await;
+            if let Err(error) = self.check_diagnosis() {
+                return error;
+            }
+        }
+    }
+
+    pub(super) fn check_diagnosis(&self) -> Result<(), Error> {
+        let cache = self.shared.service_cache.lock();
+        match cache.diagnoses {
+            [Some(previous), Some(diagnosis)] if previous == diagnosis => {
+                Err(Error::Diagnosed { diagnosis, cause: cache.last_error.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refreshes the cache if it is due. A caller waits for that if the cache is empty or long expired, or if it has
+    /// itself found it expired: the refresh then needs no second connection beside the caller's request.
     pub(super) async fn update_service(&self) {
         self.update_service_after(self.get_directory(Party::Leader).has_recent_failure()).await;
     }
 
     /// Resolves when `worker` leaves a request unanswered, and the others say that it is out of service. A worker that
-    /// hardly runs still completes handshakes, and can take many seconds to say so itself.
+    /// hardly runs still answers pings, and can take many seconds to say so itself.
     pub(super) async fn wait_for_withdrawal(&self, worker: &Worker) -> Error {
         let is_listed = |service: &Service| service.out_of_service_urls.iter().any(|url| url == worker.get_url());
-        worker.wait_for_silence().await;
+        worker.wait_for_stall().await;
         loop {
             sleep(self.shared.options.probe_delay).await;
             self.update_service_after(true).await;
@@ -60,35 +102,42 @@ impl Connection {
     }
 
     async fn update_service_after(&self, has_failure: bool) {
-        let (is_due, is_usable) = {
+        let (is_due, is_usable, is_failing) = {
             let cache = self.shared.service_cache.lock();
             let is_younger = |factor: u32| {
                 cache.service.as_ref().is_some_and(|service| service.received_at.elapsed() < service.max_age * factor)
             };
             let is_allowed = cache.attempted_at.is_none_or(|at| at.elapsed() >= MIN_REFRESH_INTERVAL);
             let is_failing = cache.service.is_some() && !cache.last_error.is_empty();
-            (is_allowed && (has_failure || !is_younger(1)), is_younger(2) || is_failing)
+            (
+                is_allowed && (has_failure || is_failing || !is_younger(1)),
+                is_younger(2) || (is_failing && cache.diagnoses[1].is_none()),
+                is_failing,
+            )
         };
         if !is_due {
             return;
         }
-        if let Ok(guard) = self.shared.refresh_lock.clone().try_lock_owned() {
+        let guard = self.shared.refresh_lock.clone().try_lock_owned();
+        let is_awaited = !is_usable || (guard.is_ok() && !is_failing && !has_failure);
+        if let Ok(guard) = guard {
             let connection = self.clone();
+            let order = if has_failure { ReadOrder::Random } else { ReadOrder::LastChoiceFirst };
             tokio::spawn(async move {
-                connection.refresh_service().await;
+                connection.refresh_service(order).await;
                 drop(guard);
             });
         }
-        if !is_usable {
+        if is_awaited {
             drop(self.shared.refresh_lock.lock().await);
         }
     }
 
-    async fn refresh_service(&self) {
+    async fn refresh_service(&self, order: ReadOrder) {
         let directory = self.get_directory(Party::Leader);
         let deployment = self.get_deployment();
         let path = format!("{SERVICE_PATH}?count={}", directory.get_max_worker_count());
-        let result = directory.read(&path, MAX_SERVICE_BYTES, |body| {
+        let result = directory.read(&path, order, MAX_SERVICE_BYTES, |body| {
             let info: ServiceInfo = serde_json::from_slice(&body)?;
             let (expected, actual) = (deployment.get_id(), info.deployment_id);
             if actual != expected {
@@ -97,20 +146,30 @@ impl Connection {
             info.sealing_keys.verify(deployment)?;
             Ok(info)
         });
-        let result = result.await.map(|info| {
+        let result = result.await.map(|(info, source)| {
             directory.avoid_workers(&info.out_of_service_urls);
-            directory.set_endpoints(info.endpoints);
+            directory.set_endpoints(info.endpoints, &source);
             let max_age = Duration::from_secs(info.max_age_seconds.into());
             Service {
                 sealing_keys: info.sealing_keys,
                 out_of_service_urls: info.out_of_service_urls,
+                pacing: info.pacing,
                 received_at: Instant::now(),
                 max_age,
             }
         });
         let mut cache = self.shared.service_cache.lock();
         cache.attempted_at = Some(Instant::now());
-        cache.last_error = result.as_ref().err().map(Error::to_string).unwrap_or_default();
-        cache.service = result.ok().or(cache.service.take());
+        cache.diagnoses = [cache.diagnoses[1], result.as_ref().err().and_then(find_common_diagnosis)];
+        match result {
+            Ok(service) => (cache.service, cache.last_error) = (Some(service), String::new()),
+            Err(errors) => cache.last_error = Error::from(errors).to_string(),
+        }
     }
+}
+
+fn find_common_diagnosis(ReadErrors(errors): &ReadErrors) -> Option<Diagnosis> {
+    let mut diagnoses = errors.iter().map(Diagnosis::from_discovery_error);
+    let first = diagnoses.next()?;
+    first.filter(|_| diagnoses.all(|diagnosis| diagnosis == first))
 }

@@ -38,6 +38,6 @@ impl Connection {
             self.record_version(version);
             Ok((FetchedRows { version, rows: rows.iter().map(|row| row.map(|row| row.decode())).collect() }, None))
         };
-        self.make_attempt(worker, token, request, verify).await
+        self.make_attempt(worker, token, request, None, verify).await
     }
 }

@@ -49,7 +49,7 @@ pub struct Attempt<'a> {
     pub result: Result<Option<Round>, Outcome>,
     /// The cause of a failure, or `None` if the attempt succeeded or was cancelled.
     pub error: Option<&'a Error>,
-    /// The bytes of the request's head and body. TLS adds 22 bytes for each record of up to 16 KiB.
+    /// The bytes of the request's head, before compression, and of its body. TLS adds 22 bytes for each 16 KiB.
     pub sent_bytes: u64,
     /// The bytes of the response's head and body.
     pub received_bytes: u64,

@@ -1,48 +1,50 @@
 //! Single, verified requests to the operators' workers.
 
+mod dialer;
 mod directory;
 mod discovery;
+mod exchange;
 mod fetch;
 mod interceptor;
 mod pool;
 mod records;
 mod socket;
+mod tls;
 mod worker;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use duet_protocol::http::{FETCH_PATH, OUTCOME_PATH, Outcome, UPLOAD_PATH};
+use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, OUTCOME_PATH, Outcome, UPLOAD_PATH};
 use duet_protocol::{
     ACK_BYTES, Ack, Deployment, FetchResponse, OutcomeQuery, Party, Request, RequestKind, Round, UploadId, Version,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Frame;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::directory::Directory;
 use self::discovery::ServiceCache;
+use self::exchange::{Message, Traffic};
 pub use self::fetch::{FetchedRows, SealedFetch};
 pub use self::interceptor::{Attempt, BodyStream, Interceptor};
 use self::pool::SocketPool;
-use self::socket::{RequestBody, Traffic};
 pub use self::worker::Worker;
+pub(crate) use self::worker::may_succeed_elsewhere;
 use crate::Error;
 
 /// The timeouts and limits of a [`Connection`].
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionOptions {
-    /// The limit for name resolution and the TCP and TLS handshakes.
+    /// The limit for name resolution with the TCP handshake, and again for the TLS handshake.
     pub connect_timeout: Duration,
-    /// A worker that has been silent this long during a request must complete a new handshake, or the request is
-    /// abandoned. A paused worker thus costs `probe_delay + connect_timeout`.
+    /// A request pings its worker three times in this time. It is abandoned if no byte arrives for `probe_delay +
+    /// connect_timeout`, plus three times the longest delay that the link has shown.
     pub probe_delay: Duration,
-    /// The longest time without a byte in either direction, for a worker that does complete handshakes.
+    /// The longest time without progress of the request or the response, for a worker that does answer pings.
     pub response_timeout: Duration,
     /// The most idle connections that are kept for each operator. Each holds a file descriptor and about 100 KB.
     pub max_idle_connections: usize,
@@ -52,8 +54,7 @@ pub struct ConnectionOptions {
     /// A healthy worker stays in the sample for this long after service discovery last listed it. A process with many
     /// phones then keeps its connections in a large cluster, but also uses a drained worker for that much longer.
     pub worker_retention: Duration,
-    /// The most bytes that one write passes to the kernel. A larger value needs fewer packets on a fast link, and
-    /// shows progress less often on a slow one.
+    /// The most bytes that one write passes to the kernel. A larger value needs fewer packets on a fast link.
     pub send_buffer_bytes: usize,
 }
 
@@ -66,7 +67,7 @@ impl Default for ConnectionOptions {
             max_idle_connections: 512,
             max_worker_count: 6,
             worker_retention: Duration::ZERO,
-            send_buffer_bytes: socket::BUFFER_BYTES,
+            send_buffer_bytes: 32 << 10,
         }
     }
 }
@@ -119,9 +120,19 @@ impl VerifiedAck {
 impl Connection {
     /// Creates a client that trusts only `deployment`. It opens no socket until the first request.
     pub fn new(deployment: Deployment, options: ConnectionOptions) -> Result<Self, Error> {
+        Self::new_with_proxy(deployment, options, None)
+    }
+
+    /// Does the same as [`Self::new`], and tunnels through the HTTP proxy at `proxy_url` if there is one. Its form is
+    /// `http://[USER:PASSWORD@]HOST[:PORT]`. The proxy sees only TLS.
+    pub fn new_with_proxy(
+        deployment: Deployment,
+        options: ConnectionOptions,
+        proxy_url: Option<&str>,
+    ) -> Result<Self, Error> {
         let shared = Shared {
-            leader: Directory::new(deployment.get_profile(Party::Leader), options)?,
-            helper: Directory::new(deployment.get_profile(Party::Helper), options)?,
+            leader: Directory::new(deployment.get_profile(Party::Leader), options, proxy_url)?,
+            helper: Directory::new(deployment.get_profile(Party::Helper), options, proxy_url)?,
             deployment,
             options,
             service_cache: Mutex::default(),
@@ -151,6 +162,7 @@ impl Connection {
     /// Chooses one of the leader's workers. It avoids recently failed workers and `excluded`, if there are others.
     pub async fn choose_worker(&self, excluded: Option<&Worker>) -> Result<Worker, Error> {
         self.update_service().await;
+        self.check_diagnosis()?;
         let directory = self.get_directory(Party::Leader);
         let connected_url = self.own_pool.as_ref().and_then(|pool| pool.get_last_url());
         let connected_worker = connected_url.and_then(|url| directory.find_candidate(&url, excluded));
@@ -159,12 +171,23 @@ impl Connection {
 
     /// Sends an upload once. [`Error::get_outcome`] says what a failure means for the attempt.
     pub async fn send_upload(&self, worker: &Worker, token: &str, request: &Request) -> Result<VerifiedAck, Error> {
+        self.send_upload_after(worker, token, request, None).await
+    }
+
+    /// Does the same as [`Self::send_upload`], but is refused before the body while `busy_round` is open.
+    pub(crate) async fn send_upload_after(
+        &self,
+        worker: &Worker,
+        token: &str,
+        request: &Request,
+        busy_round: Option<Round>,
+    ) -> Result<VerifiedAck, Error> {
         let verify = |body: &[u8]| {
             let ack = self.verify_ack(body, request.get_upload_id())?;
             let round = ack.round;
             Ok((ack, Some(round)))
         };
-        self.make_attempt(worker, token, request, verify).await
+        self.make_attempt(worker, token, request, busy_round, verify).await
     }
 
     /// Asks once for the ack of an upload that can no longer be sent. [`ErrorCode::Expired`](crate::ErrorCode::Expired)
@@ -191,13 +214,14 @@ impl Connection {
         worker: &Worker,
         token: &str,
         request: &Request,
+        busy_round: Option<Round>,
         verify: impl FnOnce(&[u8]) -> Result<(T, Option<Round>), duet_protocol::Error>,
     ) -> Result<T, Error> {
         let mut guard = AttemptGuard { connection: self, worker, request, started_at: Instant::now(), is_open: true };
         let mut traffic = Traffic::default();
         let result = tokio::select! {
             biased;
-            result = self.post_request(worker, token, request, &mut traffic) => result,
+            result = self.post_request(worker, token, request, busy_round, &mut traffic) => result,
             error = self.wait_for_withdrawal(worker) => Err(error),
         };
         let result = result.and_then(|body| verify(&body).map_err(|cause| worker.reject_response(cause)));
@@ -210,6 +234,7 @@ impl Connection {
         worker: &Worker,
         token: &str,
         request: &Request,
+        busy_round: Option<Round>,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
         let (path, max_body_bytes) = match request.get_header().kind {
@@ -217,7 +242,10 @@ impl Connection {
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
         let chunks = self.interceptor.wrap_body(request, stream::iter([Ok(request.as_bytes().clone())]).boxed());
-        let message = create_post(path, token, request.as_bytes().len(), chunks)?;
+        let mut message = create_post(path, token, request.as_bytes().len(), chunks)?;
+        if let Some(round) = busy_round {
+            message.headers_mut().insert(BUSY_ROUND_HEADER, round.0.into());
+        }
         let body = worker.send(self.get_pool(), message, max_body_bytes, traffic).await?;
         let check_result = self.interceptor.check_response(request);
         check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
@@ -235,17 +263,12 @@ impl Connection {
     }
 }
 
-fn create_post(
-    path: &str,
-    token: &str,
-    length: usize,
-    chunks: BodyStream,
-) -> Result<http::Request<RequestBody>, Error> {
+fn create_post(path: &str, token: &str, length: usize, chunks: BodyStream) -> Result<Message, Error> {
     let message = http::Request::post(path)
         .header(AUTHORIZATION, encode_authorization(token)?)
         .header(CONTENT_TYPE, "application/octet-stream")
         .header(CONTENT_LENGTH, length)
-        .body(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync());
+        .body(Some(chunks));
     Ok(message.expect("the path and the headers are valid"))
 }
 

@@ -36,7 +36,7 @@ impl SocketPool {
             let index = sockets.iter().rposition(|idle| idle.url == url)?;
             sockets.remove(index).map(|idle| idle.socket)
         });
-        matches.find(|socket| socket.sender.is_ready())
+        matches.find(Socket::is_open)
     }
 
     /// Keeps `socket` for the next request to `url`. A full pool closes its oldest socket.

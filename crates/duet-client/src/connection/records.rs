@@ -7,19 +7,31 @@ use duet_protocol::{Party, Round, SignedVersion, UploadId, Version, decode_list}
 use tokio::time::sleep;
 
 use super::Connection;
+use super::directory::ReadOrder;
 use crate::Error;
 
 /// A record and its header take under 2 KiB in JSON.
 const MAX_VERSION_BYTES: usize = 16 << 10;
 /// The first interval between polls. It grows by a quarter each time, so a wait lasts at most a quarter too long.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Later polls, after about 2 s, go to any worker, because the connected one may be cut off from its primary.
+const MAX_CONNECTED_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Connection {
     /// Returns the record of `version`, or the latest record, from a worker of `party`. Both signatures are verified.
     pub async fn get_version(&self, party: Party, version: Option<Version>) -> Result<SignedVersion, Error> {
+        self.read_version(party, version, ReadOrder::Random).await
+    }
+
+    async fn read_version(
+        &self,
+        party: Party,
+        version: Option<Version>,
+        order: ReadOrder,
+    ) -> Result<SignedVersion, Error> {
         let path = format!("{VERSIONS_PATH}/{}", version.map_or("latest".into(), |version| version.to_string()));
-        let read = self.get_directory(party).read(&path, MAX_VERSION_BYTES, |body| {
+        let read = self.get_directory(party).read(&path, order, MAX_VERSION_BYTES, |body| {
             let signed: SignedVersion = serde_json::from_slice(&body)?;
             let actual = signed.verify(self.get_deployment())?.version;
             match version {
@@ -29,15 +41,15 @@ impl Connection {
                 _ => Ok(signed),
             }
         });
-        read.await
+        Ok(read.await?.0)
     }
 
     /// Returns the list of `round` from a worker of `party`. The caller compares it with the round's version record.
     pub async fn get_list(&self, party: Party, round: Round) -> Result<Vec<UploadId>, Error> {
         let max_bytes = self.get_deployment().get_parameters().max_round_size as usize * size_of::<UploadId>();
-        self.get_directory(party)
-            .read(&format!("{LISTS_PATH}/{round}"), max_bytes, |body| Ok(decode_list(&body)?))
-            .await
+        let path = format!("{LISTS_PATH}/{round}");
+        let read = self.get_directory(party).read(&path, ReadOrder::Random, max_bytes, |body| Ok(decode_list(&body)?));
+        Ok(read.await?.0)
     }
 
     /// Returns once `version` is published, however long that takes. Concurrent callers share one polling loop.
@@ -47,7 +59,9 @@ impl Connection {
             let mut interval = MIN_POLL_INTERVAL;
             loop {
                 self.update_service().await;
-                if let Ok(signed) = self.get_version(Party::Leader, None).await {
+                let order =
+                    if interval < MAX_CONNECTED_POLL_INTERVAL { ReadOrder::LastChoiceFirst } else { ReadOrder::Random };
+                if let Ok(signed) = self.read_version(Party::Leader, None, order).await {
                     self.record_version(signed.record.version);
                 }
                 sleep(interval).await;

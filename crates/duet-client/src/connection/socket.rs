@@ -1,97 +1,65 @@
-//! One HTTP/1.1 connection over TLS, with a record of its traffic.
+//! One HTTP/2 connection over TLS, and the check that it is alive.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
-use duet_protocol::http::WORKER_SERVER_NAME;
-use http_body_util::combinators::UnsyncBoxBody;
-use hyper::client::conn::http1;
-use hyper_util::rt::TokioIo;
+use h2::client::SendRequest;
+use h2::{Ping, PingPong};
 use parking_lot::Mutex;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{CipherSuite, ClientConfig, NamedGroup, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
-use tokio_rustls::TlsConnector;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::client::TlsStream;
 
-/// The limit of the HTTP buffers: two TLS records.
-pub(super) const BUFFER_BYTES: usize = 32 << 10;
-/// The kernel accepts no more unsent bytes than this, so that a completed write shows progress on a slow uplink.
-#[cfg(any(target_os = "linux", target_os = "android"))]
-const MAX_UNSENT_BYTES: u32 = 16 << 10;
+use super::ConnectionOptions;
 
-pub(super) type RequestBody = UnsyncBoxBody<Bytes, io::Error>;
+/// The window of the connection and of its one stream. The list of a round of 200,000 uploads fits.
+const WINDOW_BYTES: u32 = 4 << 20;
+/// A request pings this many times in `probe_delay`.
+const PINGS_PER_PROBE_DELAY: u32 = 3;
+/// A lost packet silences a connection for about one queueing delay, and TCP's slow start can double that delay.
+const QUEUEING_DELAY_FACTOR: u32 = 3;
+/// A ping that follows fewer bytes than this does not wait in a queue.
+const MAX_UNQUEUED_BYTES: u64 = 1 << 10;
+/// A worker that takes this much longer than two round trips to answer a ping may be hardly running.
+const MAX_PONG_DELAY: Duration = Duration::from_millis(50);
 
-/// Returns a TLS 1.3 client that trusts only the certificates in `authority_pem`.
-pub(super) fn build_connector(authority_pem: &str) -> Result<TlsConnector, Box<dyn std::error::Error>> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(authority_pem.as_bytes()) {
-        roots.add(certificate?)?;
-    }
-    if roots.is_empty() {
-        return Err("it holds no certificate".into());
-    }
-    #[expect(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-    let mut provider = rustls::crypto::ring::default_provider();
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    // The provider offers P-384 first, which costs the phone and the worker many times the CPU of X25519.
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
-    let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    // All workers share one server name, so a session ticket would mostly reach a worker that did not issue it.
-    config.resumption = rustls::client::Resumption::disabled();
-    Ok(Arc::new(config).into())
-}
-
-/// The HTTP bytes that crossed a socket.
-#[derive(Clone, Copy)]
-pub(super) struct Traffic {
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-    pub progressed_at: Instant,
-}
-
-impl Default for Traffic {
-    fn default() -> Self {
-        Self { sent_bytes: 0, received_bytes: 0, progressed_at: Instant::now() }
-    }
-}
-
-/// An established connection. Dropping it closes the connection at once.
+/// An established connection, which carries one request at a time. Dropping it closes the connection at once.
 pub(super) struct Socket {
-    pub sender: http1::SendRequest<RequestBody>,
-    pub traffic: Arc<Mutex<Traffic>>,
-    driver: JoinHandle<hyper::Result<()>>,
+    pub sender: SendRequest<Bytes>,
+    pub monitor: LivenessMonitor,
+    driver: JoinHandle<Result<(), h2::Error>>,
 }
 
 impl Socket {
-    /// Connects to `address`, which is `host:port`.
-    pub(super) async fn connect(connector: &TlsConnector, address: &str, send_buffer_bytes: usize) -> io::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        // Sandboxed kernels may lack this option. Without it, a slow uplink is only probed more often.
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
-        let traffic = Arc::<Mutex<Traffic>>::default();
-        let name = ServerName::try_from(WORKER_SERVER_NAME).map_err(io::Error::other)?;
-        let mut stream = connector.connect(name, stream).await?;
-        stream.get_mut().1.set_buffer_limit(Some(send_buffer_bytes.max(1)));
-        let stream = MeteredStream { stream, traffic: traffic.clone() };
-        let handshake = http1::Builder::new().max_buf_size(BUFFER_BYTES).handshake(TokioIo::new(stream));
-        let (mut sender, connection) = handshake.await.map_err(io::Error::other)?;
-        let driver = tokio::spawn(connection);
-        sender.ready().await.map_err(io::Error::other)?;
-        Ok(Self { sender, traffic, driver })
+    /// Starts HTTP/2 on `stream`, without waiting for the worker.
+    pub(super) async fn open(stream: TlsStream<MeteredStream>, round_trip_time: Duration) -> io::Result<Self> {
+        let meter = stream.get_ref().0.meter.clone();
+        let handshake = h2::client::Builder::new()
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .enable_push(false)
+            .handshake(stream);
+        let (sender, mut connection) = handshake.await.map_err(io::Error::other)?;
+        let pings = connection.ping_pong().expect("this is the first call");
+        let monitor = LivenessMonitor {
+            pings,
+            meter,
+            round_trip_time,
+            queueing_delay: round_trip_time,
+            pending_ping: None,
+            pinged_bytes: 0,
+        };
+        Ok(Self { sender, monitor, driver: tokio::spawn(connection) })
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        !self.driver.is_finished()
     }
 }
 
@@ -101,17 +69,97 @@ impl Drop for Socket {
     }
 }
 
-struct MeteredStream {
-    stream: TlsStream<TcpStream>,
-    traffic: Arc<Mutex<Traffic>>,
+/// Pings the worker while a request is in progress. Any byte from the worker shows that the connection is alive.
+pub(super) struct LivenessMonitor {
+    pings: PingPong,
+    meter: Arc<Mutex<Meter>>,
+    /// The time that the TCP handshake took.
+    round_trip_time: Duration,
+    /// The longest that a ping has been under way while the connection was alive.
+    queueing_delay: Duration,
+    /// It outlives a request that ends before the pong.
+    pending_ping: Option<PendingPing>,
+    /// The bytes that preceded the last ping.
+    pinged_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct PendingPing {
+    sent_at: Instant,
+    is_queued: bool,
+}
+
+impl LivenessMonitor {
+    /// Returns when the connection counts as dead. Calls `on_late_pong` when the worker itself delays a pong.
+    pub(super) async fn wait_for_failure(&mut self, options: &ConnectionOptions, on_late_pong: impl Fn()) -> io::Error {
+        let started_at = Instant::now();
+        if let Some(ping) = &mut self.pending_ping {
+            *ping = PendingPing { sent_at: started_at, is_queued: true };
+        }
+        loop {
+            if self.pending_ping.is_none() {
+                sleep(options.probe_delay / PINGS_PER_PROBE_DELAY).await;
+            }
+            match self.exchange_ping(options, started_at).await {
+                Ok(true) => on_late_pong(),
+                Ok(false) => {}
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Returns whether the pong was late for another reason than the link.
+    async fn exchange_ping(&mut self, options: &ConnectionOptions, started_at: Instant) -> io::Result<bool> {
+        let ping = match self.pending_ping {
+            Some(ping) => ping,
+            None => self.send_ping()?,
+        };
+        let mut pong = pin!(std::future::poll_fn(|context| self.pings.poll_pong(context)));
+        let mut deadline = started_at;
+        loop {
+            let result = timeout_at(deadline, &mut pong).await;
+            let received_at = self.meter.lock().received_at.max(started_at);
+            self.queueing_delay = self.queueing_delay.max(received_at.saturating_duration_since(ping.sent_at));
+            if let Ok(result) = result {
+                result.map_err(io::Error::other)?;
+                self.pending_ping = None;
+                return Ok(!ping.is_queued && ping.sent_at.elapsed() > 2 * self.round_trip_time + MAX_PONG_DELAY);
+            }
+            let limit = options.probe_delay + options.connect_timeout + QUEUEING_DELAY_FACTOR * self.queueing_delay;
+            deadline = received_at + limit;
+            if deadline <= Instant::now() {
+                let message = format!("the worker stopped responding: no byte and no pong arrived for {limit:.1?}");
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+        }
+    }
+
+    fn send_ping(&mut self) -> io::Result<PendingPing> {
+        self.pings.send_ping(Ping::opaque()).map_err(io::Error::other)?;
+        let sent_bytes = self.meter.lock().sent_bytes;
+        let is_queued = sent_bytes - std::mem::replace(&mut self.pinged_bytes, sent_bytes) > MAX_UNQUEUED_BYTES;
+        Ok(*self.pending_ping.insert(PendingPing { sent_at: Instant::now(), is_queued }))
+    }
+}
+
+pub(super) fn create_timeout_error(name: &str, limit: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("{name}={limit:?} elapsed"))
+}
+
+struct Meter {
+    sent_bytes: u64,
+    received_at: Instant,
+}
+
+/// Meters the stream below TLS, where a part of a record also counts.
+pub(super) struct MeteredStream {
+    stream: TcpStream,
+    meter: Arc<Mutex<Meter>>,
 }
 
 impl MeteredStream {
-    fn record_traffic(&self, sent_bytes: usize, received_bytes: usize) {
-        let mut traffic = self.traffic.lock();
-        traffic.sent_bytes += sent_bytes as u64;
-        traffic.received_bytes += received_bytes as u64;
-        traffic.progressed_at = Instant::now();
+    pub(super) fn new(stream: TcpStream) -> Self {
+        Self { stream, meter: Arc::new(Mutex::new(Meter { sent_bytes: 0, received_at: Instant::now() })) }
     }
 }
 
@@ -121,9 +169,8 @@ impl AsyncRead for MeteredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let initial_length = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.record_traffic(0, buffer.filled().len() - initial_length);
+        self.meter.lock().received_at = Instant::now();
         Poll::Ready(Ok(()))
     }
 }
@@ -139,7 +186,7 @@ impl AsyncWrite for MeteredStream {
         buffers: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let length = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, buffers))?;
-        self.record_traffic(length, 0);
+        self.meter.lock().sent_bytes += length as u64;
         Poll::Ready(Ok(length))
     }
 

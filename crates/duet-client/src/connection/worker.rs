@@ -1,35 +1,26 @@
 //! One worker as a client sees it: its health and the HTTP exchange with it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::Bytes;
-use http::header::{HOST, RETRY_AFTER};
-use http::{HeaderValue, Response, StatusCode, Uri};
-use http_body_util::{BodyExt, Limited};
+use duet_protocol::http::ErrorCode;
+use http::header::RETRY_AFTER;
+use http::{Response, StatusCode, Uri};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
-use tokio_rustls::TlsConnector;
+use tokio::time::Instant;
 
-use super::ConnectionOptions;
+use super::dialer::Dialer;
+use super::exchange::{EARLY_BYTES, Exchange, ExchangeError, Message, Traffic};
 use super::pool::SocketPool;
-use super::socket::{RequestBody, Socket, Traffic};
+use super::socket::Socket;
 use crate::Error;
 
 /// A failed worker is avoided until the coordinators have had time to remove it from service discovery.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
-/// A connection that is not ready this soon after its response is still sending a request body, and is closed.
-const REUSE_TIMEOUT: Duration = Duration::from_millis(50);
-/// The limit of an error response's body.
-const MAX_PROBLEM_BYTES: usize = 16 << 10;
-
-/// What all workers of one operator share.
-pub(super) struct Dialer {
-    pub connector: TlsConnector,
-    pub options: ConnectionOptions,
-}
 
 /// A worker that [`Connection::choose_worker`](super::Connection::choose_worker) chose. Cheap to clone.
 #[derive(Clone)]
@@ -37,13 +28,11 @@ pub struct Worker(Arc<Inner>);
 
 struct Inner {
     url: String,
-    address: String,
-    host_header: HeaderValue,
+    uri: Uri,
     dialer: Arc<Dialer>,
     health: Mutex<Health>,
-    probe_lock: tokio::sync::Mutex<()>,
-    /// Notified when a request has moved no byte for `probe_delay`.
-    silence_signal: Notify,
+    /// Notified when the worker is slow to answer a ping.
+    stall_signal: Notify,
 }
 
 #[derive(Default)]
@@ -62,21 +51,15 @@ impl Worker {
     }
 
     pub(super) fn new(url: &str, dialer: Arc<Dialer>) -> Result<Self, Error> {
-        let parse_url = || {
-            let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https") && uri.path() == "/")?;
-            let address = format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(443));
-            Some((HeaderValue::from_str(&address).ok()?, address))
-        };
-        let (host_header, address) = parse_url()
-            .ok_or_else(|| Error::InvalidArgument(format!("endpoint {url:?} is not https://HOST[:PORT]")))?;
+        let is_base_url = |uri: &Uri| uri.scheme_str() == Some("https") && uri.host().is_some() && uri.path() == "/";
+        let uri = url.parse().ok().filter(is_base_url);
+        let uri = uri.ok_or_else(|| Error::InvalidArgument(format!("endpoint {url:?} is not https://HOST[:PORT]")))?;
         Ok(Self(Arc::new(Inner {
             url: url.into(),
-            address,
-            host_header,
+            uri,
             dialer,
             health: Mutex::default(),
-            probe_lock: tokio::sync::Mutex::default(),
-            silence_signal: Notify::new(),
+            stall_signal: Notify::new(),
         })))
     }
 
@@ -96,9 +79,13 @@ impl Worker {
         health.failed_at > health.responded_at && health.failed_at.is_some_and(|at| at.elapsed() < AVOIDANCE_PERIOD)
     }
 
-    /// Resolves when a request to this worker has moved no byte for `probe_delay`.
-    pub(super) async fn wait_for_silence(&self) {
-        self.0.silence_signal.notified().await;
+    pub(super) fn has_responded_within(&self, duration: Duration) -> bool {
+        self.0.health.lock().responded_at.is_some_and(|at| at.elapsed() < duration)
+    }
+
+    /// Resolves when this worker is slow to answer a ping.
+    pub(super) async fn wait_for_stall(&self) {
+        self.0.stall_signal.notified().await;
     }
 
     /// Returns the error for a response that failed verification, and avoids this worker.
@@ -107,40 +94,53 @@ impl Worker {
         Error::InvalidResponse { url: self.0.url.clone(), cause: cause.into() }
     }
 
-    /// Sends `request` once and returns the body of a 200 response. Writes the bytes that it moved to `traffic`.
+    /// Sends `message` once and returns the body of a 200 response. Writes the bytes that it moved to `traffic`.
     pub(super) async fn send(
         &self,
         pool: &SocketPool,
-        mut request: http::Request<RequestBody>,
+        mut message: Message,
         max_body_bytes: usize,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
         let _guard = RequestGuard::new(&self.0.health);
-        let url = || self.0.url.clone();
-        let mut socket = match pool.take_socket(&self.0.url) {
+        let Inner { url, uri, dialer, stall_signal, .. } = &*self.0;
+        let mut socket = match pool.take_socket(url) {
             Some(socket) => socket,
-            None => self.connect(Duration::ZERO).await.map_err(|cause| Error::Unreachable { url: url(), cause })?,
+            None => self.connect().await.map_err(|cause| Error::Unreachable { url: url.clone(), cause })?,
         };
-        request.headers_mut().insert(HOST, self.0.host_header.clone());
-        let meter = socket.traffic.clone();
-        *meter.lock() = Traffic::default();
+        let mut parts = uri.clone().into_parts();
+        parts.path_and_query = message.uri().path_and_query().cloned();
+        *message.uri_mut() = Uri::from_parts(parts).expect("it has a scheme, an authority and a path");
+
+        let (exchange, has_body) = (Exchange::new(), message.body().is_some());
+        // A refusal is usually followed by others, which then cost only a head each.
+        let early_bytes = if dialer.is_refusing.load(Ordering::Relaxed) { 0 } else { EARLY_BYTES };
         let result = tokio::select! {
             biased;
-            result = exchange_messages(&mut socket, request, max_body_bytes) => result,
-            cause = self.wait_for_failure(pool, &meter) => Err(cause),
+            result = exchange.run(&mut socket.sender, message, early_bytes, max_body_bytes) => result,
+            cause = exchange.wait_for_timeout(dialer.options.response_timeout) => Err(ExchangeError::Connection(cause)),
+            cause = socket.monitor.wait_for_failure(&dialer.options, || stall_signal.notify_waiters()) => {
+                Err(ExchangeError::Connection(cause))
+            }
         };
-        *traffic = *meter.lock();
-        let response = result.map_err(|cause| {
-            if !is_local_error(&cause) {
+        *traffic = exchange.get_traffic();
+        let response = result.map_err(|error| {
+            if matches!(error, ExchangeError::Connection(_)) {
                 self.record_failure();
             }
-            Error::NoResponse { url: url(), cause }
+            let (ExchangeError::Body(cause) | ExchangeError::Connection(cause)) = error;
+            Error::NoResponse { url: url.clone(), cause }
         })?;
         self.record_response();
-        if let Ok(Ok(())) = timeout(REUSE_TIMEOUT, socket.sender.ready()).await {
-            pool.release_socket(&self.0.url, socket);
+        let result = self.check_status(response);
+        if has_body {
+            dialer.is_refusing.store(result.is_err(), Ordering::Relaxed);
         }
-        self.check_status(response)
+        // Behind a TCP load balancer, only a new connection can reach another worker.
+        if !result.as_ref().is_err_and(may_succeed_elsewhere) {
+            pool.release_socket(url, socket);
+        }
+        result
     }
 
     fn check_status(&self, response: Response<Bytes>) -> Result<Bytes, Error> {
@@ -153,54 +153,9 @@ impl Worker {
         Err(Error::Server { url: self.0.url.clone(), problem, retry_after: seconds.map(Duration::from_secs) })
     }
 
-    /// Returns when an exchange is to be abandoned.
-    ///
-    /// A worker may be silent because it is busy or because it is gone. A TLS handshake tells the two apart.
-    async fn wait_for_failure(&self, pool: &SocketPool, meter: &Mutex<Traffic>) -> io::Error {
-        let ConnectionOptions { probe_delay, response_timeout, .. } = self.0.dialer.options;
-        let started_at = Instant::now();
-        let get_progress_time = || meter.lock().progressed_at;
-        let get_probe_time = || {
-            let responded_at = self.0.health.lock().responded_at.unwrap_or(started_at);
-            get_progress_time().max(responded_at) + probe_delay
-        };
-        loop {
-            sleep_until(get_probe_time()).await;
-            let progressed_at = get_progress_time();
-            if progressed_at.elapsed() >= response_timeout {
-                return create_timeout_error("response_timeout", response_timeout);
-            }
-            self.0.silence_signal.notify_waiters();
-            let waiting_since = Some(Instant::now());
-            let _lock = self.0.probe_lock.lock().await;
-            let probe_time = get_probe_time();
-            if probe_time > Instant::now() {
-                continue;
-            }
-            // A slow uplink has a long queue, in which the handshake waits behind the end of the request.
-            let result = if self.0.health.lock().failed_at > waiting_since {
-                Err(io::Error::other("a concurrent request failed"))
-            } else {
-                let result = self.connect(progressed_at.saturating_duration_since(started_at)).await;
-                result.map(|socket| pool.release_socket(&self.0.url, socket))
-            };
-            // Any progress during the handshake also shows that the worker is alive.
-            if let Err(error) = result
-                && get_probe_time() == probe_time
-            {
-                return io::Error::new(error.kind(), format!("the worker stopped responding: {error}"));
-            }
-        }
-    }
-
-    async fn connect(&self, extra_time: Duration) -> io::Result<Socket> {
-        let dialer = &self.0.dialer;
-        let limit = dialer.options.connect_timeout + extra_time;
-        timeout(limit, Socket::connect(&dialer.connector, &self.0.address, dialer.options.send_buffer_bytes))
-            .await
-            .unwrap_or_else(|_| Err(create_timeout_error("connect_timeout", limit)))
-            .inspect(|_| self.record_response())
-            .inspect_err(|_| self.record_failure())
+    async fn connect(&self) -> io::Result<Socket> {
+        let result = self.0.dialer.connect(&self.0.uri).await;
+        result.inspect(|_| self.record_response()).inspect_err(|_| self.record_failure())
     }
 
     fn record_response(&self) {
@@ -224,24 +179,9 @@ impl fmt::Debug for Worker {
     }
 }
 
-async fn exchange_messages(
-    socket: &mut Socket,
-    request: http::Request<RequestBody>,
-    max_body_bytes: usize,
-) -> io::Result<Response<Bytes>> {
-    let (head, body) = socket.sender.send_request(request).await.map_err(io::Error::other)?.into_parts();
-    let limit = if head.status == StatusCode::OK { max_body_bytes } else { MAX_PROBLEM_BYTES };
-    let body = Limited::new(body, limit).collect().await.map_err(io::Error::other)?;
-    Ok(Response::from_parts(head, body.to_bytes()))
-}
-
-/// Returns whether the request's own body failed, which says nothing about the worker.
-fn is_local_error(error: &io::Error) -> bool {
-    error.get_ref().and_then(|cause| cause.downcast_ref()).is_some_and(hyper::Error::is_user)
-}
-
-fn create_timeout_error(name: &str, limit: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("{name}={limit:?} elapsed"))
+/// Returns whether another worker may give another answer than `error`.
+pub(crate) fn may_succeed_elsewhere(error: &Error) -> bool {
+    error.is_transient() && error.get_code() != Some(ErrorCode::DeviceBusy)
 }
 
 /// Counts a request as in progress until it is dropped.

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 pub use self::outbox::PreparedUpload;
 pub use self::session::{MAX_CANDIDATE_COUNT, SessionReport, TrainingInput};
 use self::state::StateStore;
+use crate::connection::may_succeed_elsewhere;
 use crate::retry::Backoff;
 use crate::{Connection, Error, RetryPolicy, Storage, Worker};
 
@@ -46,8 +47,9 @@ pub struct Phone {
     store: StateStore,
     device_key: Arc<SigningKey>,
     token: Option<String>,
-    /// The time before which the outbox is not sent.
-    upload_at: Instant,
+    /// The time before which a session sends nothing. It hides the work that depends on the ratings.
+    resume_at: Instant,
+    next_session_delay: Duration,
 }
 
 impl Phone {
@@ -57,8 +59,17 @@ impl Phone {
             return Err(Error::InvalidArgument(format!("upload_delay={:?} is an empty range", options.upload_delay)));
         }
         let (store, state) = StateStore::open(storage, connection.get_deployment().get_id())?;
+        state.next_worker_url.iter().for_each(|url| connection.suggest_worker(url));
         let device_key = Arc::new(SigningKey::from_seed(&state.device_seed));
-        Ok(Self { connection, options, store, device_key, token: None, upload_at: Instant::now() })
+        Ok(Self {
+            connection,
+            options,
+            store,
+            device_key,
+            token: None,
+            resume_at: Instant::now(),
+            next_session_delay: Duration::ZERO,
+        })
     }
 
     /// Returns the key that the device token must certify.
@@ -105,7 +116,7 @@ impl Phone {
         }
     }
 
-    /// Repeats `attempt`, each time with another worker, until it succeeds or the retry policy ends it.
+    /// Repeats `attempt`, with another worker where that may help, until it succeeds or the retry policy ends it.
     async fn retry_attempt<T, F>(&self, attempt: impl Fn(Worker) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
@@ -117,9 +128,11 @@ impl Phone {
             // Boxing keeps the future of a waiting phone small.
             match Box::pin(attempt(worker.clone())).await {
                 Ok(value) => return Ok(value),
-                Err(error) => backoff.wait_after(error).await?,
+                Err(error) => {
+                    previous_worker = may_succeed_elsewhere(&error).then_some(worker);
+                    backoff.wait_after(error).await?;
+                }
             }
-            previous_worker = Some(worker);
         }
     }
 }

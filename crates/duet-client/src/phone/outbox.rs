@@ -4,6 +4,7 @@ use duet_dpf::KeyShares;
 use duet_model::{Participation, PendingUpdate};
 use duet_protocol::http::Outcome;
 use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::state::Outbox;
@@ -82,22 +83,28 @@ impl Phone {
         let Some((query, request)) = &self.store.read(|state| state.outbox.map(prepare).transpose()).await? else {
             return Ok(None);
         };
-        wait_for_deadline(self.upload_at).await;
+        wait_for_deadline(self.resume_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
+        let busy_round = &Mutex::new(None);
         let send = |worker| async move {
-            match request {
-                Some(request) => connection.send_upload(&worker, token, request).await,
-                None => connection.query_outcome(&worker, token, query).await,
+            let Some(request) = request else { return connection.query_outcome(&worker, token, query).await };
+            let known_round = *busy_round.lock();
+            let result = connection.send_upload_after(&worker, token, request, known_round).await;
+            if let Err(Error::Server { problem, .. }) = &result {
+                *busy_round.lock() = known_round.max(problem.open_round);
             }
+            result
         };
         let error = match self.retry_attempt(send).await {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),
             Err(error) => error,
         };
         if error.ends_upload() {
+            // A new session may follow, and its start must not show the time of this write.
+            self.draw_resume_time();
             // If nobody can tell any more whether the upload was applied, assuming so never counts the phone twice.
             // A rejection is not signed, so an operator could otherwise collect more than `max_session_count` updates.
-            let has_session_limit = connection.get_deployment().get_parameters().learning.noise.is_some();
+            let has_session_limit = self.connection.get_deployment().get_parameters().learning.noise.is_some();
             let is_counted = has_session_limit || error.get_outcome() == Outcome::Unknown;
             let assumed_round = is_counted.then_some(Round(query.base_version.0));
             self.clear_outbox(query.upload_id, assumed_round).await?;
@@ -131,7 +138,7 @@ impl Phone {
         create_draft: impl FnOnce(&Participation) -> Result<Draft, Error> + Send + 'static,
     ) -> Result<PreparedUpload, Error> {
         let sealing_keys = self.get_sealing_keys().await?;
-        self.upload_at = Instant::now() + rand::random_range(self.options.upload_delay.clone());
+        self.draw_resume_time();
         let (connection, device_key) = (self.connection.clone(), self.device_key.clone());
         let change = self.store.update(move |state| {
             if state.outbox.is_some() {
@@ -148,8 +155,14 @@ impl Phone {
         change.await
     }
 
+    fn draw_resume_time(&mut self) {
+        self.resume_at = Instant::now() + rand::random_range(self.options.upload_delay.clone());
+    }
+
     async fn clear_outbox(&mut self, upload_id: UploadId, applied_round: Option<Round>) -> Result<(), Error> {
+        let next_worker_url = self.connection.draw_worker_url();
         let change = self.store.update(move |state| {
+            state.next_worker_url = next_worker_url;
             let outbox = state.outbox.take_if(|outbox| outbox.upload_id == upload_id);
             if let Some((outbox, round)) = outbox.zip(applied_round) {
                 state.participation.record_ack(&outbox.pending, round.0);

@@ -1,6 +1,7 @@
 //! Training sessions and recommendations.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use duet_model::{Listener, SessionInput, select_cover_rows, select_ratings, train};
 use duet_protocol::Version;
@@ -8,8 +9,8 @@ use rand::rngs::ChaCha12Rng;
 use tokio::time::timeout;
 
 use super::outbox::Draft;
-use super::{Phone, PreparedUpload, create_secret_rng};
-use crate::{Error, Rating, Row, VerifiedAck};
+use super::{Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
+use crate::{Error, PacingLimits, Rating, Row, VerifiedAck};
 
 /// The most candidates in one call of [`Phone::recommend`]: 100 fetches, or about 15 MB of traffic.
 pub const MAX_CANDIDATE_COUNT: usize = 100 * duet_dpf::MAX_ROWS;
@@ -41,24 +42,69 @@ pub struct SessionReport {
     pub is_resumed: bool,
     /// The number of rows that were omitted because they had no slot in a key, about once in 2^38 sessions.
     pub dropped_row_count: usize,
+    /// The time after which the app should run the next session.
+    pub next_session_delay: Duration,
 }
 
 impl Phone {
     /// Fetches the rated rows, trains, uploads, and returns when both operators have acked the update.
     ///
-    /// If the outbox holds the upload of an interrupted session, it delivers that upload instead.
+    /// If the outbox holds the upload of an interrupted session, it delivers that upload instead, or trains again if that
+    /// upload has expired. It fails with [`Error::Deferred`] while the leader has enough sessions.
     pub async fn run_session(&mut self, ratings: &[Rating]) -> Result<SessionReport, Error> {
+        let result = self.deliver_update(ratings).await;
+        let (limits, window) = match &result {
+            Ok(_) => (PacingLimits::AFTER_ACK, self.connection.get_pacing().next_session),
+            Err(error) => (PacingLimits::AFTER_FAILURE, error.get_retry_window().unwrap_or_default()),
+        };
+        self.next_session_delay = limits.draw_delay(window, &mut create_secret_rng());
+        if result.as_ref().is_err_and(|error| error.get_retry_window().is_some()) {
+            // New phones would otherwise all return to the few workers in the deployment file.
+            let next_worker_url = self.connection.draw_worker_url();
+            let change = self.store.update(|state| {
+                state.next_worker_url = next_worker_url;
+                Ok(())
+            });
+            change.await?;
+        }
+        let (ack, trained_drop_count) = result?;
+        Ok(SessionReport {
+            ack,
+            is_resumed: trained_drop_count.is_none(),
+            dropped_row_count: trained_drop_count.unwrap_or_default(),
+            next_session_delay: self.next_session_delay,
+        })
+    }
+
+    /// Returns the time from the end of the last [`Phone::run_session`], also of one that failed, to the next session.
+    pub fn get_next_session_delay(&self) -> Duration {
+        self.next_session_delay
+    }
+
+    /// Returns the ack and, if the phone trained, the number of dropped rows.
+    async fn deliver_update(&mut self, ratings: &[Rating]) -> Result<(VerifiedAck, Option<usize>), Error> {
         let mut trained_drop_count = None;
         loop {
-            if let Some(ack) = self.flush_outbox().await? {
-                let dropped_row_count = trained_drop_count.unwrap_or_default();
-                return Ok(SessionReport { ack, is_resumed: trained_drop_count.is_none(), dropped_row_count });
+            match self.flush_outbox().await {
+                Ok(Some(ack)) => return Ok((ack, trained_drop_count)),
+                Err(error) if trained_drop_count.is_some() || !error.ends_upload() => return Err(error),
+                Ok(None) | Err(_) => {}
             }
             let mut rng = create_secret_rng();
-            let input = self.fetch_training_input(ratings, &mut rng).await?;
+            let (selected_ratings, cover_indices) = self.select_rows(ratings, &mut rng).await?;
+            wait_for_deadline(self.resume_at).await;
+            self.check_deferral().await?;
+            self.wait_for_publication().await?;
+            let input = self.fetch_selected_rows(selected_ratings, cover_indices).await?;
             trained_drop_count =
                 Some(input.dropped_row_count + self.prepare_upload(input, rng).await?.dropped_rows.len());
         }
+    }
+
+    async fn check_deferral(&self) -> Result<(), Error> {
+        self.get_token()?;
+        self.get_sealing_keys().await?;
+        self.connection.get_pacing().deferral.map_or(Ok(()), |window| Err(Error::Deferred(window)))
     }
 
     /// Waits until this phone's last acked upload is published, for at most the retry policy's timeout.
@@ -71,9 +117,15 @@ impl Phone {
             return Ok(());
         }
         let limit = self.options.retry.timeout;
-        timeout(limit, Box::pin(self.connection.wait_for_version(version))).await.map_err(|_| {
+        let wait = async {
+            tokio::select! {
+                () = Box::pin(self.connection.wait_for_version(version)) => Ok(()),
+                error = self.connection.wait_for_diagnosis() => Err(error),
+            }
+        };
+        timeout(limit, wait).await.map_err(|_| {
             Error::Timeout(format!("version {version}, which holds the phone's last upload, was not published"), limit)
-        })?;
+        })??;
         self.raise_min_version(version).await
     }
 
@@ -84,14 +136,20 @@ impl Phone {
         ratings: &[Rating],
         rng: &mut ChaCha12Rng,
     ) -> Result<TrainingInput, Error> {
+        let (selected_ratings, cover_indices) = self.select_rows(ratings, rng).await?;
+        self.wait_for_publication().await?;
+        self.fetch_selected_rows(selected_ratings, cover_indices).await
+    }
+
+    /// Returns the ratings and the cover rows of a session. It precedes every request of the session, so that no interval
+    /// between two of them includes it.
+    async fn select_rows(&self, ratings: &[Rating], rng: &mut ChaCha12Rng) -> Result<(Vec<Rating>, Vec<u32>), Error> {
         self.validate_ratings(ratings)?;
-        // The selection precedes every request, so that no interval between two requests includes it.
         let selected_ratings = select_ratings(ratings, rng);
         let participation = self.store.read(|state| Ok(state.participation)).await?;
         let catalog_row_count = self.connection.get_deployment().get_catalog().row_count();
         let cover_indices = select_cover_rows(&participation, &selected_ratings, catalog_row_count, rng);
-        self.wait_for_publication().await?;
-        self.fetch_selected_rows(selected_ratings, cover_indices).await
+        Ok((selected_ratings, cover_indices))
     }
 
     /// The second step of a session: trains, and puts the upload into the outbox for [`Phone::flush_outbox`].

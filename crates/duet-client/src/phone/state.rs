@@ -10,8 +10,8 @@ use duet_protocol::{Digest, Payload, Secret, UploadId, Version};
 use crate::{Error, Storage};
 
 /// The first byte of the stored state. The Borsh encoding of [`State`] follows it.
-const STATE_FORMAT_VERSION: u8 = 2;
-/// Format 2 only adds cover rows to the training history, so a state of format 1 is also a valid state of format 2.
+const STATE_FORMAT_VERSION: u8 = 3;
+/// Format 2 only adds cover rows to the training history, and format 3 appends `next_worker_url`.
 const MIN_STATE_FORMAT_VERSION: u8 = 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,8 @@ pub(super) struct State {
     pub min_version: Version,
     pub participation: Participation,
     pub outbox: Option<Outbox>,
+    /// Where the next session starts. It stays on that worker, so this spreads the phones over all workers.
+    pub next_worker_url: Option<String>,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -49,6 +51,7 @@ impl StateStore {
                     min_version: Version::default(),
                     participation: Participation::default(),
                     outbox: None,
+                    next_worker_url: None,
                 };
                 store_state(&mut storage, &state).map_err(Error::Storage)?;
                 state
@@ -108,7 +111,9 @@ fn store_state(storage: &mut dyn Storage, state: &State) -> io::Result<()> {
 
 fn decode_state(mut bytes: &[u8]) -> io::Result<State> {
     match u8::deserialize(&mut bytes)? {
-        MIN_STATE_FORMAT_VERSION..=STATE_FORMAT_VERSION => State::try_from_slice(bytes),
+        STATE_FORMAT_VERSION => State::try_from_slice(bytes),
+        // A zero byte encodes `None`.
+        MIN_STATE_FORMAT_VERSION..STATE_FORMAT_VERSION => State::try_from_slice(&[bytes, &[0]].concat()),
         version => {
             let message = format!(
                 "format version {version} is unsupported, expected {MIN_STATE_FORMAT_VERSION} to {STATE_FORMAT_VERSION}"

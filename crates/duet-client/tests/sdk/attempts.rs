@@ -242,7 +242,7 @@ async fn a_request_is_abandoned_once_its_worker_is_out_of_service() {
     let worker = connection.choose_worker(None).await.unwrap();
     cluster.lock().service.endpoints.retain(|endpoint| endpoint.url != worker.get_url());
     cluster.lock().service.out_of_service_urls = vec![worker.get_url().into()];
-    cluster.lock().faults.push_back(Fault::NoResponse);
+    cluster.lock().faults.push_back(Fault::Stall);
     let error = send_outbox(&phone, &connection).await.unwrap_err();
     assert!(error.get_outcome() == Outcome::Unknown && error.to_string().contains("out of service"), "{error}");
     assert_ne!(connection.choose_worker(None).await.unwrap(), worker);

@@ -2,7 +2,10 @@
 
 mod attempts;
 mod crashes;
+mod diagnoses;
 mod discovery;
+mod links;
 mod mock;
+mod pacing;
 mod sessions;
 mod storage;

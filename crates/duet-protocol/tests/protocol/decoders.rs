@@ -101,8 +101,18 @@ fn json_documents_survive_a_round_trip_or_are_refused() {
     fuzz_json(&fixture.sign_version(Round(0), &list));
     fuzz_json(&fixture.create_acks(Round(0), &list, list[0]));
     let [type_uri, title, detail] = ["type", "title", "detail"].map(String::from);
-    fuzz_json(&Problem { type_uri, status: code.get_status(), title, detail, code, outcome: code.get_outcome() });
+    fuzz_json(&Problem {
+        type_uri,
+        status: code.get_status(),
+        title,
+        detail,
+        code,
+        outcome: code.get_outcome(),
+        retry_window: Some(Default::default()),
+        open_round: Some(Round(3)),
+    });
     fuzz_json(&ServiceInfo {
+        pacing: Default::default(),
         deployment_id: fixture.deployment.get_id(),
         sealing_keys: fixture.sealing_keys,
         endpoints: vec![Endpoint { url: "https://worker.example".into(), weight: 1 }],

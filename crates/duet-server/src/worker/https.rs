@@ -186,6 +186,7 @@ async fn get_service(State(api): ApiState, RawQuery(query): RawQuery) -> Result<
         endpoints,
         out_of_service_urls: list_out_of_service_urls(&directory),
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
+        pacing: Default::default(),
     }))
 }
 
@@ -257,6 +258,8 @@ impl IntoResponse for Failure {
             detail,
             code,
             outcome: code.get_outcome(),
+            retry_window: None,
+            open_round: None,
         };
         (status, headers, Json(problem)).into_response()
     }

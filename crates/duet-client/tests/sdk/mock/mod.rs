@@ -1,5 +1,6 @@
 //! Both operators in one process. They evaluate real keys, and deviate from the protocol on request.
 
+mod link;
 mod operators;
 mod worker;
 
@@ -11,10 +12,12 @@ use duet_client::{
     Rating, RetryPolicy, Round, Storage,
 };
 use duet_model::Settings;
-use duet_protocol::RequestKind;
+use duet_protocol::http::Endpoint;
+use duet_protocol::{Party, RequestKind};
 use duet_transport::{Role, Tls, bind_listener, generate_authority, issue_credential};
 use parking_lot::{Mutex, MutexGuard};
 
+pub use self::link::{Link, LinkOptions};
 pub use self::operators::{CATALOG_ROWS, Fault, Operators, TOKEN};
 pub use self::worker::MockWorker;
 
@@ -63,6 +66,22 @@ impl MockCluster {
     pub fn connect(&self) -> Connection {
         let options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
         Connection::new(self.deployment.clone(), options).unwrap()
+    }
+
+    /// Returns a link to the first worker, and the deployment in which it is the only endpoint.
+    pub async fn start_link(&self, options: LinkOptions) -> (Link, Deployment) {
+        let link = Link::start(&self.workers[0].url, options).await;
+        self.lock().service.endpoints = vec![Endpoint { url: link.url.clone(), weight: 1 }];
+        let deployment = self.replace_endpoint(&link.url);
+        (link, deployment)
+    }
+
+    /// Returns the deployment in which `url` is the leader's only endpoint.
+    pub fn replace_endpoint(&self, url: &str) -> Deployment {
+        let [mut leader, helper] =
+            [Party::Leader, Party::Helper].map(|party| self.deployment.get_profile(party).clone());
+        leader.endpoints = vec![url.into()];
+        Deployment::new(leader, helper).unwrap()
     }
 
     /// Returns a new phone that retries, and the log of its attempts.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use duet_dpf::{Backend, Evaluator, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, serve_row};
 use duet_model::Settings;
-use duet_protocol::http::{Endpoint, ErrorCode, ServiceInfo};
+use duet_protocol::http::{Endpoint, ErrorCode, ServiceInfo, Window};
 use duet_protocol::*;
 
 pub const CATALOG_ROWS: u32 = 1000;
@@ -30,6 +30,12 @@ pub enum Fault {
     OversizedResponse,
     /// Answers correctly after many probe delays.
     SlowResponse,
+    /// Never answers, and keeps the worker's thread blocked most of the time.
+    Stall,
+    /// Answers with an error without reading the body.
+    EarlyError(ErrorCode),
+    /// Refuses as overloaded without reading the body, and names a window.
+    Overload(Window),
     /// Never answers.
     NoResponse,
     /// The leader signs in the helper's place, and commits nothing.
@@ -74,6 +80,7 @@ impl Operators {
             endpoints: urls.into_iter().map(|url| Endpoint { url, weight: 1 }).collect(),
             out_of_service_urls: Vec::new(),
             max_age_seconds: 3600,
+            pacing: Default::default(),
         };
         let mut next_rows = vec![[0; LANE_COUNT]; CATALOG_ROWS as usize];
         duet_model::generate_initial_rows(&deployment.get_parameters().learning, 0, 0, &mut next_rows);

@@ -12,8 +12,9 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bytes::Bytes;
-use duet_protocol::http::{ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, UPLOAD_PATH, VERSIONS_PATH};
+use duet_protocol::http::{
+    ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, UPLOAD_PATH, VERSIONS_PATH, Window,
+};
 use duet_protocol::{RequestKind, encode_list};
 use duet_transport::{Tls, serve_https};
 use parking_lot::Mutex;
@@ -87,16 +88,17 @@ impl Drop for MockWorker {
     }
 }
 
-async fn answer_post(
-    State(operators): SharedOperators,
-    kind: RequestKind,
-    headers: HeaderMap,
-    body: Bytes,
-) -> Response {
+async fn answer_post(State(operators): SharedOperators, kind: RequestKind, headers: HeaderMap, body: Body) -> Response {
     if headers[header::AUTHORIZATION] != format!("Bearer {TOKEN}") {
         return create_problem(ErrorCode::Unauthorized);
     }
     let fault = operators.lock().faults.pop_front();
+    match fault {
+        Some(Fault::EarlyError(code)) => return create_problem(code),
+        Some(Fault::Overload(window)) => return create_problem_with_window(ErrorCode::Overloaded, Some(window)),
+        _ => {}
+    }
+    let Ok(body) = axum::body::to_bytes(body, usize::MAX).await else { return create_problem(ErrorCode::SlowRequest) };
     if let Some(Fault::UnrecognizedCode(outcome)) = fault {
         let problem = serde_json::json!({
             "type": "urn:duet:error:later", "status": 422, "title": "later", "detail": "the cause",
@@ -117,6 +119,10 @@ async fn answer_post(
         Some(Fault::BadGateway) => return StatusCode::BAD_GATEWAY.into_response(),
         Some(Fault::OversizedResponse) => body.resize(body.len() + (1 << 20), 0),
         Some(Fault::SlowResponse) => tokio::time::sleep(Duration::from_millis(300)).await,
+        Some(Fault::Stall) => loop {
+            thread::sleep(Duration::from_millis(200));
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        },
         Some(Fault::NoResponse) => std::future::pending().await,
         _ => {}
     }
@@ -134,6 +140,10 @@ async fn answer_list(State(operators): SharedOperators, Path(round): Path<usize>
 }
 
 fn create_problem(code: ErrorCode) -> Response {
+    create_problem_with_window(code, None)
+}
+
+fn create_problem_with_window(code: ErrorCode, retry_window: Option<Window>) -> Response {
     let (status, text) = (code.get_status(), format!("{code:?}"));
     let problem = Problem {
         type_uri: text.clone(),
@@ -142,6 +152,8 @@ fn create_problem(code: ErrorCode) -> Response {
         detail: text,
         code,
         outcome: code.get_outcome(),
+        retry_window,
+        open_round: None,
     };
     let retry_after = code.get_retry_after_seconds().map(|seconds| [(header::RETRY_AFTER, seconds.to_string())]);
     (StatusCode::from_u16(status).unwrap(), retry_after, Json(problem)).into_response()

@@ -1,0 +1,94 @@
+//! Opens connections to the workers of one operator, directly or through an HTTP proxy.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use http::Uri;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::proxy::matcher::Matcher;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsConnector;
+use tower_service::Service;
+
+use super::ConnectionOptions;
+use super::socket::{MeteredStream, Socket, create_timeout_error};
+use super::tls::build_connector;
+use crate::Error;
+
+/// The next address of a host is tried after this time, as RFC 8305 recommends.
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// The kernel accepts no more unsent bytes than this, so that little of an abandoned request is still sent.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
+
+/// What all workers of one operator share.
+pub(super) struct Dialer {
+    pub options: ConnectionOptions,
+    /// Whether the operator refused the last request that had a body.
+    pub is_refusing: AtomicBool,
+    tcp_connector: HttpConnector,
+    tunnel: Option<Tunnel<HttpConnector>>,
+    tls_connector: TlsConnector,
+}
+
+impl Dialer {
+    pub(super) fn new(authority_pem: &str, options: ConnectionOptions, proxy_url: Option<&str>) -> Result<Self, Error> {
+        let tls_connector = build_connector(authority_pem)
+            .map_err(|error| Error::InvalidArgument(format!("a profile's authority_pem is invalid: {error}")))?;
+        let mut tcp_connector = HttpConnector::new();
+        tcp_connector.enforce_http(false);
+        tcp_connector.set_nodelay(true);
+        tcp_connector.set_connection_attempt_delay(Some(CONNECTION_ATTEMPT_DELAY));
+        let tunnel = proxy_url.map(|url| create_tunnel(url, tcp_connector.clone())).transpose()?;
+        Ok(Self { options, is_refusing: AtomicBool::new(false), tcp_connector, tunnel, tls_connector })
+    }
+
+    /// Connects to the worker at `uri`, which has a host. The TCP and the TLS handshake each have `connect_timeout`.
+    pub(super) async fn connect(&self, uri: &Uri) -> io::Result<Socket> {
+        let (started_at, limit) = (Instant::now(), self.options.connect_timeout);
+        let create_error = |_| create_timeout_error("connect_timeout", limit);
+        let stream = timeout(limit, self.connect_tcp(uri.clone())).await.map_err(create_error)??;
+        let round_trip_time = started_at.elapsed();
+        // Sandboxed kernels may lack this option.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        let name = ServerName::try_from(host).map_err(io::Error::other)?;
+        let handshake = self.tls_connector.connect(name, MeteredStream::new(stream));
+        let mut stream = timeout(limit, handshake).await.map_err(create_error)??;
+        stream.get_mut().1.set_buffer_limit(Some(self.options.send_buffer_bytes.max(1)));
+        Socket::open(stream, round_trip_time).await
+    }
+
+    /// Neither connector limits its calls, so both are always ready.
+    async fn connect_tcp(&self, uri: Uri) -> io::Result<TcpStream> {
+        let stream = match self.tunnel.clone() {
+            Some(mut tunnel) => tunnel.call(uri).await.map_err(|error| flatten_error(&error))?,
+            None => self.tcp_connector.clone().call(uri).await.map_err(|error| flatten_error(&error))?,
+        };
+        Ok(stream.into_inner())
+    }
+}
+
+fn create_tunnel(proxy_url: &str, connector: HttpConnector) -> Result<Tunnel<HttpConnector>, Error> {
+    // The URL can hold a password, so the error does not repeat it.
+    let proxy = Matcher::builder().all(proxy_url).build_lossy().intercept(&Uri::from_static("https://worker"));
+    let proxy = proxy.filter(|proxy| proxy.uri().scheme_str() == Some("http"));
+    let proxy =
+        proxy.ok_or_else(|| Error::InvalidArgument("proxy_url is not http://[USER:PASSWORD@]HOST[:PORT]".into()))?;
+    let tunnel = Tunnel::new(proxy.uri().clone(), connector);
+    Ok(proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth))
+}
+
+/// Returns the root cause of `error`, which the connectors' own messages omit.
+fn flatten_error(error: &(dyn std::error::Error + 'static)) -> io::Error {
+    match (error.source(), error.downcast_ref().and_then(io::Error::raw_os_error)) {
+        (_, Some(code)) => io::Error::from_raw_os_error(code),
+        (Some(source), None) => flatten_error(source),
+        (None, None) => io::Error::other(error.to_string()),
+    }
+}

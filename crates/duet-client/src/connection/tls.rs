@@ -1,0 +1,82 @@
+//! The TLS client. It sends the endpoint's host as the server name, for load balancers that route by it, and verifies
+//! the certificate against the name that all workers share.
+
+use std::sync::Arc;
+
+use duet_protocol::http::WORKER_SERVER_NAME;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, RootCertStore, SignatureScheme};
+use tokio_rustls::TlsConnector;
+
+/// Returns a TLS 1.3 client that trusts only the certificates in `authority_pem`.
+pub(super) fn build_connector(authority_pem: &str) -> Result<TlsConnector, Box<dyn std::error::Error>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authority_pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() {
+        return Err("it holds no certificate".into());
+    }
+    #[expect(deprecated, reason = "ring is the provider that builds with only a C compiler")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // The provider offers P-384 first, which costs the phone and the worker many times the CPU of X25519.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    let provider = Arc::new(provider);
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(WorkerVerifier(verifier)))
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    // A session ticket would link the sessions of a phone, and mostly reach a worker that did not issue it.
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+/// The standard verifier, always applied to [`WORKER_SERVER_NAME`].
+#[derive(Debug)]
+struct WorkerVerifier(Arc<WebPkiServerVerifier>);
+
+impl ServerCertVerifier for WorkerVerifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let name = ServerName::try_from(WORKER_SERVER_NAME).expect("it is a DNS name");
+        // The name is checked first, so that an error about the issuer or the dates always concerns a worker.
+        verify_server_name(&ParsedCertificate::try_from(end_entity)?, &name)?;
+        self.0.verify_server_cert(end_entity, intermediates, &name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}

@@ -1,0 +1,122 @@
+//! The connections and bytes of a session, on slow and broken links and through a proxy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_client::*;
+use duet_protocol::{Request, RequestKind};
+
+use crate::mock::*;
+
+fn open_logged_phone(deployment: Deployment, options: ConnectionOptions) -> (Phone, Arc<AttemptLog>) {
+    let log = Arc::new(AttemptLog::default());
+    let connection = Connection::new(deployment, options).unwrap().with_interceptor(log.clone());
+    (open_phone(connection, MemoryStorage::default()), log)
+}
+
+fn count_session_bytes(deployment: &Deployment) -> usize {
+    [RequestKind::Fetch, RequestKind::Upload]
+        .map(|kind| Request::get_length(deployment.get_catalog(), kind))
+        .iter()
+        .sum()
+}
+
+fn contains_text(bytes: &[u8], text: &str) -> bool {
+    bytes.windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+#[tokio::test]
+async fn sessions_need_one_connection_also_when_discovery_expires() {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    cluster.lock().service.max_age_seconds = 0;
+    cluster.lock().faults.extend([Fault::SlowResponse; 4]);
+    let (mut phone, _) = open_logged_phone(deployment, ConnectionOptions::default());
+    for _ in 0..2 {
+        phone.run_session(&create_ratings(5)).await.unwrap();
+        cluster.lock().publish_version();
+    }
+    assert_eq!(link.get_connection_count(), 1);
+    assert!(contains_text(&link.get_sent_bytes(), "localhost"), "the server name is not the endpoint's host");
+}
+
+#[tokio::test]
+async fn a_session_stays_on_its_first_worker_and_the_next_starts_at_any() {
+    let cluster = MockCluster::start(4);
+    let storage = MemoryStorage::default();
+    let mut urls = std::collections::HashSet::new();
+    for session_index in 0..20 {
+        let log = Arc::new(AttemptLog::default());
+        let mut phone = open_phone(cluster.connect().with_interceptor(log.clone()), storage.clone());
+        phone.run_session(&create_ratings(1)).await.unwrap();
+        cluster.lock().publish_version();
+        let [fetch, upload] =
+            [RequestKind::Fetch, RequestKind::Upload].map(|kind| log.list_attempts(kind).remove(0).url);
+        assert!(fetch == upload && (session_index > 0 || fetch == cluster.workers[0].url));
+        urls.insert(fetch);
+    }
+    assert!(urls.len() > 1, "all sessions used the endpoint in the deployment file");
+}
+
+/// The upload waits in the link's queue for longer than the silence after which a request is abandoned.
+#[tokio::test]
+async fn an_upload_that_is_queued_before_a_slow_link_is_sent_once() {
+    let cluster = MockCluster::start(1);
+    let chunk_time = Duration::from_millis(200);
+    let (link, deployment) = cluster.start_link(LinkOptions { chunk_time, is_proxy: false }).await;
+    let (mut phone, log) = open_logged_phone(deployment, ConnectionOptions::default());
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    let upload_bytes = phone.get_outbox().await.unwrap().unwrap().as_bytes().len();
+    assert!(chunk_time * (upload_bytes >> 12) as u32 > Duration::from_secs(5));
+    phone.flush_outbox().await.unwrap();
+    assert_eq!((log.list_attempts(RequestKind::Upload).len(), link.get_connection_count()), (1, 1));
+    assert!(link.get_sent_bytes().len() < upload_bytes + 5000);
+}
+
+#[tokio::test]
+async fn a_silently_dropped_connection_is_replaced_before_the_response_timeout() {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    let (probe_delay, connect_timeout) = (Duration::from_millis(50), Duration::from_secs(1));
+    let options = ConnectionOptions {
+        probe_delay,
+        connect_timeout,
+        response_timeout: Duration::from_hours(1),
+        ..Default::default()
+    };
+    let (mut phone, log) = open_logged_phone(deployment, options);
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    link.drop_connections();
+    phone.flush_outbox().await.unwrap();
+    assert_eq!(log.list_results(RequestKind::Upload), [Err(Outcome::Unknown), Ok(Some(Round(0)))]);
+}
+
+#[tokio::test]
+async fn a_refusal_costs_no_body_and_the_retry_takes_a_new_connection() {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    let max_bytes = count_session_bytes(&deployment) + 2 * (12 << 10) + 20 * 1000;
+    let refusals = [Fault::EarlyError(ErrorCode::Unavailable); 8];
+    cluster.lock().faults.extend(refusals.into_iter().chain([Fault::SlowResponse]).chain(refusals));
+    let (mut phone, log) = open_logged_phone(deployment, ConnectionOptions::default());
+    phone.run_session(&create_ratings(5)).await.unwrap();
+    assert_eq!(log.list_results(RequestKind::Upload)[..8], [Err(Outcome::Refused); 8]);
+    assert!(link.get_sent_bytes().len() < max_bytes, "{} bytes", link.get_sent_bytes().len());
+    assert_eq!(link.get_connection_count(), 17);
+}
+
+#[tokio::test]
+async fn a_session_passes_through_an_http_proxy() {
+    let cluster = MockCluster::start(1);
+    let link = Link::start(&cluster.workers[0].url, LinkOptions { is_proxy: true, ..LinkOptions::default() }).await;
+    let connect = |url: &str| Connection::new_with_proxy(cluster.deployment.clone(), Default::default(), Some(url));
+    let connection = connect(&link.url.replace("https://", "http://user:secret@")).unwrap();
+    open_phone(connection, MemoryStorage::default()).run_session(&create_ratings(5)).await.unwrap();
+    let sent_bytes = link.get_sent_bytes();
+    assert!(sent_bytes.starts_with(cluster.workers[0].url.replace("https://", "CONNECT ").as_bytes()));
+    assert!(contains_text(&sent_bytes, "Basic dXNlcjpzZWNyZXQ=") && !contains_text(&sent_bytes, TOKEN));
+    assert!(sent_bytes.len() > count_session_bytes(&cluster.deployment));
+
+    let message = connect("socks5://user:secret@localhost").err().unwrap().to_string();
+    assert!(message.contains("proxy_url") && !message.contains("secret"), "{message}");
+}

@@ -1,0 +1,62 @@
+//! The time of the next session after each result.
+
+use std::time::Duration;
+
+use duet_client::*;
+use duet_protocol::RequestKind;
+
+use crate::mock::*;
+
+const WINDOW: Window = Window { start_seconds: 10 * 3600, width_seconds: 5 * 3600 };
+
+fn assert_in_window(delay: Duration) {
+    assert!((Duration::from_hours(10)..=Duration::from_hours(15)).contains(&delay), "{delay:?}");
+}
+
+#[tokio::test]
+async fn each_phone_draws_its_own_time_after_an_ack() {
+    let cluster = MockCluster::start(1);
+    cluster.lock().service.pacing.next_session = WINDOW;
+    let mut delays = Vec::new();
+    for _ in 0..2 {
+        delays.push(cluster.create_phone().0.run_session(&create_ratings(5)).await.unwrap().next_session_delay);
+    }
+    assert_ne!(delays[0], delays[1]);
+    delays.into_iter().for_each(assert_in_window);
+}
+
+#[tokio::test]
+async fn a_deferral_stops_a_new_session_but_no_recommendation_and_no_outbox() {
+    let cluster = MockCluster::start(1);
+    cluster.lock().service.pacing.deferral = Some(WINDOW);
+    let (mut phone, ratings) = (cluster.create_phone().0, create_ratings(5));
+    let error = phone.run_session(&ratings).await.unwrap_err();
+    assert!(matches!(error, Error::Deferred(WINDOW)) && error.is_transient(), "{error}");
+    assert_in_window(phone.get_next_session_delay());
+    assert!(cluster.lock().requests.is_empty());
+
+    phone.recommend(&ratings, &[1, 3], 1).await.unwrap();
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    assert!(phone.run_session(&ratings).await.unwrap().is_resumed);
+}
+
+#[tokio::test]
+async fn a_refused_fetch_is_repeated_only_in_a_window_within_the_timeout() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, log) = cluster.create_phone();
+    cluster.lock().faults.extend([Window { start_seconds: 1, width_seconds: 1 }, WINDOW].map(Fault::Overload));
+    assert_eq!(phone.run_session(&create_ratings(5)).await.unwrap_err().get_retry_window(), Some(WINDOW));
+    assert_eq!(log.list_attempts(RequestKind::Fetch).len(), 2);
+    assert_in_window(phone.get_next_session_delay());
+}
+
+#[tokio::test]
+async fn a_session_trains_again_after_its_outbox_has_expired() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, _) = cluster.create_phone();
+    let expired_id = phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap().upload_id;
+    cluster.lock().faults.push_back(Fault::Error(ErrorCode::Expired));
+    let report = phone.run_session(&create_ratings(5)).await.unwrap();
+    assert!(!report.is_resumed && report.ack.get_upload_id() != expired_id);
+    assert_eq!(cluster.lock().lists, [[report.ack.get_upload_id()]]);
+}

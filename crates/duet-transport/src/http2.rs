@@ -1,0 +1,158 @@
+//! The HTTP/2 server for phones. It uses h2 directly, because hyper sends no informational responses over HTTP/2.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use axum::body::Body;
+use bytes::Bytes;
+use h2::{RecvStream, SendStream, server::SendResponse};
+use http::{
+    Request, Response, StatusCode,
+    header::{CONTENT_LENGTH, EXPECT},
+};
+use http_body_util::BodyExt;
+use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    time::Instant,
+};
+
+/// The window of a stream. An upload needs no window update.
+const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// The window of a connection. It takes memory only while handlers do not read their bodies.
+const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+/// A phone needs one stream. Proxies and load generators put many phones on one connection.
+const MAX_CONCURRENT_STREAMS: u32 = 256;
+/// The limit of a request head: one TLS record.
+const MAX_HEAD_BYTES: u32 = 16 << 10;
+/// `100 Continue` is repeated at most this often while a body arrives.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A future that passes each request of one connection to a handler, in a task of its own.
+pub(crate) struct Http2Connection<S, H> {
+    connection: h2::server::Connection<S, Bytes>,
+    handler: H,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send, H: Unpin> Http2Connection<S, H> {
+    pub(crate) async fn accept(stream: S, handler: H) -> Result<Self> {
+        let handshake = h2::server::Builder::new()
+            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            .max_header_list_size(MAX_HEAD_BYTES)
+            .handshake(stream);
+        Ok(Self { connection: handshake.await?, handler })
+    }
+
+    pub(crate) fn graceful_shutdown(mut self: Pin<&mut Self>) {
+        self.connection.graceful_shutdown();
+    }
+}
+
+impl<S, H, F> Future for Http2Connection<S, H>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+    H: Fn(Request<Body>) -> F + Unpin,
+    F: Future<Output = Response<Body>> + Send + 'static,
+{
+    type Output = Result<(), h2::Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        while let Some((request, responder)) = ready!(self.connection.poll_accept(context)).transpose()? {
+            let responder = Arc::new(Mutex::new(responder));
+            let headers = request.headers();
+            let length = headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+            let expects_continue =
+                headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
+            let progress_responder = expects_continue.then(|| responder.clone());
+            let create_body =
+                |stream| Body::new(RequestBody { stream, length, responder: progress_responder, reported_at: None });
+            // An error means that the client has reset the stream or closed the connection.
+            tokio::spawn(send_response((self.handler)(request.map(create_body)), responder));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+async fn send_response(
+    response: impl Future<Output = Response<Body>>,
+    responder: Arc<Mutex<SendResponse<Bytes>>>,
+) -> Result<()> {
+    let (head, mut body) = tokio::select! {
+        response = response => response.into_parts(),
+        _ = poll_fn(|context| responder.lock().poll_reset(context)) => return Ok(()),
+    };
+    let mut stream = responder.lock().send_response(Response::from_parts(head, ()), false)?;
+    while let Some(frame) = body.frame().await {
+        let is_last = hyper::body::Body::is_end_stream(&body);
+        send_data(&mut stream, frame?.into_data().unwrap_or_default(), is_last).await?;
+        if is_last {
+            return Ok(());
+        }
+    }
+    Ok(stream.send_data(Bytes::new(), true)?)
+}
+
+/// Waits until the client's window has room for the start of `data`, so that an unread response is not buffered whole.
+async fn send_data(stream: &mut SendStream<Bytes>, data: Bytes, is_last: bool) -> Result<()> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await.context("the stream is closed")??;
+    }
+    Ok(stream.send_data(data, is_last)?)
+}
+
+/// Answers `Expect: 100-continue` when the handler first reads it, and again as more bytes arrive. The repetitions show
+/// the client its progress even when the whole body is queued in front of a slow link.
+struct RequestBody {
+    stream: RecvStream,
+    length: Option<u64>,
+    /// `None` if the client expects no informational response.
+    responder: Option<Arc<Mutex<SendResponse<Bytes>>>>,
+    reported_at: Option<Instant>,
+}
+
+impl RequestBody {
+    fn report_progress(&mut self) {
+        if let Some(responder) = &self.responder {
+            let mut response = Response::new(());
+            *response.status_mut() = StatusCode::CONTINUE;
+            // This fails only on a closed stream, which the next read reports.
+            let _ = responder.lock().send_informational(response);
+            self.reported_at = Some(Instant::now());
+        }
+    }
+}
+
+impl hyper::body::Body for RequestBody {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        if self.reported_at.is_none() {
+            self.report_progress();
+        }
+        let Some(data) = ready!(self.stream.poll_data(context)).transpose()? else { return Poll::Ready(None) };
+        self.stream.flow_control().release_capacity(data.len())?;
+        self.length = self.length.map(|length| length.saturating_sub(data.len() as u64));
+        if self.reported_at.is_some_and(|at| at.elapsed() >= PROGRESS_INTERVAL) {
+            self.report_progress();
+        }
+        Poll::Ready(Some(Ok(Frame::data(data))))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.length.map(SizeHint::with_exact).unwrap_or_default()
+    }
+}
