@@ -20,6 +20,11 @@ pub struct PolicySettings {
     pub round_size: Option<u32>,
     /// The leader seals a smaller round after this time, if it has `min_round_size` uploads.
     pub round_deadline_ms: u64,
+    /// The leader defers sessions so that a round takes this long to fill, which evens the load over the day.
+    ///
+    /// It is 0, and off, because the right value depends on the number of phones: a day times `round_size`, divided by
+    /// that number. Set it once the phones outnumber a round many times. See `journal/pacing.md`.
+    pub round_interval_ms: u64,
     /// The number of this operator's workers that store each file.
     pub copy_count: usize,
     /// The number of latest model versions that stay on disk.
@@ -42,6 +47,7 @@ impl Default for PolicySettings {
         Self {
             round_size: None,
             round_deadline_ms: policy.round_deadline.as_millis() as u64,
+            round_interval_ms: policy.round_interval.as_millis() as u64,
             copy_count: policy.copy_count,
             retained_models: policy.retained_models,
             retained_hourly_models: policy.retained_hourly_models,
@@ -59,6 +65,7 @@ impl PolicySettings {
         Policy {
             round_size: self.round_size.unwrap_or(parameters.max_round_size),
             round_deadline: Duration::from_millis(self.round_deadline_ms),
+            round_interval: Duration::from_millis(self.round_interval_ms),
             copy_count: self.copy_count,
             retained_models: self.retained_models,
             retained_hourly_models: self.retained_hourly_models,
@@ -73,6 +80,12 @@ impl PolicySettings {
     pub fn validate(&self, parameters: &Parameters) -> Result<()> {
         let Parameters { min_round_size, max_round_size, max_staleness, .. } = *parameters;
         let round_size = self.build_policy(parameters).round_size;
+        ensure!(
+            self.round_interval_ms < self.round_deadline_ms.max(1),
+            "policy.round_interval_ms={} must be below round_deadline_ms={}",
+            self.round_interval_ms,
+            self.round_deadline_ms
+        );
         ensure!(
             (min_round_size..=max_round_size).contains(&round_size),
             "policy.round_size={round_size} must be between min_round_size={min_round_size} and \

@@ -5,7 +5,7 @@
 //! not do their work, and each worker's [`RouteSelector`] avoids broken links. [`TIMING`] holds their durations.
 //!
 //! [`Cosigner`] follows the other operator's primary, and [`Leadership`] decides when a primary gives way to a follower.
-//! [`aggregation`] has the decisions of a worker while it sums a round.
+//! [`aggregation`] has the decisions of a worker while it sums a round, and [`Pacer`] its advice to phones.
 
 pub mod aggregation;
 mod clock;
@@ -14,6 +14,7 @@ mod directory;
 mod health;
 mod leadership;
 mod messages;
+mod pacing;
 mod scheduler;
 mod timing;
 
@@ -25,5 +26,6 @@ pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{
     Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerLoad,
 };
+pub use pacing::Pacer;
 pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, UnknownSession, WorkerStatus};
 pub use timing::{TIMING, Timing};

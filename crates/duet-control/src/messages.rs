@@ -134,6 +134,8 @@ pub struct RoundStatus {
     pub copy_count: u32,
     /// See [`RoundStatus::get_batch_interval`].
     pub batch_interval_ms: u32,
+    /// Leader: the target time between two uploads to the whole cluster, or 0 if there is no target.
+    pub upload_interval_ns: u64,
 }
 
 impl RoundStatus {

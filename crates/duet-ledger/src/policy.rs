@@ -9,6 +9,8 @@ pub struct Policy {
     pub round_size: u32,
     /// The leader seals a round that has been open this long, if it has the minimum size.
     pub round_deadline: Duration,
+    /// The leader defers sessions so that a round takes this long to fill. Zero fills rounds as fast as phones come.
+    pub round_interval: Duration,
     /// The number of workers that store each segment, shard and list.
     pub copy_count: usize,
     /// The number of latest versions whose models stay on disk. At least 2 are kept.
@@ -31,6 +33,7 @@ impl Policy {
         Self {
             round_size,
             round_deadline: Duration::from_secs(600),
+            round_interval: Duration::ZERO,
             copy_count: 2,
             retained_models: 2,
             retained_hourly_models: 24,

@@ -123,6 +123,7 @@ impl LocalOptions {
         PolicySettings {
             round_size: Some(self.round_size),
             round_deadline_ms: self.round_deadline.as_millis().try_into().unwrap_or(u64::MAX),
+            round_interval_ms: defaults.round_interval_ms,
             copy_count: defaults.copy_count.min(self.workers_per_operator),
             retained_models: self.retained_models,
             retained_hourly_models: self.retained_hourly_models,

@@ -30,6 +30,8 @@ pub struct WorkerOptions {
     pub https_listen: SocketAddr,
     /// The base URL at which they reach `https_listen`.
     pub url: String,
+    /// Whether `url` was configured. If it was only derived, a phone that came through a load balancer stays there.
+    pub is_url_configured: bool,
     /// The worker's failure domain, or an empty string. Copies go to different domains where possible.
     pub zone: String,
     /// The number of cores that the kernels use.

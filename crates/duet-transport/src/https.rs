@@ -12,11 +12,7 @@ use axum::body::Body;
 use futures::FutureExt;
 use http::Request;
 use http_body_util::BodyExt;
-use hyper::{
-    body::Incoming,
-    server::conn::http1,
-    service::service_fn,
-};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::{

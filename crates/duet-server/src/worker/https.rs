@@ -1,42 +1,50 @@
 //! The routes that phones and auditors call.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, header};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use duet_control::{WorkerDirectory, WorkerState};
+use duet_control::WorkerState;
 use duet_ledger::BlobId;
 use duet_protocol::http::{
-    Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH,
-    VERSIONS_PATH,
+    BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
+    UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
 use futures::FutureExt;
-use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
 use super::admission::{AdmissionControl, RequestPermit};
+use super::batching::create_overload_failure;
+use super::endpoints::{MAX_ENDPOINT_COUNT, find_balancer_url, list_out_of_service_urls, sample_endpoints};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
-use super::ingest::Ingest;
+use super::ingest::{Ingest, create_device_busy_failure};
 use super::keyring::{Keyring, Token};
+use super::pacing::PhonePacer;
+use super::problem::ProblemResponse;
 use super::storage::Storage;
 use super::view::View;
 use super::{Identity, Shared};
 use crate::Failure;
-use crate::monitor::{WorkerMetrics, get_code_name};
+use crate::monitor::WorkerMetrics;
 
-/// Enough for a process with many phones to spread its load.
-const MAX_ENDPOINT_COUNT: usize = 32;
 /// A drained worker or a rotated key goes out of use within this time.
 const SERVICE_MAX_AGE_SECONDS: u32 = 10;
+/// A new request waits this long for a publication to make room.
+const CAPACITY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request whose body has been sent waits longer, within the 30 s that a phone allows.
+const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(15);
+/// The queues stay long enough to keep the cores busy until refused phones return.
+const MAX_FETCH_BACKLOG: Duration = Duration::from_secs(3);
+const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(8);
 const OUT_OF_SERVICE: &str = "this worker is out of service";
 
 type ApiState = State<Arc<PhoneApi>>;
@@ -52,6 +60,7 @@ pub(crate) struct PhoneApi {
     tables: Arc<ServingTables>,
     ingest: Arc<Ingest>,
     fetcher: Arc<Fetcher>,
+    pacer: PhonePacer,
 }
 
 impl PhoneApi {
@@ -72,6 +81,7 @@ impl PhoneApi {
             tables,
             ingest,
             fetcher,
+            pacer: PhonePacer::new(shared),
         }
     }
 
@@ -100,21 +110,35 @@ impl PhoneApi {
         Ok((token, permit))
     }
 
-    /// Fails if this worker would refuse any request of `kind`.
-    async fn check_availability(&self, kind: RequestKind) -> Result<(), Failure> {
+    /// Fails if this worker would refuse any request of `kind`, after waiting up to `timeout` for a publication.
+    async fn check_availability(&self, kind: RequestKind, timeout: Duration) -> Result<(), Failure> {
+        if self.view.get_state() == WorkerState::Active {
+            self.view.wait_for_capacity(timeout).await;
+        }
         match (self.view.get_state(), kind) {
-            (WorkerState::Active, RequestKind::Upload) => self.ingest.check_availability().await,
-            (WorkerState::Active | WorkerState::Draining, RequestKind::Fetch) => {
-                self.fetcher.check_availability().await
-            }
+            (WorkerState::Active, RequestKind::Upload) => self.ingest.check_availability(),
+            (WorkerState::Active | WorkerState::Draining, RequestKind::Fetch) => self.fetcher.check_availability(),
             _ => Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
         }
+    }
+
+    /// Fails if the queues are too long for a request of `kind`. Fetches are refused first, so that started sessions end.
+    fn check_backlog(&self, kind: RequestKind) -> Result<(), Failure> {
+        let upload_delay = self.ingest.estimate_queue_delay();
+        let has_capacity = match kind {
+            RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG,
+            RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
+        };
+        if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
 
     /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
     async fn handle_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         // The body may have taken a minute.
-        self.check_availability(kind).await?;
+        tokio::select! {
+            result = self.check_availability(kind, ADMITTED_CAPACITY_TIMEOUT) => result?,
+            () = self.view.wait_for_cordon() => return Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
+        }
         let (response, code) = match kind {
             RequestKind::Fetch => (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable),
             RequestKind::Upload => (self.ingest.handle_upload(request, token).right_future(), ErrorCode::NoVerdict),
@@ -127,11 +151,20 @@ impl PhoneApi {
 }
 
 /// Every refusal that does not depend on the body comes before it is read, so that a phone need not send it.
-async fn post_request(State(api): ApiState, kind: RequestKind, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
+async fn post_request(
+    State(api): ApiState,
+    kind: RequestKind,
+    head: Parts,
+    body: Body,
+) -> Result<Vec<u8>, ProblemResponse> {
+    // The ledger decides later, so it cannot find the device busy in an earlier round than this.
+    let open_round = api.view.get_status().ok().map(|status| status.open_round);
     let result = async {
         let deployment = &api.identity.deployment;
         let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_catalog(), kind))?;
-        api.check_availability(kind).await?;
+        check_busy_round(&head.headers, open_round)?;
+        api.check_availability(kind, CAPACITY_TIMEOUT).await?;
+        api.check_backlog(kind)?;
         let bytes = permit.read_body(deployment, body).await?;
         let start_time = Instant::now();
         let response = api.handle_request(kind, Request::decode(deployment, kind, bytes)?, token).await?;
@@ -141,7 +174,21 @@ async fn post_request(State(api): ApiState, kind: RequestKind, head: Parts, body
     let kind_name = if kind == RequestKind::Fetch { "fetch" } else { "upload" };
     api.metrics
         .record_request(kind_name, result.as_ref().map(|(_, duration)| *duration).map_err(|failure| failure.code));
-    result.map(|(response, _)| response)
+    if kind == RequestKind::Upload && result.is_ok() {
+        api.pacer.record_upload();
+    }
+    result.map(|(response, _)| response).map_err(|failure| ProblemResponse {
+        retry_window: ((kind, failure.code) == (RequestKind::Fetch, ErrorCode::Overloaded))
+            .then(|| api.pacer.refuse_fetch()),
+        open_round: open_round.filter(|_| failure.code == ErrorCode::DeviceBusy),
+        failure,
+    })
+}
+
+/// Fails while the round in which the phone has found its device busy is still open.
+fn check_busy_round(headers: &HeaderMap, open_round: Option<Round>) -> Result<(), Failure> {
+    let busy_round = headers.get(BUSY_ROUND_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()).map(Round);
+    if busy_round.is_some() && open_round <= busy_round { Err(create_device_busy_failure()) } else { Ok(()) }
 }
 
 async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
@@ -167,34 +214,25 @@ async fn get_folded_version(state: ApiState) -> Result<Json<SignedVersion>, Fail
     Ok(Json(SignedVersion { record: record.fold_serving_hash(), header }))
 }
 
-async fn get_service(State(api): ApiState, RawQuery(query): RawQuery) -> Result<Json<ServiceInfo>, Failure> {
+async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceInfo>, Failure> {
     let sealing_keys = api.view.get_status()?.sealing_keys.clone();
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;
     let directory = api.view.get_directory(Side::Own);
-    let mut members = directory.list_active();
-    // A worker with a full disk refuses uploads, but is better than none for fetches.
-    if members.iter().any(|member| member.has_space) {
-        members.retain(|member| member.has_space);
-    }
-    let count = query.and_then(|query| query.strip_prefix("count=")?.parse().ok()).unwrap_or(MAX_ENDPOINT_COUNT);
-    let sample = members.sample(&mut rand::rng(), count.min(MAX_ENDPOINT_COUNT));
-    let endpoints = sample.map(|member| Endpoint { url: member.info.url.clone(), weight: member.weight }).collect();
+    let count = head.uri.query().and_then(|query| query.strip_prefix("count=")?.parse().ok());
+    let count = count.unwrap_or(MAX_ENDPOINT_COUNT).min(MAX_ENDPOINT_COUNT);
+    let endpoints = match find_balancer_url(&directory, &head).filter(|_| !api.identity.is_url_configured) {
+        Some(url) => vec![Endpoint { url, weight: 1 }],
+        None => sample_endpoints(&directory, api.identity.id, count),
+    };
     Ok(Json(ServiceInfo {
         deployment_id: api.identity.deployment.get_id(),
         sealing_keys,
         endpoints,
         out_of_service_urls: list_out_of_service_urls(&directory),
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
-        pacing: Default::default(),
+        pacing: api.pacer.advise_phone(),
     }))
-}
-
-/// Behind a load balancer, a worker shares its URL with others that are in service.
-fn list_out_of_service_urls(directory: &WorkerDirectory) -> Vec<String> {
-    let (active, inactive): (Vec<_>, Vec<_>) = directory.members.iter().partition(|member| member.is_active());
-    let sample = inactive.sample(&mut rand::rng(), MAX_ENDPOINT_COUNT).map(|member| &member.info.url);
-    sample.filter(|url| active.iter().all(|member| member.info.url != **url)).cloned().collect()
 }
 
 async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {
@@ -236,31 +274,4 @@ fn get_bearer_token(headers: &HeaderMap) -> Result<String, Failure> {
     token.ok_or_else(|| {
         Failure::new(ErrorCode::Unauthorized, "the request has no Authorization header with a bearer token")
     })
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        let Self { code, detail } = self;
-        let name = get_code_name(code);
-        let status = StatusCode::from_u16(code.get_status()).expect("every code has a valid status");
-        let mut headers = HeaderMap::new();
-        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
-        if let Some(seconds) = code.get_retry_after_seconds() {
-            headers.insert(header::RETRY_AFTER, seconds.into());
-        }
-        if status == StatusCode::UNAUTHORIZED {
-            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        let problem = Problem {
-            type_uri: format!("urn:duet:error:{name}"),
-            status: status.as_u16(),
-            title: name.replace('_', " "),
-            detail,
-            code,
-            outcome: code.get_outcome(),
-            retry_window: None,
-            open_round: None,
-        };
-        (status, headers, Json(problem)).into_response()
-    }
 }

@@ -18,6 +18,7 @@ mod aggregation;
 mod batching;
 mod compute;
 pub(crate) mod embedded;
+mod endpoints;
 mod events;
 mod fetch;
 mod health;
@@ -28,6 +29,8 @@ mod keyring;
 mod limits;
 mod memory_faults;
 mod network;
+mod pacing;
+mod problem;
 mod session;
 mod storage;
 mod view;
@@ -77,7 +80,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
     let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
-    let identity = Identity::new(party, info, deployment);
+    let identity = Identity { is_url_configured: options.is_url_configured, ..Identity::new(party, info, deployment) };
     let client = Client::new(tls.clone(), source_address);
     let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, StallMonitor::start()?, monitor);
     let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
@@ -118,6 +121,8 @@ pub(crate) struct Identity {
     /// Distinguishes this process from any other with the same address.
     incarnation: u64,
     info: WorkerInfo,
+    /// See [`WorkerOptions::is_url_configured`].
+    is_url_configured: bool,
     deployment: Deployment,
 }
 
@@ -152,7 +157,7 @@ pub struct Worker {
 
 impl Identity {
     fn new(party: Party, info: WorkerInfo, deployment: Deployment) -> Self {
-        Self { party, id: info.get_id(), incarnation: rand::random(), info, deployment }
+        Self { party, id: info.get_id(), incarnation: rand::random(), info, is_url_configured: true, deployment }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{
-    Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad,
+    Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad, WorkerState,
 };
 use duet_io::Backoff;
 use duet_protocol::Party;
@@ -231,13 +231,14 @@ impl PrimarySession {
         load
     }
 
-    /// A cordoned worker is not ready. Any other stays ready while uploads are refused, because it can still answer fetches and say why.
+    /// A cordoned or draining worker is not ready, so that a load balancer sends it no phones. Any other stays ready while
+    /// uploads are refused, because it can still answer fetches and say why.
     fn update_readiness(&self) {
         let Ok(status) = self.view.get_status() else { return };
         let count_members = |side| self.view.get_directory(side).members.len();
         let has_peers = count_members(Side::Own) >= status.copy_count as usize
             && (self.identity.party == Party::Helper || count_members(Side::Peer) > 0);
-        if self.view.get_state().get_fault().is_some() {
+        if self.view.get_state() != WorkerState::Active {
             self.monitor.set_ready(false);
         } else if has_peers && status.sealing_keys.is_some() && self.tables.get_loaded_version().is_some() {
             self.monitor.set_ready(true);

@@ -10,9 +10,6 @@ use tokio::sync::watch;
 
 use crate::Failure;
 
-/// A request waits this long for a publication to make room, which is cheaper than sending it again.
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub(crate) struct View {
     pub(crate) status: watch::Sender<Option<Arc<RoundStatus>>>,
@@ -60,12 +57,16 @@ impl View {
         });
     }
 
-    /// Returns why uploads are refused. If the cause is overload, it first waits a little for that to end.
-    pub(crate) async fn find_refusal(&self) -> Option<Failure> {
+    /// Waits for at most `timeout` while sealed rounds leave no room for uploads.
+    pub(crate) async fn wait_for_capacity(&self, timeout: Duration) {
         let is_overloaded = |status: &RoundStatus| matches!(status.refusal, Some((ErrorCode::Overloaded, _)));
         if self.get_status().is_ok_and(|status| is_overloaded(&status)) {
-            let _ = tokio::time::timeout(OVERLOAD_TIMEOUT, self.wait_for_status(|status| !is_overloaded(status))).await;
+            let _ = tokio::time::timeout(timeout, self.wait_for_status(|status| !is_overloaded(status))).await;
         }
+    }
+
+    /// Returns why uploads are refused.
+    pub(crate) fn find_refusal(&self) -> Option<Failure> {
         self.get_status()
             .map_or_else(Some, |status| status.refusal.clone().map(|(code, detail)| Failure { code, detail }))
     }

@@ -21,14 +21,14 @@ const EVALUATION_THREADS_PER_IO_THREAD: usize = 2;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   duet worker --address worker-7.leader.example:7400 --data-dir /var/lib/duet
-  DUET_ADDRESS=10.0.0.7:7400 DUET_DATA_DIR=data duet worker --zone rack-2 --url https://duet.leader.example")]
+  DUET_ADDRESS=10.0.0.7:7400 DUET_DATA_DIR=data duet worker --zone rack-2 --url https://w7.leader.example")]
 pub struct Arguments {
     #[command(flatten)]
     node: NodeArguments,
     /// The socket for phones and auditors [default: every interface, on the IP version of --address and port 7443]
     #[arg(long, env = "DUET_HTTPS_LISTEN", value_name = "IP:PORT")]
     https_listen: Option<SocketAddr>,
-    /// The URL at which phones reach this worker [default: the host of --address, on the port of --https-listen]
+    /// The URL at which phones reach this worker [default: the load balancer that they came through, if any, or the host of --address on the port of --https-listen]
     #[arg(long, env = "DUET_URL", value_parser = parse_url)]
     url: Option<String>,
     /// The failure domain. The copies of a file go to different zones where possible
@@ -54,6 +54,7 @@ pub fn run(
     let thread_count = threads.map_or_else(runtime::count_cores, usize::from);
     let worker_options = WorkerOptions {
         https_listen,
+        is_url_configured: url.is_some(),
         url: url.unwrap_or_else(|| format!("https://{host}:{}", https_listen.port())),
         zone: zone.unwrap_or_default(),
         thread_count,

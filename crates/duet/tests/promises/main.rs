@@ -11,5 +11,6 @@ mod late_retry;
 mod phone_restart;
 mod privacy;
 mod raw_http;
+mod refusals;
 mod support;
 mod wire_version;

@@ -26,12 +26,16 @@ const MAX_LINGER: Duration = Duration::from_millis(400);
 
 impl Fetcher {
     /// Fails if any fetch would be refused.
-    pub(crate) async fn check_availability(&self) -> Result<(), Failure> {
+    pub(crate) fn check_availability(&self) -> Result<(), Failure> {
         // Under overload, sessions are refused at their start, before any work is spent on them.
-        if let Some(refusal) = self.view.find_refusal().await.filter(|refusal| refusal.code == ErrorCode::Overloaded) {
+        if let Some(refusal) = self.view.find_refusal().filter(|refusal| refusal.code == ErrorCode::Overloaded) {
             return Err(refusal);
         }
         self.network.check_peer_links()
+    }
+
+    pub(crate) fn estimate_queue_delay(&self) -> Duration {
+        self.queue.estimate_delay()
     }
 
     /// Returns the encoded response to `request`.

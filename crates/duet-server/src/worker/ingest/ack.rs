@@ -40,9 +40,7 @@ impl Ingest {
             Verdict::Declined(decline) => Err(match decline {
                 Decline::VoidSegment => Failure::new(ErrorCode::Unavailable, "the upload reached the ledger too late"),
                 Decline::UnknownVersion => create_unknown_version_failure(base_version),
-                Decline::DeviceBusy => {
-                    Failure::new(ErrorCode::DeviceBusy, "the device already has an upload in the open round")
-                }
+                Decline::DeviceBusy => create_device_busy_failure(),
                 Decline::RoundsFull => Failure::new(ErrorCode::Overloaded, "two sealed rounds await publication"),
             }),
         }
@@ -108,4 +106,8 @@ impl Ingest {
 
 pub(crate) fn create_unknown_version_failure(base_version: Version) -> Failure {
     Failure::new(ErrorCode::UnknownVersion, format!("version {base_version} is not published"))
+}
+
+pub(crate) fn create_device_busy_failure() -> Failure {
+    Failure::new(ErrorCode::DeviceBusy, "the device already has an upload in the open round")
 }

@@ -14,6 +14,7 @@ use duet_protocol::Party;
 use duet_transport::Router;
 use tokio::sync::Mutex;
 
+pub(super) use self::ack::create_device_busy_failure;
 use self::relay::PendingRelays;
 use self::sparsity::ChallengeCache;
 use crate::gateway::Uplink;

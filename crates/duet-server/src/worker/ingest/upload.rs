@@ -41,12 +41,16 @@ struct StoredSegment {
 
 impl Ingest {
     /// Fails if any upload would be refused.
-    pub(crate) async fn check_availability(&self) -> Result<(), Failure> {
-        if let Some(refusal) = self.view.find_refusal().await {
+    pub(crate) fn check_availability(&self) -> Result<(), Failure> {
+        if let Some(refusal) = self.view.find_refusal() {
             return Err(refusal);
         }
         self.storage.check_space()?;
         self.network.check_peer_links()
+    }
+
+    pub(crate) fn estimate_queue_delay(&self) -> Duration {
+        self.queue.estimate_delay()
     }
 
     /// Returns the encoded ack of `request`.

@@ -1,0 +1,125 @@
+//! One leader worker's advice on when phones run their sessions: pace steering, as in Bonawitz et al., "Towards Federated
+//! Learning at Scale: System Design" (arXiv 1902.01046).
+//!
+//! The phones that are turned away form a virtual queue, which drains at the rate at which the worker takes uploads. Each
+//! is given a window around the end of that queue, so the windows widen with the load, and the phones return at about
+//! that rate. Nothing here depends on which phone asks.
+
+use std::time::Duration;
+
+use duet_protocol::http::{Pacing, Window};
+
+/// A phone returns a little more often than once a day, so that more phones are due than a paced day needs.
+const NEXT_SESSION: Window = Window { start_seconds: 10 * 3600, width_seconds: 12 * 3600 };
+/// Uploads may run this far ahead of the target rate before sessions are deferred.
+const MAX_LEAD: Duration = Duration::from_secs(5);
+/// Sessions may start at this multiple of the target rate. A worker cannot tell the start of a session from that of a
+/// recommendation, which brings no upload.
+const MAX_STARTS_PER_UPLOAD: u32 = 8;
+/// The longest virtual queue. Its windows end within the day that a phone accepts.
+const MAX_QUEUE_TIME: Duration = Duration::from_hours(12);
+/// The time constant of the measured upload rate.
+const RATE_PERIOD: Duration = Duration::from_secs(5);
+/// The rate that is assumed until more is measured. One core takes about this many uploads a second at 2,000,000 rows.
+const MIN_UPLOAD_RATE: f64 = 25.0;
+
+/// `target_interval` is this worker's share of the target rate, as the time between two uploads. Zero means no target.
+#[derive(Default)]
+pub struct Pacer {
+    uploads: RateLimit,
+    /// Uploads follow their starts by seconds, in which a spike would otherwise fill whole rounds.
+    starts: RateLimit,
+    /// The number of uploads up to `counted_at`, each decayed with [`RATE_PERIOD`].
+    recent_upload_count: f64,
+    counted_at: Duration,
+    deferred_sessions: VirtualQueue,
+    refused_fetches: VirtualQueue,
+}
+
+impl Pacer {
+    /// Counts an acked upload.
+    pub fn record_upload(&mut self, now: Duration, target_interval: Duration) {
+        self.uploads.add_event(now, target_interval);
+        (self.recent_upload_count, self.counted_at) = (self.count_recent_uploads(now) + 1.0, now);
+    }
+
+    /// Returns the advice for a phone that is about to start a session.
+    pub fn advise_phone(&mut self, now: Duration, target_interval: Duration) -> Pacing {
+        if !target_interval.is_zero() && (self.uploads.is_ahead(now) || self.starts.is_ahead(now)) {
+            let deferral = Some(self.deferred_sessions.add_phone(now, target_interval));
+            return Pacing { next_session: NEXT_SESSION, deferral };
+        }
+        self.starts.add_event(now, target_interval / MAX_STARTS_PER_UPLOAD);
+        Pacing { next_session: NEXT_SESSION, deferral: None }
+    }
+
+    /// Returns the window for a phone whose fetch is refused because the cluster is overloaded.
+    pub fn refuse_fetch(&mut self, now: Duration) -> Window {
+        let upload_rate = MIN_UPLOAD_RATE.max(self.count_recent_uploads(now) / RATE_PERIOD.as_secs_f64());
+        self.refused_fetches.add_phone(now, Duration::from_secs_f64(upload_rate.recip()))
+    }
+
+    fn count_recent_uploads(&self, now: Duration) -> f64 {
+        self.recent_upload_count * (-now.saturating_sub(self.counted_at).div_duration_f64(RATE_PERIOD)).exp()
+    }
+}
+
+/// The generic cell rate algorithm.
+#[derive(Default)]
+struct RateLimit {
+    /// The time by which the permitted rate would have produced all events so far.
+    scheduled_until: Duration,
+}
+
+impl RateLimit {
+    fn add_event(&mut self, now: Duration, interval: Duration) {
+        self.scheduled_until = self.scheduled_until.max(now) + interval;
+    }
+
+    fn is_ahead(&self, now: Duration) -> bool {
+        self.scheduled_until > now + MAX_LEAD
+    }
+}
+
+#[derive(Default)]
+struct VirtualQueue {
+    drained_at: Duration,
+}
+
+impl VirtualQueue {
+    /// Returns the window from half of the queue's length to 1.5 times it. Such windows overlap to an even density of
+    /// ln 3, or 1.1, phones in each `interval`.
+    fn add_phone(&mut self, now: Duration, interval: Duration) -> Window {
+        let length = MAX_QUEUE_TIME.min(self.drained_at.saturating_sub(now) + interval);
+        self.drained_at = now + length;
+        Window { start_seconds: (length / 2).as_secs() as u32, width_seconds: length.as_secs() as u32 + 1 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn sessions_are_deferred_only_while_uploads_are_ahead_of_a_target() {
+        for (target_interval, expected) in [(SECOND, [true, false]), (Duration::ZERO, [false, false])] {
+            let mut pacer = Pacer::default();
+            (0..100).for_each(|_| pacer.record_upload(Duration::ZERO, target_interval));
+            let is_deferred = |seconds| pacer.advise_phone(seconds * SECOND, target_interval).deferral.is_some();
+            assert_eq!([94, 95].map(is_deferred), expected);
+        }
+    }
+
+    #[test]
+    fn the_window_widens_with_the_refusals_and_narrows_with_the_upload_rate() {
+        for (upload_count, expected_seconds) in [(0, 40), (500, 10)] {
+            let mut pacer = Pacer::default();
+            (0..upload_count).for_each(|_| pacer.record_upload(SECOND, Duration::ZERO));
+            let window = (0..1000).map(|_| pacer.refuse_fetch(SECOND)).last().unwrap();
+            assert_eq!(window, Window { start_seconds: expected_seconds / 2, width_seconds: expected_seconds + 1 });
+            assert_eq!(pacer.refuse_fetch(60 * SECOND), Window { start_seconds: 0, width_seconds: 1 });
+        }
+    }
+}

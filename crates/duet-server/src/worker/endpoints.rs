@@ -1,0 +1,44 @@
+//! The URLs that service discovery gives to a phone.
+
+use axum::http::header::HOST;
+use axum::http::request::Parts;
+use duet_control::{Member, WorkerDirectory, WorkerId};
+use duet_protocol::http::Endpoint;
+use rand::seq::IndexedRandom;
+
+/// Enough for a process with many phones to spread its load.
+pub(super) const MAX_ENDPOINT_COUNT: usize = 32;
+
+/// Returns the base URL of the request `head` if that URL is no worker's own, and so belongs to a load balancer.
+pub(super) fn find_balancer_url(directory: &WorkerDirectory, head: &Parts) -> Option<String> {
+    let authority = head.uri.authority().map(|authority| authority.as_str());
+    let url = format!("https://{}", authority.or_else(|| head.headers.get(HOST)?.to_str().ok())?);
+    let is_own_url =
+        |member: &Member| member.info.url.trim_end_matches(":443").eq_ignore_ascii_case(url.trim_end_matches(":443"));
+    (!directory.members.iter().any(is_own_url)).then_some(url)
+}
+
+/// Returns up to `count` distinct URLs of workers in service. That of `own_id` is among them if it is in service, so that
+/// the phone keeps its connection.
+pub(super) fn sample_endpoints(directory: &WorkerDirectory, own_id: WorkerId, count: usize) -> Vec<Endpoint> {
+    let mut members = directory.list_active();
+    // A worker with a full disk refuses uploads, but is better than none for fetches.
+    if members.iter().any(|member| member.has_space) {
+        members.retain(|member| member.has_space);
+    }
+    let own_member = members.iter().find(|member| member.id == own_id);
+    let mut endpoints: Vec<Endpoint> = Vec::new();
+    for member in own_member.into_iter().chain(members.sample(&mut rand::rng(), count)) {
+        if endpoints.len() < count && endpoints.iter().all(|endpoint| endpoint.url != member.info.url) {
+            endpoints.push(Endpoint { url: member.info.url.clone(), weight: member.weight });
+        }
+    }
+    endpoints
+}
+
+/// Behind a load balancer, a worker shares its URL with others that are in service.
+pub(super) fn list_out_of_service_urls(directory: &WorkerDirectory) -> Vec<String> {
+    let (active, inactive): (Vec<_>, Vec<_>) = directory.members.iter().partition(|member| member.is_active());
+    let sample = inactive.sample(&mut rand::rng(), MAX_ENDPOINT_COUNT).map(|member| &member.info.url);
+    sample.filter(|url| active.iter().all(|member| member.info.url != **url)).cloned().collect()
+}

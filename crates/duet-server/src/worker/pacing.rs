@@ -1,0 +1,54 @@
+//! Runs this worker's [`Pacer`] on its share of the target rate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_control::{Member, Pacer};
+use duet_protocol::http::{Pacing, Window};
+use duet_transport::Side;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::view::View;
+use super::{Identity, Shared};
+
+pub(super) struct PhonePacer {
+    identity: Arc<Identity>,
+    view: Arc<View>,
+    start_time: Instant,
+    pacer: Mutex<Pacer>,
+}
+
+impl PhonePacer {
+    pub(super) fn new(shared: &Shared) -> Self {
+        let (identity, view) = (shared.identity.clone(), shared.view.clone());
+        Self { identity, view, start_time: Instant::now(), pacer: Mutex::default() }
+    }
+
+    pub(super) fn record_upload(&self) {
+        let target_interval = self.get_target_interval();
+        self.pacer.lock().record_upload(self.start_time.elapsed(), target_interval);
+    }
+
+    pub(super) fn advise_phone(&self) -> Pacing {
+        let target_interval = self.get_target_interval();
+        self.pacer.lock().advise_phone(self.start_time.elapsed(), target_interval)
+    }
+
+    pub(super) fn refuse_fetch(&self) -> Window {
+        self.pacer.lock().refuse_fetch(self.start_time.elapsed())
+    }
+
+    /// The workers divide the target rate as phones choose among them: by weight.
+    fn get_target_interval(&self) -> Duration {
+        let interval_ns = self.view.get_status().map_or(0, |status| status.upload_interval_ns);
+        if interval_ns == 0 {
+            return Duration::ZERO;
+        }
+        let directory = self.view.get_directory(Side::Own);
+        let members = directory.list_active();
+        let own_member = members.iter().find(|member| member.id == self.identity.id);
+        let own_weight = own_member.map_or(Member::MEDIAN_WEIGHT, |member| member.weight.max(1));
+        Duration::from_nanos(interval_ns) * members.iter().map(|member| member.weight).sum::<u32>() / own_weight
+    }
+}

@@ -1,0 +1,89 @@
+//! A phone that is refused again and again sends its upload at most once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::ensure;
+use duet_client::{Attempt, ErrorCode, Interceptor, MemoryStorage, Phone};
+use duet_ledger::Change;
+use duet_protocol::{Party, Request, RequestKind, Round, Version};
+
+use crate::support::{TestCluster, wait_until_ok};
+
+const REFUSAL_COUNT: u64 = 5;
+/// What is sent ahead of the first admission, and the heads.
+const OVERHEAD_BYTES: u64 = 20_000;
+
+#[derive(Default)]
+struct RefusalCounter {
+    refusal_count: AtomicU64,
+    sent_bytes: AtomicU64,
+}
+
+impl Interceptor for RefusalCounter {
+    fn observe_attempt(&self, attempt: &Attempt<'_>) {
+        let code = attempt.error.and_then(duet_client::Error::get_code);
+        if matches!(code, Some(ErrorCode::DeviceBusy | ErrorCode::Unavailable)) {
+            self.sent_bytes.fetch_add(attempt.sent_bytes, Ordering::SeqCst);
+            self.refusal_count.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+}
+
+/// Returns a new installation of the account "listener", with an upload in its outbox.
+async fn install_phone(cluster: &TestCluster) -> (Phone, Arc<RefusalCounter>) {
+    let counter = Arc::<RefusalCounter>::default();
+    let connection = cluster.connection.with_interceptor(counter.clone());
+    let mut phone = cluster.open_phone(connection, MemoryStorage::default()).unwrap();
+    phone.set_token(cluster.nodes.issue_token("listener", &phone.get_public_key()));
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    (phone, counter)
+}
+
+/// Returns the bytes of the first [`REFUSAL_COUNT`] refused attempts, or of a few more.
+async fn wait_for_refusals(counter: &RefusalCounter) -> u64 {
+    wait_until_ok(async || {
+        ensure!(counter.refusal_count.load(Ordering::SeqCst) >= REFUSAL_COUNT, "too few refusals");
+        Ok(counter.sent_bytes.load(Ordering::SeqCst))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reinstalled_phone_sends_its_upload_again_only_in_the_next_round() {
+    let cluster = TestCluster::start(2, |_| {}).await;
+    install_phone(&cluster).await.0.flush_outbox().await.unwrap();
+    let (mut phone, counter) = install_phone(&cluster).await;
+    let upload_bytes = Request::get_length(cluster.nodes.get_deployment().get_catalog(), RequestKind::Upload) as u64;
+    let fill_round = async {
+        assert!(wait_for_refusals(&counter).await < upload_bytes + OVERHEAD_BYTES);
+        cluster.send_upload(&cluster.create_upload(&cluster.create_device(), 0).await).await;
+    };
+    assert_eq!(tokio::join!(phone.flush_outbox(), fill_round).0.unwrap().unwrap().get_round(), Round(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_cluster_receives_no_upload() {
+    let cluster = TestCluster::start(2, |_| {}).await;
+    let (mut phone, counter) = install_phone(&cluster).await;
+    let admin = cluster.nodes.get_admin(Party::Leader).unwrap();
+    admin.configure(Change::SetPaused(true)).await.unwrap();
+    // The workers learn of the pause a moment later.
+    let probe = cluster.create_upload(&cluster.create_device(), 0).await;
+    let first_worker = cluster.connection.choose_worker(None).await.unwrap();
+    for worker in [cluster.connection.choose_worker(Some(&first_worker)).await.unwrap(), first_worker] {
+        let send_probe = async || {
+            let counter = Arc::<RefusalCounter>::default();
+            let connection = cluster.connection.with_interceptor(counter.clone());
+            connection.send_upload(&worker, &probe.token, &probe.request).await.unwrap_err();
+            ensure!((1..OVERHEAD_BYTES).contains(&counter.sent_bytes.load(Ordering::SeqCst)), "the body was sent");
+            Ok(())
+        };
+        wait_until_ok(send_probe).await;
+    }
+    let resume = async {
+        assert!(wait_for_refusals(&counter).await < OVERHEAD_BYTES);
+        admin.configure(Change::SetPaused(false)).await.unwrap();
+    };
+    assert_eq!(tokio::join!(phone.flush_outbox(), resume).0.unwrap().unwrap().get_round(), Round(0));
+}
