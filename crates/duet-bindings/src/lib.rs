@@ -1,22 +1,36 @@
 //! The UniFFI interface of the phone SDK, from which the Kotlin, Swift and Python bindings are generated.
 //!
-//! It only converts types. All behavior is in `duet-client`.
+//! It converts types and runs calls. All other behavior is in `duet-client`.
+
+mod calls;
+mod options;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use duet_client::{Connection, ConnectionOptions, Error, FileStorage, VerifiedAck};
+use duet_client::{Connection, Diagnosis, Error, VerifiedAck};
 use tokio::sync::{Mutex, MutexGuard};
+
+use self::calls::Calls;
+pub use self::calls::Cancellation;
+pub use self::options::PhoneOptions;
 
 uniffi::setup_scaffolding!();
 
 /// One device. Concurrent calls run one after another, and any call may be cancelled.
 #[derive(uniffi::Object)]
 pub struct Phone {
-    phone: Mutex<duet_client::Phone>,
+    device: Arc<Device>,
+    calls: Calls,
     public_key: String,
+}
+
+/// What a running call holds. It does not hold the [`Phone`], which thus ends when the app closes it.
+struct Device {
+    phone: Mutex<duet_client::Phone>,
     /// A token that the next call installs, so that `set_token` never waits for a running call.
     next_token: parking_lot::Mutex<Option<String>>,
+    next_session_delay_ms: AtomicU64,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -31,11 +45,15 @@ impl Phone {
     ) -> Result<Arc<Self>, DuetError> {
         let deployment = serde_json::from_str(deployment_json)
             .map_err(|error| Error::InvalidArgument(format!("deployment_json: {error}")))?;
-        let connection = Connection::new(deployment, ConnectionOptions::default())?;
-        let storage = FileStorage::open(state_directory).map_err(Error::Storage)?;
-        let phone = duet_client::Phone::open(connection, storage, options.unwrap_or_default().into())?;
+        let options = options.unwrap_or_default();
+        let connection =
+            Connection::new_with_proxy(deployment, options.build_connection_options(), options.proxy_url.as_deref())?;
+        let (calls, storage) = Calls::open_storage(state_directory.as_ref()).map_err(Error::Storage)?;
+        let phone = duet_client::Phone::open(connection, storage, options.build_phone_options())?;
         let public_key = phone.get_public_key().to_string();
-        Ok(Arc::new(Self { phone: Mutex::new(phone), public_key, next_token: parking_lot::Mutex::default() }))
+        let device =
+            Device { phone: Mutex::new(phone), next_token: None.into(), next_session_delay_ms: AtomicU64::default() };
+        Ok(Arc::new(Self { device: Arc::new(device), calls, public_key }))
     }
 
     /// Returns the Ed25519 key that the device token must certify, in hex.
@@ -45,63 +63,80 @@ impl Phone {
 
     /// Sets or replaces the device token for later calls. It is not stored.
     pub fn set_token(&self, token: String) {
-        *self.next_token.lock() = Some(token);
+        *self.device.next_token.lock() = Some(token);
+    }
+
+    /// Returns the time from the end of the last `run_session`, also of one that failed, to the next session.
+    pub fn get_next_session_delay_ms(&self) -> u64 {
+        self.device.next_session_delay_ms.load(Ordering::Relaxed)
     }
 
     /// Fetches the rated rows, trains, uploads, and returns when both operators have acked the update.
     /// If the outbox holds the upload of an interrupted session, it delivers that upload instead.
-    pub async fn run_session(&self, ratings: Vec<Rating>) -> Result<SessionReport, DuetError> {
-        let report = self.lock_phone().await.run_session(&convert_ratings(ratings)).await?;
-        let dropped_row_count = report.dropped_row_count as u32;
-        Ok(SessionReport { ack: report.ack.into(), is_resumed: report.is_resumed, dropped_row_count })
+    #[uniffi::method(default(cancellation = None))]
+    pub async fn run_session(
+        self: Arc<Self>,
+        ratings: Vec<Rating>,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<SessionReport, DuetError> {
+        let call = self.start_call(cancellation, async move |device| {
+            let mut phone = device.lock_phone().await;
+            let result = phone.run_session(&convert_ratings(ratings)).await;
+            let next_session_delay_ms = phone.get_next_session_delay().as_millis() as u64;
+            device.next_session_delay_ms.store(next_session_delay_ms, Ordering::Relaxed);
+            let duet_client::SessionReport { ack, is_resumed, dropped_row_count, .. } = result?;
+            let dropped_row_count = dropped_row_count as u32;
+            Ok(SessionReport { ack: ack.into(), is_resumed, dropped_row_count, next_session_delay_ms })
+        });
+        call.await
     }
 
     /// Delivers the upload of an interrupted session, if there is one.
-    pub async fn flush_outbox(&self) -> Result<Option<Ack>, DuetError> {
-        Ok(self.lock_phone().await.flush_outbox().await?.map(Ack::from))
+    #[uniffi::method(default(cancellation = None))]
+    pub async fn flush_outbox(
+        self: Arc<Self>,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<Option<Ack>, DuetError> {
+        self.start_call(cancellation, async |device| Ok(device.lock_phone().await.flush_outbox().await?.map(Ack::from)))
+            .await
     }
 
     /// Returns the best `count` of the `candidates` that are not in `ratings`, best first, with predicted ratings.
+    #[uniffi::method(default(cancellation = None))]
     pub async fn recommend(
-        &self,
+        self: Arc<Self>,
         ratings: Vec<Rating>,
         candidates: Vec<u32>,
         count: u32,
+        cancellation: Option<Arc<Cancellation>>,
     ) -> Result<Vec<Rating>, DuetError> {
-        let ranked = self.lock_phone().await.recommend(&convert_ratings(ratings), &candidates, count as usize).await?;
-        Ok(ranked.into_iter().map(|rating| Rating { row: rating.row, value: rating.value }).collect())
+        let call = self.start_call(cancellation, async move |device| {
+            let ratings = convert_ratings(ratings);
+            let ranked = device.lock_phone().await.recommend(&ratings, &candidates, count as usize).await?;
+            Ok(ranked.into_iter().map(|rating| Rating { row: rating.row, value: rating.value }).collect())
+        });
+        call.await
     }
 }
 
 impl Phone {
+    /// Consumes the call's reference to this object.
+    fn start_call<T: Send + 'static, F: Future<Output = Result<T, DuetError>> + Send + 'static>(
+        self: Arc<Self>,
+        cancellation: Option<Arc<Cancellation>>,
+        call: impl FnOnce(Arc<Device>) -> F,
+    ) -> impl Future<Output = Result<T, DuetError>> {
+        self.calls.start_call(cancellation, call(self.device.clone()))
+    }
+}
+
+impl Device {
     async fn lock_phone(&self) -> MutexGuard<'_, duet_client::Phone> {
         let mut phone = self.phone.lock().await;
         if let Some(token) = self.next_token.lock().take() {
             phone.set_token(token);
         }
         phone
-    }
-}
-
-/// The settings of a phone. An omitted value has the SDK's default.
-#[derive(Default, uniffi::Record)]
-pub struct PhoneOptions {
-    /// No request is retried later than this after its first attempt.
-    #[uniffi(default = None)]
-    pub retry_timeout_ms: Option<u32>,
-    /// The upload starts at a random time between this and twice this after the fetch. It must exceed the slowest
-    /// training and storage write, or the upload time shows the number of ratings.
-    #[uniffi(default = None)]
-    pub upload_delay_ms: Option<u32>,
-}
-
-impl From<PhoneOptions> for duet_client::PhoneOptions {
-    fn from(PhoneOptions { retry_timeout_ms, upload_delay_ms }: PhoneOptions) -> Self {
-        let to_duration = |milliseconds: u32| Duration::from_millis(milliseconds.into());
-        let mut options = Self::default();
-        options.retry.timeout = retry_timeout_ms.map_or(options.retry.timeout, to_duration);
-        options.upload_delay = upload_delay_ms.map(to_duration).map_or(options.upload_delay, |delay| delay..=2 * delay);
-        options
     }
 }
 
@@ -127,6 +162,8 @@ pub struct SessionReport {
     pub is_resumed: bool,
     /// The number of rows that were omitted because they had no slot in a key. It is almost always 0.
     pub dropped_row_count: u32,
+    /// The time after which the app should run the next session.
+    pub next_session_delay_ms: u64,
 }
 
 /// Both operators' verified statement that an upload is in a round.
@@ -165,15 +202,37 @@ pub enum DuetError {
     /// An argument is invalid.
     #[error(transparent)]
     InvalidArgument(Error),
+    /// The network requires a login. Call again on another network, or later.
+    #[error(transparent)]
+    CaptivePortal(Error),
+    /// The device's clock is wrong, or the workers' certificates have expired.
+    #[error(transparent)]
+    WrongClock(Error),
+    /// The app needs a newer deployment file.
+    #[error(transparent)]
+    OutdatedDeployment(Error),
+    /// The app needs a newer SDK.
+    #[error(transparent)]
+    OutdatedSdk(Error),
+    /// The call was cancelled.
+    #[error("the call was cancelled")]
+    Cancelled,
+    /// The SDK has a bug. The state is intact.
+    #[error("the SDK failed: {0}")]
+    Internal(String),
 }
 
 impl From<Error> for DuetError {
     fn from(error: Error) -> Self {
-        match &error {
+        match (error.get_diagnosis(), &error) {
+            (Some(Diagnosis::CaptivePortal), _) => Self::CaptivePortal(error),
+            (Some(Diagnosis::WrongClock), _) => Self::WrongClock(error),
+            (Some(Diagnosis::OutdatedDeployment), _) => Self::OutdatedDeployment(error),
+            (Some(Diagnosis::OutdatedSdk), _) => Self::OutdatedSdk(error),
             _ if error.requires_new_token() => Self::TokenRequired(error),
             _ if error.ends_upload() => Self::Rejected(error),
-            Error::Storage(_) => Self::Storage(error),
-            Error::InvalidArgument(_) | Error::Key(_) => Self::InvalidArgument(error),
+            (_, Error::Storage(_)) => Self::Storage(error),
+            (_, Error::InvalidArgument(_) | Error::Key(_)) => Self::InvalidArgument(error),
             _ => Self::Unavailable(error),
         }
     }

@@ -4,17 +4,30 @@ import asyncio
 import json
 import os
 import re
+import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from conftest import Cluster
-from duet_sdk import InvalidArgumentError, Phone, PhoneOptions, Rating, StorageError, TokenRequiredError
+from duet_sdk import (
+    Cancellation,
+    CancelledError,
+    InvalidArgumentError,
+    OutdatedDeploymentError,
+    Phone,
+    PhoneOptions,
+    Rating,
+    StorageError,
+    TokenRequiredError,
+    UnavailableError,
+)
 
+JAVA_COMMAND = ["java", "-classpath", os.environ.get("DUET_KOTLIN_CLASSPATH", ".")]
 EXAMPLE_COMMANDS = {
     "python": [sys.executable, str(Path(__file__).parents[1] / "examples" / "train.py")],
-    "kotlin": ["java", "-classpath", os.environ.get("DUET_KOTLIN_CLASSPATH", "."), "TrainKt"],
+    "kotlin": [*JAVA_COMMAND, "TrainKt"],
 }
 RATINGS = [Rating(row=row, value=1.0 + row % 5) for row in range(500, 560)]
 
@@ -23,10 +36,14 @@ def open_phone(cluster: Cluster, state_directory: Path) -> Phone:
     return Phone(cluster.deployment.read_text(), str(state_directory), PhoneOptions(upload_delay_ms=0))
 
 
-def enroll_phone(cluster: Cluster, phone: Phone) -> None:
+def issue_token(cluster: Cluster, phone: Phone) -> str:
     key = phone.get_public_key()
     command = ["duet", "token", "issue", f"--key={cluster.issuer_key}", f"--subject={key}", f"--device-key={key}"]
-    phone.set_token(subprocess.check_output(command, text=True).strip())
+    return subprocess.check_output(command, text=True).strip()
+
+
+def enroll_phone(cluster: Cluster, phone: Phone) -> None:
+    phone.set_token(issue_token(cluster, phone))
 
 
 @pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
@@ -44,6 +61,7 @@ def test_reopened_phone_trains_again_and_its_ack_passes_the_audit(cluster: Clust
         report = asyncio.run(phone.run_session(RATINGS))
         assert (report.is_resumed, report.dropped_row_count) == (False, 0)
         assert asyncio.run(phone.flush_outbox()) is None
+        assert report.next_session_delay_ms == phone.get_next_session_delay_ms() >= 10 * 3_600_000
         acks.append(report.ack)
         public_keys.add(phone.get_public_key())
         del phone
@@ -86,3 +104,44 @@ def test_errors_name_their_category_and_cause(cluster: Cluster, tmp_path: Path) 
         asyncio.run(phone.run_session([Rating(row=1000, value=3.0)]))
     with pytest.raises(InvalidArgumentError, match="max_rating=5"):
         asyncio.run(phone.run_session([Rating(row=1, value=5000.0)]))
+
+
+def test_cancellation_ends_a_call_without_its_event_loop(cluster: Cluster, tmp_path: Path) -> None:
+    phone = Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=3_600_000))
+    enroll_phone(cluster, phone)
+    cancellation = Cancellation()
+
+    async def run_session() -> None:
+        asyncio.get_running_loop().call_later(0.5, cancellation.cancel)
+        await phone.run_session(RATINGS, cancellation)
+
+    with pytest.raises(CancelledError):
+        asyncio.run(run_session())
+    with pytest.raises(CancelledError):
+        asyncio.run(phone.flush_outbox(cancellation))
+    assert len(asyncio.run(phone.recommend(RATINGS, [1, 2], 1))) == 1
+
+
+def test_kotlin_reopens_a_phone_right_after_cancelling_and_closing_it(cluster: Cluster, tmp_path: Path) -> None:
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    subprocess.run([*JAVA_COMMAND, "ReopenKt", str(cluster.deployment), str(tmp_path), token], check=True)
+
+
+def test_outdated_deployment_file_has_its_own_error(cluster: Cluster, tmp_path: Path) -> None:
+    deployment = json.loads(cluster.deployment.read_text())
+    deployment["leader"]["authority_pem"] = deployment["helper"]["authority_pem"]
+    phone = Phone(json.dumps(deployment), str(tmp_path), PhoneOptions(retry_timeout_ms=3_600_000))
+    enroll_phone(cluster, phone)
+    with pytest.raises(OutdatedDeploymentError):
+        asyncio.run(phone.run_session(RATINGS))
+    assert phone.get_next_session_delay_ms() >= 60_000
+
+
+def test_proxy_and_timeout_options_are_applied(cluster: Cluster, tmp_path: Path) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent_proxy:
+        proxy_url = f"http://127.0.0.1:{silent_proxy.getsockname()[1]}"
+        options = PhoneOptions(retry_timeout_ms=0, connect_timeout_ms=123, proxy_url=proxy_url)
+        phone = Phone(cluster.deployment.read_text(), str(tmp_path), options)
+        enroll_phone(cluster, phone)
+        with pytest.raises(UnavailableError, match="connect_timeout=123ms"):
+            asyncio.run(phone.run_session(RATINGS))

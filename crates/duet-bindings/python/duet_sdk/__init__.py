@@ -1,19 +1,31 @@
 """The Duet phone SDK: private training and recommendations."""
 
-from ._generated.duet_sdk import Ack, DuetError, Phone, PhoneOptions, Rating, SessionReport
+from ._generated.duet_sdk import Ack, Cancellation, DuetError, Phone, PhoneOptions, Rating, SessionReport
 
 # UniFFI attaches the subclasses of DuetError at run time, where type checkers do not see them.
 _variants: dict[str, type[DuetError]] = dict(vars(DuetError))
+CancelledError = _variants["Cancelled"]
+CaptivePortalError = _variants["CaptivePortal"]
+InternalError = _variants["Internal"]
 InvalidArgumentError = _variants["InvalidArgument"]
+OutdatedDeploymentError = _variants["OutdatedDeployment"]
+OutdatedSdkError = _variants["OutdatedSdk"]
 RejectedError = _variants["Rejected"]
 StorageError = _variants["Storage"]
 TokenRequiredError = _variants["TokenRequired"]
 UnavailableError = _variants["Unavailable"]
+WrongClockError = _variants["WrongClock"]
 
 __all__ = [
     "Ack",
+    "Cancellation",
+    "CancelledError",
+    "CaptivePortalError",
     "DuetError",
+    "InternalError",
     "InvalidArgumentError",
+    "OutdatedDeploymentError",
+    "OutdatedSdkError",
     "Phone",
     "PhoneOptions",
     "Rating",
@@ -22,4 +34,5 @@ __all__ = [
     "StorageError",
     "TokenRequiredError",
     "UnavailableError",
+    "WrongClockError",
 ]

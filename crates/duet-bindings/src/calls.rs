@@ -1,0 +1,96 @@
+//! Runs each call in a task of its own, so that it can be ended without the help of the caller's event loop.
+//!
+//! A cancelled call's future is freed only when that loop next runs, and Swift never frees it early. Until then the call
+//! would keep the state directory locked.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use duet_client::FileStorage;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::DuetError;
+
+/// The longest wait for a directory's lock, which a cancelled call holds until its write has ended.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The calls that were still running when their phone was closed, by state directory.
+static ORPHANED_CALLS: Mutex<Vec<(PathBuf, AbortHandle)>> = Mutex::new(Vec::new());
+
+/// Cancels the calls that it is passed to. Swift needs it, because cancelling a task does not reach the SDK there.
+#[derive(Default, uniffi::Object)]
+pub struct Cancellation(SetOnce<()>);
+
+#[uniffi::export]
+impl Cancellation {
+    /// Returns a value that is not cancelled yet.
+    #[uniffi::constructor]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Makes running and later calls with this value fail with `Cancelled`.
+    pub fn cancel(&self) {
+        let _ = self.0.set(());
+    }
+}
+
+/// The running calls of one phone.
+pub(crate) struct Calls {
+    state_directory: PathBuf,
+    tasks: Mutex<Vec<AbortHandle>>,
+}
+
+impl Calls {
+    /// Opens `state_directory`, after ending the calls of any closed phone that still holds it.
+    pub(crate) fn open_storage(state_directory: &Path) -> io::Result<(Self, FileStorage)> {
+        let (state_directory, start_time) = (std::path::absolute(state_directory)?, Instant::now());
+        loop {
+            let is_in_directory = |(directory, _): &mut (PathBuf, _)| *directory == state_directory;
+            ORPHANED_CALLS.lock().extract_if(.., is_in_directory).for_each(|(_, task)| task.abort());
+            match FileStorage::open(&state_directory) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && start_time.elapsed() < LOCK_TIMEOUT => {
+                    thread::sleep(LOCK_POLL_INTERVAL);
+                }
+                result => return Ok((Self { state_directory, tasks: Mutex::default() }, result?)),
+            }
+        }
+    }
+
+    /// Starts `call`, and returns a future that borrows nothing and aborts the call when it is dropped.
+    pub(crate) fn start_call<T: Send + 'static, F: Future<Output = Result<T, DuetError>> + Send + 'static>(
+        &self,
+        cancellation: Option<Arc<Cancellation>>,
+        call: F,
+    ) -> impl Future<Output = Result<T, DuetError>> + use<T, F> {
+        let (mut task, cancellation) = (JoinSet::new(), cancellation.unwrap_or_default());
+        let mut tasks = self.tasks.lock();
+        tasks.retain(|task| !task.is_finished());
+        tasks.push(task.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = cancellation.0.wait() => Err(DuetError::Cancelled),
+                result = call => result,
+            }
+        }));
+        async move {
+            task.join_next().await.expect("the set has one task").unwrap_or_else(|error| {
+                Err(if error.is_cancelled() { DuetError::Cancelled } else { DuetError::Internal(error.to_string()) })
+            })
+        }
+    }
+}
+
+impl Drop for Calls {
+    /// The calls go on, because a garbage collector may close a phone whose caller still waits.
+    fn drop(&mut self) {
+        let mut orphaned_calls = ORPHANED_CALLS.lock();
+        orphaned_calls.extend(self.tasks.get_mut().drain(..).map(|task| (self.state_directory.clone(), task)));
+        orphaned_calls.retain(|(_, task)| !task.is_finished());
+    }
+}

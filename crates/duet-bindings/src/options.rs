@@ -1,0 +1,53 @@
+//! The settings that an app can choose.
+
+use std::time::Duration;
+
+use duet_client::ConnectionOptions;
+
+/// The settings of a phone. An omitted value has the SDK's default.
+#[derive(Default, uniffi::Record)]
+pub struct PhoneOptions {
+    /// No request is retried later than this after its first attempt.
+    #[uniffi(default = None)]
+    pub retry_timeout_ms: Option<u32>,
+    /// The upload starts at a random time between this and twice this after the fetch. It must exceed the slowest
+    /// training and storage write, or the upload time shows the number of ratings.
+    #[uniffi(default = None)]
+    pub upload_delay_ms: Option<u32>,
+    /// The limit for name resolution with the TCP handshake, and again for the TLS handshake.
+    #[uniffi(default = None)]
+    pub connect_timeout_ms: Option<u32>,
+    /// On a fast link, a request is abandoned after a silence of this plus `connect_timeout_ms`.
+    #[uniffi(default = None)]
+    pub probe_delay_ms: Option<u32>,
+    /// The longest time without progress of a request, for a worker that does answer pings.
+    #[uniffi(default = None)]
+    pub response_timeout_ms: Option<u32>,
+    /// An HTTP proxy, as `http://[USER:PASSWORD@]HOST[:PORT]`.
+    #[uniffi(default = None)]
+    pub proxy_url: Option<String>,
+}
+
+impl PhoneOptions {
+    pub(crate) fn build_connection_options(&self) -> ConnectionOptions {
+        let defaults = ConnectionOptions::default();
+        ConnectionOptions {
+            connect_timeout: self.connect_timeout_ms.map_or(defaults.connect_timeout, convert_duration),
+            probe_delay: self.probe_delay_ms.map_or(defaults.probe_delay, convert_duration),
+            response_timeout: self.response_timeout_ms.map_or(defaults.response_timeout, convert_duration),
+            ..defaults
+        }
+    }
+
+    pub(crate) fn build_phone_options(&self) -> duet_client::PhoneOptions {
+        let mut options = duet_client::PhoneOptions::default();
+        options.retry.timeout = self.retry_timeout_ms.map_or(options.retry.timeout, convert_duration);
+        let upload_delay = self.upload_delay_ms.map(convert_duration);
+        options.upload_delay = upload_delay.map_or(options.upload_delay, |delay| delay..=2 * delay);
+        options
+    }
+}
+
+fn convert_duration(milliseconds: u32) -> Duration {
+    Duration::from_millis(milliseconds.into())
+}
