@@ -40,6 +40,7 @@ pub struct ServiceInfo {
     /// The time after which a client asks again.
     pub max_age_seconds: u32,
     /// When to run training sessions.
+    #[serde(flatten)]
     pub pacing: Pacing,
 }
 
@@ -57,8 +58,10 @@ pub struct Pacing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
     /// The time from the response to the start of the interval.
+    #[serde(rename = "start")]
     pub start_seconds: u32,
     /// The length of the interval.
+    #[serde(rename = "width")]
     pub width_seconds: u32,
 }
 

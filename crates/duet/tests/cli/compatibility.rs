@@ -150,10 +150,12 @@ fn read_stored_upload(cluster: &LocalCluster) -> StoredUpload {
 
 /// Flushes the outbox of a phone that has `state`, but lost the ack of `upload`. Asserts that the phone can then upload again.
 async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> Result<Round, Error> {
-    // The state ends with its empty outbox.
+    // The state ends with its empty outbox, or since format 3 with that and a URL, after the URL's tag and length.
+    let url_index = state.windows(8).rposition(|bytes| bytes == b"https://");
+    let (state, url) = state.split_at(url_index.map_or(state.len(), |index| index - 5));
     let outbox = borsh::to_vec(&Some((upload.id, &upload.bytes, PendingUpdate::default()))).unwrap();
     let mut storage = MemoryStorage::default();
-    storage.store([state.strip_suffix(&[0]).unwrap(), &outbox].concat().into()).unwrap();
+    storage.store([state.strip_suffix(&[0]).unwrap(), &outbox, url].concat().into()).unwrap();
     let result = phones.open_phone(storage.clone()).flush_outbox().await;
     phones.prepare_upload_in(storage).await;
     result.map(|ack| ack.unwrap().get_round())
