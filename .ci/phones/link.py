@@ -55,6 +55,9 @@ class Link:
         self.conditions = Conditions()
         server, phone = open_tunnel("server"), open_tunnel("phone")
         run_ip(f"netns add {PHONE_NAMESPACE}")
+        # Each session is to meet the path anew.
+        run_ip(f"netns exec {PHONE_NAMESPACE} sysctl --quiet net.ipv4.tcp_no_metrics_save=1")
+        subprocess.run(["sysctl", "--quiet", "net.ipv4.tcp_no_metrics_save=1"], check=True)
         run_ip(f"link set phone netns {PHONE_NAMESPACE}")
         for prefix, name, address in [
             ("", "server", SERVER_ADDRESS),
@@ -68,9 +71,6 @@ class Link:
             threading.Thread(target=self.deliver_packets, args=(packets, destination), daemon=True).start()
 
     def set_conditions(self, conditions: Conditions) -> Conditions:
-        """Also makes both kernels forget what they have learned about the path."""
-        run_ip("tcp_metrics flush all")
-        run_ip(f"-n {PHONE_NAMESPACE} tcp_metrics flush all")
         self.conditions = conditions
         return conditions
 
