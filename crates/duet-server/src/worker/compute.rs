@@ -11,14 +11,16 @@ use tokio::time::sleep;
 
 /// The name and the niceness of each [`Priority`]'s threads. Fetches get a sixth of a contended core, which is less than
 /// their share of the work. A thread cannot raise its priority again without privileges, so each level has its own.
-const POOLS: [(&str, i32); 3] = [("check", 0), ("evaluate", 2), ("fetch", 9)];
+const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 2), ("evaluate", 2), ("fetch", 9)];
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
 pub(crate) enum Priority {
     /// Short jobs on the path of an ack.
     Check,
-    /// Passes over uploads, and other work that a publication waits for.
+    /// Work that only a publication waits for. It has many short steps, each of which would queue behind a whole pass.
+    Publication,
+    /// The first pass over uploads.
     Evaluation,
     /// Scans of the model for waiting phones.
     Fetch,

@@ -72,7 +72,7 @@ impl Builder {
         let Some((round, base)) = version.get_source_round().zip(base) else {
             let _slot = self.bulk_slots.acquire().await?;
             let generate = move |builder: &Self| builder.generate_shard(index);
-            return self.store_blob(self.compute.run_with(self, Priority::Evaluation, generate).await).await;
+            return self.store_blob(self.compute.run_with(self, Priority::Publication, generate).await).await;
         };
         let histories = self.load_histories(round, index, base).await?;
         let verifier = self.verify_totals(round, index, &histories).await?;
@@ -81,7 +81,7 @@ impl Builder {
         let base_id = BlobId::Shard { version: round.get_input_version(), index, hash: base.hash };
         let rows = Vec::from(self.storage.load_blob(base_id, &[]).await?.0);
         let apply = move |builder: &Self| builder.apply_changes((version, index), rows, &histories, &verifier);
-        let [shard, serving_shard] = self.compute.run_with(self, Priority::Evaluation, apply).await;
+        let [shard, serving_shard] = self.compute.run_with(self, Priority::Publication, apply).await;
         tokio::try_join!(self.store_blob(shard), self.store_blob(serving_shard)).map(|_| ())
     }
 

@@ -120,7 +120,7 @@ impl FurtherPasses {
     ) -> Result<Digest> {
         let layout_pass = pass.clone();
         let create_sum = move |passes: &Self| Sum::new(Arc::new(passes.create_layout(&layout_pass)));
-        let mut sum = self.compute.run_with(self, Priority::Evaluation, create_sum).await?;
+        let mut sum = self.compute.run_with(self, Priority::Publication, create_sum).await?;
         let load = |uploads: &UploadSet| {
             let (loader, uploads) = (self.loader.clone(), *uploads);
             // A task keeps loading while this function waits for the kernel.
@@ -136,7 +136,7 @@ impl FurtherPasses {
             loaded.push((uploads, keys));
         }
         let sum = self.add_batches(sum, loaded).await;
-        Ok(self.compute.run_with(self, Priority::Evaluation, move |passes| passes.finish_part(id, pass, sum)).await)
+        Ok(self.compute.run_with(self, Priority::Publication, move |passes| passes.finish_part(id, pass, sum)).await)
     }
 
     fn create_layout(&self, pass: &FurtherPass) -> Layout {
@@ -166,7 +166,7 @@ impl FurtherPasses {
             passes.metrics.record_batch("further", keys.len());
             sum
         };
-        self.compute.run_with(self, Priority::Evaluation, add).await
+        self.compute.run_with(self, Priority::Publication, add).await
     }
 
     /// Stores the part under its digest, and returns that.

@@ -79,10 +79,10 @@ impl KeyLoader {
             Vec::from_iter(uploads.list_indices()).into_par_iter().map(decode_one).collect()
         };
         let mut sealed = Vec::new();
-        for (index, upload) in self.compute.run_with(self, Priority::Evaluation, decode).await? {
+        for (index, upload) in self.compute.run_with(self, Priority::Publication, decode).await? {
             sealed.push((index, self.keyring.get_opening_key(upload.get_key_id(self.identity.party)).await?, upload));
         }
-        self.compute.run_with(self, Priority::Evaluation, move |loader| loader.open_keys(&sealed)).await
+        self.compute.run_with(self, Priority::Publication, move |loader| loader.open_keys(&sealed)).await
     }
 
     fn open_keys(&self, sealed: &[(usize, Arc<OpeningKey>, StoredUpload)]) -> Result<LoadedKeys> {

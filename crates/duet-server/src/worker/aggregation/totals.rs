@@ -208,7 +208,7 @@ impl Totals {
             let totals = this.finish_rows(&shard, sampler.as_ref(), &sum.totals)?;
             Ok(Total { hash: shard.hash_totals(&totals), totals: totals.into(), input_hashes })
         };
-        self.compute.run_with(self, Priority::Evaluation, finish).await
+        self.compute.run_with(self, Priority::Publication, finish).await
     }
 
     /// In the differential-privacy mode, returns noise that depends only on the operator's secret, the round and the row.

@@ -132,7 +132,7 @@ impl FirstPass {
                 }
             }
         };
-        self.compute.run_with(self, Priority::Evaluation, create_layouts).await;
+        self.compute.run_with(self, Priority::Publication, create_layouts).await;
         self.work_signal.notify_one();
     }
 
