@@ -11,7 +11,7 @@ const SCORE_RAMP_EIGHTHS: (u64, u64) = (5, 10);
 const FULL_SCORE: u64 = u8::MAX as u64;
 /// A row is widened at this average score. A row that wraps costs about 25 AES blocks in a further pass, against 4 more
 /// for 16 bits and 13 more for 32.
-const THRESHOLDS: [u8; 2] = [77, 102];
+const THRESHOLDS: [u8; 2] = [66, 102];
 /// The newest change weighs one in this many, once that many are known.
 const MAX_AVERAGED_ROUNDS: u8 = 4;
 
