@@ -35,6 +35,7 @@ tests:
       - {series: 'duet_open_round{job="duet"}', values: 6x30}
       - {series: 'duet_published_version{job="duet"}', values: 5x30}
       - {series: 'duet_underreplicated_blobs{job="duet"}', values: 3x30}
+      - {series: 'duet_has_disagreement{job="duet"}', values: 1x30}
       - {series: 'duet_has_space{job="duet"}', values: 0x30}
       - {series: 'duet_worker_fault{job="duet", worker="a:1", reason="slow_disk", cordoned="true"}', values: 1x30}
       - {series: 'duet_worker_fault{job="duet", worker="b:1", reason="stalled", cordoned="false"}', values: 1x30}
@@ -58,6 +59,7 @@ tests:
           - {labels: '{alertname="DuetFaultyWorkerNeeded"}', value: 1}
           - {labels: '{alertname="DuetLinkBroken"}', value: 1}
           - {labels: '{alertname="DuetCopiesMissing"}', value: 1}
+          - {labels: '{alertname="DuetResultsDisagree"}', value: 1}
           - {labels: '{alertname="DuetDiskFull"}', value: 1}
           - {labels: '{alertname="DuetCorruptFiles"}', value: 1}
           - {labels: '{alertname="DuetWorkerBehind"}', value: 1}

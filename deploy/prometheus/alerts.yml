@@ -57,6 +57,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot call {{ $value }} workers directly."}
+      - alert: DuetResultsDisagree
+        expr: max by (job) (duet_has_disagreement) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The next version waits, because no two computations of it agree."}
       - alert: DuetCopiesMissing
         expr: max by (job) (duet_underreplicated_blobs) > 0
         for: 10m

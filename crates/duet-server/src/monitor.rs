@@ -71,6 +71,7 @@ pub(crate) struct CoordinatorMetrics {
     fault_labels: Mutex<Vec<Labels<3>>>,
     pub(crate) backlog_uploads: Gauge,
     pub(crate) underreplicated_blobs: Gauge,
+    pub(crate) has_disagreement: Gauge,
     pub(crate) is_peer_reachable: Gauge,
     pub(crate) is_accepting_uploads: Gauge,
     pub(crate) is_paused: Gauge,
@@ -96,6 +97,8 @@ impl CoordinatorMetrics {
             backlog_uploads: monitor.register_gauge("backlog_uploads", "The acked uploads that are not yet evaluated"),
             underreplicated_blobs: monitor
                 .register_gauge("underreplicated_blobs", "The required blobs that lack copies"),
+            has_disagreement: monitor
+                .register_gauge("has_disagreement", "1 while the next version waits for two equal results"),
             is_accepting_uploads: monitor
                 .register_gauge("is_accepting_uploads", "1 unless the primary refuses uploads"),
             is_paused: monitor.register_gauge("is_paused", "1 while this operator pauses the rounds"),

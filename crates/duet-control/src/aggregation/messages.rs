@@ -104,8 +104,8 @@ impl FurtherPass {
 pub struct PartId {
     /// See [`FurtherPass::id`].
     pub pass: Digest,
-    /// The part's index in the pass.
-    pub index: u32,
+    /// The part's uploads. Each primary divides a pass in its own way, so an index would be ambiguous.
+    pub multiset_hash: MultisetHash,
 }
 
 /// Names one accumulator.

@@ -12,7 +12,9 @@ use duet_protocol::{Digest, Round};
 
 use super::deadline::PeerDeadline;
 use super::membership::Membership;
-use crate::aggregation::{AggregationCommand, FurtherPass, PartId, PassKind, Source, TotalQuery, UploadSet, Vote};
+use crate::aggregation::{
+    AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, TotalQuery, UploadSet, Vote,
+};
 use crate::{WorkerCommand, WorkerId};
 
 /// Requests wait for the other shards' until none has come for this long. Two operators whose shards have reached
@@ -37,6 +39,7 @@ struct PassWork {
 }
 
 struct PartWork {
+    multiset_hash: MultisetHash,
     batches: Arc<Vec<UploadSet>>,
     /// The first attempt goes to this worker, and each further one to the next in the order of the IDs.
     first_worker: WorkerId,
@@ -70,14 +73,15 @@ impl Passes {
         digest: Option<Digest>,
     ) -> Vec<WorkerId> {
         let Some(work) = self.passes.iter_mut().find(|work| work.pass.id == id.pass) else { return Vec::new() };
-        let Some(part) = work.parts.get_mut(id.index as usize) else { return Vec::new() };
+        let Some(part) = work.parts.iter_mut().find(|part| part.multiset_hash == id.multiset_hash) else {
+            return Vec::new();
+        };
         let start_time = part.start_times.remove(&worker);
         part.next_attempt_time = now + RETRY_DELAY;
         let Some(digest) = digest else {
             part.vote.remove_result(worker);
             return Vec::new();
         };
-        // A result that this primary did not ask for may be over other uploads.
         let Some(start_time) = start_time else { return Vec::new() };
         work.deadline.record_duration(now - start_time);
         let contradicts_itself = part.vote.record_result(worker, digest);
@@ -118,6 +122,7 @@ impl Passes {
                 query.kind != kind || *shards.entry(query.shard_index).or_insert(query.widths.clone()) != query.widths
             });
             let create_part = |(first_worker, batches): &(WorkerId, Arc<Vec<UploadSet>>)| PartWork {
+                multiset_hash: batches.iter().copied().collect(),
                 batches: batches.clone(),
                 first_worker: *first_worker,
                 attempt_count: 0,
@@ -141,7 +146,7 @@ impl Passes {
             // An operator that has lost all workers but one must wait for another, as it must for a second copy.
             let voter_count = if work.pass.kind == PassKind::Replicated { workers.len().max(copy_count) } else { 1 };
             let time_limit = work.deadline.get_time_limit(work.parts.len());
-            for (index, part) in (0..).zip(&mut work.parts) {
+            for part in &mut work.parts {
                 part.vote.set_worker_count(voter_count);
                 let timely_count = part.start_times.values().filter(|time| now - **time < time_limit).count();
                 for _ in (timely_count..part.vote.count_missing_results()).filter(|_| now >= part.next_attempt_time) {
@@ -152,8 +157,8 @@ impl Passes {
                         continue;
                     }
                     part.start_times.insert(worker, now);
-                    let command =
-                        AggregationCommand::EvaluatePart(PartId { pass: work.pass.id, index }, part.batches.clone());
+                    let id = PartId { pass: work.pass.id, multiset_hash: part.multiset_hash };
+                    let command = AggregationCommand::EvaluatePart(id, part.batches.clone());
                     membership.send_now(worker, WorkerCommand::Aggregate(command));
                 }
             }

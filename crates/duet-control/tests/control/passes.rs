@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use duet_control::aggregation::{AggregationCommand, AggregationEvent, PartId, PassKind, RowWidths, TotalQuery};
+use duet_control::aggregation::{
+    AggregationCommand, AggregationEvent, MultisetHash, PartId, PassKind, RowWidths, TotalQuery,
+};
 use duet_control::{Event, Registration, Task, WorkerCommand};
 use duet_dpf::Width;
 use duet_ledger::{BlobId, BlockBody, SegmentId};
@@ -97,6 +99,17 @@ fn a_request_does_not_wait_for_ever_and_a_lost_part_moves_to_another_worker() {
     end_part(&mut harness, part, Some(1));
     assert_eq!(list_parts(&end_part(&mut harness, part, None)), [(1, part.1)]);
     assert_eq!(count_finished_passes(&harness), 0);
+}
+
+#[test]
+fn a_result_over_other_uploads_does_not_end_a_part() {
+    let mut harness = start_builds(2);
+    request_total(&mut harness, 0, PassKind::Widened);
+    let (number, id) = list_parts(&harness.run_for(SETTLING_MS))[0];
+    end_part(&mut harness, (number, PartId { multiset_hash: MultisetHash::default(), ..id }), Some(1));
+    assert_eq!(count_finished_passes(&harness), 0);
+    end_part(&mut harness, (number, id), Some(2));
+    assert_eq!(count_finished_passes(&harness), 1);
 }
 
 #[test]

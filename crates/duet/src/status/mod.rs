@@ -81,7 +81,7 @@ pub fn explain_missing_primary(status: &ClusterStatus) -> String {
 fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
     let LedgerStatus { open_round, open_upload_count, round_size, published_upload_count, progress, .. } = ledger;
     let version = describe_version(ledger.published_version);
-    vec![
+    let mut facts = vec![
         ("Published version", format!("{version}, with {published_upload_count} uploads")),
         ("Open round", format!("{open_round}, with {open_upload_count} of {round_size} uploads")),
         ("Minimum round size", format!("{} uploads", ledger.min_round_size)),
@@ -89,7 +89,11 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         ("Awaiting evaluation", format!("{} uploads", progress.backlog_upload_count)),
         ("Lacking copies", format!("{} files", progress.underreplicated_blob_count)),
         ("Other operator", ledger.peer.as_ref().map_or("unreachable".into(), describe_peer)),
-    ]
+    ];
+    if progress.has_disagreement {
+        facts.push(("Next version", "waiting, because no two computations of it agree".into()));
+    }
+    facts
 }
 
 fn describe_peer(peer: &PeerSummary) -> String {

@@ -45,7 +45,7 @@ pub(super) struct FurtherPasses {
 
 /// An accumulator of a further pass.
 pub(super) struct Part {
-    id: PartId,
+    pub(super) id: PartId,
     pub(super) pass: Arc<FurtherPass>,
     pub(super) sum: Sum,
     /// In a replicated pass, the hash of each shard's totals.
@@ -78,8 +78,7 @@ impl FurtherPasses {
             result = evaluate => result,
             _ = passes.wait_for(|passes| passes.iter().all(|pass| pass.id != id.pass)) => return,
         };
-        let result = result
-            .inspect_err(|error| tracing::warn!(id.index, error = format!("{error:#}"), "cannot evaluate a part"));
+        let result = result.inspect_err(|error| tracing::warn!(error = format!("{error:#}"), "cannot evaluate a part"));
         self.events.push(Event::Aggregation(AggregationEvent::PartEnded(id, result.ok())), true);
     }
 
@@ -180,7 +179,7 @@ impl FurtherPasses {
             |(&index, _)| (index, hash_bytes(&sum.accumulator.read_totals(parameters.get_shard_rows(index))));
         let shard_hashes =
             pass.shards.par_iter().filter(|_| pass.kind == PassKind::Replicated).map(hash_shard).collect();
-        let digest = hash_bytes(&encode(&(id, sum.multiset_hash, &shard_hashes)));
+        let digest = hash_bytes(&encode(&(id, &shard_hashes)));
         self.parts.lock().insert(digest, Arc::new(Part { id, pass, sum, shard_hashes }));
         digest
     }

@@ -148,8 +148,8 @@ impl Reducer {
         if !part.pass.answers_query(&shard.query) {
             return Err(anyhow!("the part with digest {digest} belongs to another pass").into());
         }
-        let sum =
-            read_sum(&part.sum).ok().filter(|sum| sum.hash.as_ref() == part.shard_hashes.get(&shard.query.shard_index));
+        let expected = (part.id.multiset_hash, part.shard_hashes.get(&shard.query.shard_index));
+        let sum = read_sum(&part.sum).ok().filter(|sum| (sum.multiset_hash, sum.hash.as_ref()) == expected);
         sum.ok_or_else(|| {
             self.further_passes.discard_damaged_part(digest);
             anyhow!("the part with digest {digest} has changed in memory").into()
