@@ -1,7 +1,7 @@
 //! A deterministic simulation of both operators' production workers and coordinators, under virtual time.
 //!
 //! One seed fixes the deployment, the workload, every fault and every scheduling decision, so a failure repeats exactly.
-//! `docs/simulation.md` describes the faults and the checkers.
+//! `docs/seeded-simulation.md` describes the faults and the checkers.
 //!
 //! ```text
 //! DUET_SIMULATION_SEEDS=1000 cargo test --workspace --test simulation              # seeds 0 to 999
@@ -35,7 +35,7 @@ use crate::world::World;
 const SEED_VARIABLE: &str = "DUET_SIMULATION_SEED";
 
 /// About 40 s on two cores.
-const DEFAULT_SEED_COUNT: u64 = 32;
+const DEFAULT_SEED_COUNT: u64 = 24;
 
 /// Start the lines in which a seed's process states its result.
 const REPORT_PREFIX: &str = "REPORT ";
@@ -46,30 +46,30 @@ const FAILURE_PREFIX: &str = "FAILURE ";
 const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("ack", 1),
     ("fetch", 1),
-    ("Expired answer", 32),
-    ("InvalidProof answer", 32),
-    ("Malformed answer", 32),
-    ("DeviceBusy answer", 32),
-    ("ListsDeleted answer", 32),
-    ("NoVerdict answer", 32),
+    ("Expired answer", 24),
+    ("InvalidProof answer", 24),
+    ("Malformed answer", 24),
+    ("DeviceBusy answer", 24),
+    ("ListsDeleted answer", 24),
+    ("NoVerdict answer", 24),
     ("ack from a published list", 400),
-    ("subtraction pass", 32),
-    ("Widened total", 32),
-    ("Replicated total", 32),
+    ("subtraction pass", 24),
+    ("Widened total", 24),
+    ("Replicated total", 24),
     ("publication with noise", 400),
     ("fault during further", 400),
     ("fault during subtraction", 400),
-    ("round with a memory error", 32),
+    ("round with a memory error", 24),
     ("WrongResult cordon", 400),
     ("SlowDisk cordon", 400),
     ("DiskFailed cordon", 400),
     ("Stalled cordon", 400),
     ("Unreachable cordon", 400),
-    ("promoting a learner", 32),
-    ("using a proxy around a broken link", 32),
-    ("discarding an accumulator whose batches were reassigned", 32),
+    ("promoting a learner", 24),
+    ("using a proxy around a broken link", 24),
+    ("discarding an accumulator whose batches were reassigned", 24),
     ("the helper's ledger is behind; sending it the co-signed checkpoint", 400),
-    ("this ledger is behind; adopting the other operator's checkpoint", 32),
+    ("this ledger is behind; adopting the other operator's checkpoint", 24),
     ("a stored copy is damaged or missing", 400),
     ("reconstructed a blob from damaged copies", 400),
 ];
@@ -81,7 +81,10 @@ fn every_seed_keeps_the_promises() {
     }
     let first_seed = read_variable("DUET_SIMULATION_FIRST_SEED").unwrap_or(0);
     let seed_count = read_variable("DUET_SIMULATION_SEEDS").unwrap_or(DEFAULT_SEED_COUNT);
-    let results: Vec<_> = (first_seed..first_seed + seed_count).into_par_iter().map(run_process).collect();
+    let results: Vec<_> = (first_seed..first_seed + seed_count)
+        .into_par_iter()
+        .map(|seed| run_process(seed).inspect_err(|failure| println!("{failure}")))
+        .collect();
 
     let (mut seed_counts, mut longest_waits) = (BTreeMap::<&str, u64>::new(), BTreeMap::<&str, u64>::new());
     for report in results.iter().flatten() {

@@ -31,8 +31,15 @@ use crate::trace;
 const COMPACTION_THRESHOLD_BYTES: usize = 400 << 10;
 
 thread_local! {
-    /// The disk and the slowdown of the node that is running.
-    static HARDWARE: RefCell<(Device, u32)> = RefCell::default();
+    /// That of the node that is running.
+    static HARDWARE: RefCell<Hardware> = RefCell::default();
+}
+
+#[derive(Default)]
+struct Hardware {
+    device: Device,
+    slowdown: u32,
+    pass_duration: Duration,
 }
 
 pub struct Node {
@@ -139,10 +146,10 @@ impl Node {
     }
 
     /// Runs the process from the current virtual time to `end_time`, and returns its result if it has exited.
-    pub fn run_step(&mut self, end_time: Duration) -> Option<Result<()>> {
+    pub fn run_step(&mut self, end_time: Duration, pass_duration: Duration) -> Option<Result<()>> {
         let process = self.process.as_mut().filter(|_| !self.conditions.is_paused)?;
         set_clock_skew(self.conditions.clock_skew_seconds);
-        HARDWARE.set((self.device.clone(), self.conditions.slowdown));
+        HARDWARE.set(Hardware { device: self.device.clone(), slowdown: self.conditions.slowdown, pass_duration });
         process.runtime.block_on(async {
             // All timers that expired during a pause fire at once.
             let pause = process.origin + get_time() - Instant::now();
@@ -158,14 +165,19 @@ impl Node {
 
 /// Takes the time of one sync of the running coordinator's log.
 pub fn wait_for_sync() -> BoxFuture<'static, io::Result<()>> {
-    let device = HARDWARE.with_borrow(|(device, _)| device.clone());
+    let device = HARDWARE.with_borrow(|hardware| hardware.device.clone());
     async move { device.wait_for_write().await }.boxed()
 }
 
 /// Returns the time before or after a worker's job. A pass outlasts the step, so that a fault can arrive during it.
 fn draw_job_delay() -> Duration {
-    let range_ms = if trace::has_run_pass() { 20..40 } else { 0..3 };
-    draw_duration(range_ms) * (1 + HARDWARE.with_borrow(|(_, slowdown)| *slowdown))
+    let (slowdown, pass_duration) = HARDWARE.with_borrow(|hardware| (hardware.slowdown, hardware.pass_duration));
+    let delay = match trace::get_last_pass_kind().as_deref() {
+        None => draw_duration(0..3),
+        Some("arrival" | "check" | "fetch") => draw_duration(20..40),
+        Some(_) => pass_duration.mul_f64(rand::random_range(0.5..1.0)),
+    };
+    delay + delay.min(Duration::from_millis(40)) * slowdown
 }
 
 async fn run_worker(

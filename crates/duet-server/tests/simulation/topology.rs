@@ -58,6 +58,8 @@ pub struct Topology {
     pub nodes: Vec<NodeId>,
     pub coordinator_count: usize,
     pub phone_count: usize,
+    /// The longest time of a pass over stored uploads. In some runs it outlasts an election.
+    pub pass_duration: Duration,
     /// Workers are assigned to this many zones in turn. With 0 they have none.
     zone_count: usize,
 }
@@ -108,6 +110,7 @@ impl Topology {
             ..Profile::new(secrets[party as usize].derive_public_keys(), parameters.clone())
         });
         let deployment = Deployment::new(leader, helper).unwrap();
+        let pass_duration = Duration::from_millis(choose(&[40, 40, 600, 3000]));
         Self {
             deployment,
             policy,
@@ -116,6 +119,7 @@ impl Topology {
             nodes,
             coordinator_count,
             phone_count,
+            pass_duration,
             zone_count: choose(&[0, 2, 3]),
         }
     }

@@ -62,8 +62,9 @@ pub fn hash_event(value: impl Hash) {
     TRACE.with_borrow_mut(|trace| (get_time(), value).hash(&mut trace.hasher));
 }
 
-pub fn has_run_pass() -> bool {
-    TRACE.with_borrow(|trace| !trace.pass_kinds.is_empty())
+/// Returns the kind of the last pass that the running node has started in this step.
+pub fn get_last_pass_kind() -> Option<String> {
+    TRACE.with_borrow(|trace| trace.pass_kinds.last().cloned())
 }
 
 pub fn take_pass_kinds() -> Vec<String> {

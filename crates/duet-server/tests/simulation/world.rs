@@ -172,7 +172,7 @@ impl World {
         let mut exited_nodes = Vec::new();
         for node in self.nodes.values_mut() {
             trace::set_node(Some(node.id));
-            if let Some(result) = node.run_step(end_time) {
+            if let Some(result) = node.run_step(end_time, self.topology.pass_duration) {
                 print_line(format_args!("exits with {result:?}"));
                 assert!(
                     node.device.has_failed.swap(false, Ordering::Relaxed),
@@ -211,7 +211,7 @@ impl World {
         if !is_healthy {
             checkers.progress.disturbance_time = get_time();
         }
-        checkers.progress.check_deadlines();
+        checkers.progress.check_deadlines(self.topology.pass_duration);
         for (id, node) in &self.nodes {
             let Some(fault) = node.conditions.memory_fault else { continue };
             checkers.cordons.observe_flips(*id, fault, node.memory_faults.count_flips(), checkers.chain.open_round);

@@ -75,12 +75,13 @@ impl World {
     pub(super) fn draw_fault(&mut self, kind: FaultKind, target: NodeId) -> Option<Effect> {
         let party = target.get_party();
         let operator: Vec<_> = self.topology.nodes.iter().copied().filter(|node| node.get_party() == party).collect();
+        let draw_targets = || if rand::random_bool(0.2) { operator.clone() } else { vec![target] };
         Some(match kind {
             FaultKind::Kill => self.stop_nodes(vec![target], false),
             FaultKind::PowerLoss => self.stop_nodes(vec![target], true),
             FaultKind::OperatorPowerLoss => self.stop_nodes(operator, true),
-            FaultKind::Pause => Effect::Paused(target),
-            FaultKind::Throttle => Effect::Throttled(target, draw_duration(300..3000)),
+            FaultKind::Pause => Effect::Paused(draw_targets()),
+            FaultKind::Throttle => Effect::Throttled(draw_targets(), draw_duration(300..3000)),
             FaultKind::SlowKernels => Effect::SlowKernels(target, choose(&[10, 100])),
             FaultKind::HangDisk => Effect::Disk(target, DiskMode::Hung),
             FaultKind::FailDisk => Effect::Disk(target, DiskMode::Failing),
@@ -202,10 +203,11 @@ impl World {
         }
         self.faults.rollbacks[party as usize] = Some((get_time(), self.checkers.lock().chain.blocks.len()));
         let coordinators = self.topology.list_nodes(party, Role::Coordinator);
-        // An image from before a recovery would bring back a group that no longer has a quorum anywhere.
         let image_index = (kind == FaultKind::RollBackLedger).then(|| self.images.choose_group_image(party)).flatten();
         let effect = self.replace_disks(coordinators.clone(), image_index);
-        if image_index.is_none() {
+        if let Some(index) = image_index {
+            self.images.discard_later_images(&coordinators, index);
+        } else {
             duet_consensus::recreate_group(&self.nodes[&choose(&coordinators)].get_group_options(&self.topology))
                 .unwrap();
         }

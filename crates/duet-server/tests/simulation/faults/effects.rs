@@ -25,9 +25,9 @@ pub enum Effect {
         nodes: Vec<NodeId>,
         is_powered_off: bool,
     },
-    Paused(NodeId),
+    Paused(Vec<NodeId>),
     /// The duration is the period.
-    Throttled(NodeId, Duration),
+    Throttled(Vec<NodeId>, Duration),
     SlowKernels(NodeId, u32),
     Disk(NodeId, DiskMode),
     /// One link is cut, in one direction or in both.
@@ -55,14 +55,14 @@ impl World {
         }
         self.nodes.values_mut().for_each(|node| node.conditions.is_paused = false);
         for (effect, _) in &self.faults.active {
-            let (id, is_paused) = match effect {
-                Effect::Paused(id) => (id, true),
-                Effect::Throttled(id, period) => {
-                    (id, get_time().as_millis() % period.as_millis() >= THROTTLED_RUN_DURATION.as_millis())
+            let (nodes, is_paused) = match effect {
+                Effect::Paused(nodes) => (nodes, true),
+                Effect::Throttled(nodes, period) => {
+                    (nodes, get_time().as_millis() % period.as_millis() >= THROTTLED_RUN_DURATION.as_millis())
                 }
                 _ => continue,
             };
-            self.nodes.get_mut(id).unwrap().conditions.is_paused |= is_paused;
+            nodes.iter().for_each(|id| self.nodes.get_mut(id).unwrap().conditions.is_paused |= is_paused);
         }
     }
 
@@ -95,10 +95,11 @@ impl World {
                 Effect::CutLink(_) if self.faults.active.len() == 1 => {}
                 Effect::None | Effect::SkewedClock(..) => {}
                 Effect::CutLink(cuts) => affected.extend(cuts.iter().flat_map(|(source, target)| [source, target])),
-                Effect::Down { nodes, .. } | Effect::Partition { minority: nodes, .. } => affected.extend(nodes),
-                Effect::Paused(id)
-                | Effect::Throttled(id, _)
-                | Effect::SlowKernels(id, _)
+                Effect::Down { nodes, .. }
+                | Effect::Paused(nodes)
+                | Effect::Throttled(nodes, _)
+                | Effect::Partition { minority: nodes, .. } => affected.extend(nodes),
+                Effect::SlowKernels(id, _)
                 | Effect::Disk(id, _)
                 | Effect::Draining(id)
                 | Effect::MemoryFault(id, _) => _ = affected.insert(*id),

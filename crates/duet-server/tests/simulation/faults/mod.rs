@@ -19,7 +19,8 @@ use crate::topology::{NodeId, PARTIES, Topology, choose, draw_duration};
 use crate::trace::{count_occurrence, print_line};
 use crate::world::World;
 
-/// The kinds of passes and the methods at which a fault can be aimed. It then hits the node that runs one next.
+/// The kinds of passes and the methods at which a fault can be aimed. It then hits the node that runs one next,
+/// or that node's primary.
 const TRIGGERS: [&str; 12] = [
     "subtraction",
     "subtraction",
@@ -42,6 +43,9 @@ pub struct Faults {
     max_gap_ms: u64,
     /// Each run uses a random subset of the kinds, so that frequent faults do not mask the effects of others.
     kinds: Vec<FaultKind>,
+    /// Each run also has its own triggers, and its own share of faults that wait for one.
+    triggers: [&'static str; 2],
+    aim_probability: f64,
     /// The faults that wait for their triggers.
     aimed: Vec<(FaultKind, &'static str)>,
     /// Each effect, and the time at which it ends.
@@ -78,6 +82,8 @@ impl Faults {
             next_time: draw_duration(0..8000),
             max_gap_ms: choose(&[2000, 6000, 12_000, 50_000]),
             kinds,
+            triggers: [choose(&TRIGGERS[..4]), choose(&TRIGGERS)],
+            aim_probability: choose(&[0.1, 0.4, 0.8]),
             aimed: Vec::new(),
             active: Vec::new(),
             disk_budget: match rand::random_range(0..5) {
@@ -111,16 +117,19 @@ impl World {
                     continue;
                 };
                 let (kind, trigger) = self.faults.aimed.swap_remove(index);
-                if self.start_fault(kind, *node) {
+                let primary =
+                    self.find_primary(node.get_party()).filter(|_| kind.hits_coordinators() && rand::random());
+                if self.start_fault(kind, primary.unwrap_or(*node)) {
                     count_occurrence(format!("fault during {trigger}"));
                     has_changed = true;
                 }
             }
             if now >= self.faults.next_time {
-                self.faults.next_time = now + draw_duration(0..self.faults.max_gap_ms);
+                let max_gap_ms = if rand::random_bool(0.2) { 1000 } else { self.faults.max_gap_ms };
+                self.faults.next_time = now + draw_duration(0..max_gap_ms);
                 let kind = choose(&self.faults.kinds);
-                if !self.faults.has_only_stuck_bit() && rand::random_bool(0.4) {
-                    self.faults.aimed.push((kind, choose(&TRIGGERS)));
+                if !self.faults.has_only_stuck_bit() && rand::random_bool(self.faults.aim_probability) {
+                    self.faults.aimed.push((kind, choose(&self.faults.triggers)));
                 } else {
                     has_changed |= self.start_fault(kind, self.choose_target(kind));
                 }
