@@ -34,7 +34,7 @@ pub struct ServiceInfo {
     pub sealing_keys: SealingKeys,
     /// A random sample of the workers that take requests.
     pub endpoints: Vec<Endpoint>,
-    /// Some of the workers that are cordoned or draining. A client stops waiting for them.
+    /// Some of the workers that are cordoned or draining, or have just timed out. A client stops waiting for them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub out_of_service_urls: Vec<String>,
     /// The time after which a client asks again.

@@ -1,10 +1,10 @@
 //! Tells a process that does not get to run from one that is busy.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const TICK_DURATION: Duration = Duration::from_millis(20);
@@ -13,7 +13,14 @@ const TICK_COUNT: usize = 16;
 /// Measures how late a sleeping thread wakes. The thread is its own, so a backlog of work does not count, and a process
 /// that is stopped, throttled or swapped out does.
 #[derive(Clone, Default)]
-pub(crate) struct StallMonitor(Arc<AtomicU32>);
+pub(crate) struct StallMonitor(Arc<Mutex<Measurement>>);
+
+#[derive(Clone, Copy, Default)]
+struct Measurement {
+    total_delay: Duration,
+    /// When the current sleep should end.
+    due_time: Option<Instant>,
+}
 
 impl StallMonitor {
     /// Starts the thread, which ends with the last clone.
@@ -43,13 +50,16 @@ impl StallMonitor {
                 let previous_time = std::mem::replace(&mut wake_time, Instant::now());
                 delays[index] = (wake_time - previous_time).saturating_sub(TICK_DURATION);
                 let Some(output) = output.upgrade() else { return };
-                output.store(delays.iter().sum::<Duration>().as_millis() as u32, Ordering::Relaxed);
+                *output.lock() =
+                    Measurement { total_delay: delays.iter().sum(), due_time: Some(wake_time + TICK_DURATION) };
             }
         }
     }
 
     /// See [`WorkerLoad::stall_ms`](duet_control::WorkerLoad::stall_ms).
     pub(crate) fn get_stall_ms(&self) -> u32 {
-        self.0.load(Ordering::Relaxed)
+        // A process that gets a few milliseconds can send a report before the sleeping thread has had its turn.
+        let Measurement { total_delay, due_time } = *self.0.lock();
+        (total_delay + due_time.map_or(Duration::ZERO, |time| time.elapsed())).as_millis() as u32
     }
 }

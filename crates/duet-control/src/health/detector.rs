@@ -128,7 +128,7 @@ impl FailureDetector {
         self.judge_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
         self.judge_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
         let (unreachable, others): (Vec<_>, Vec<_>) =
-            self.list_confirmed(workers).into_iter().partition(|accusation| accusation.reporter.is_some());
+            self.list_confirmed(now, workers).into_iter().partition(|accusation| accusation.reporter.is_some());
         for Accusation { target, fault, .. } in others {
             self.start_cordon(now, target, fault);
         }
@@ -160,7 +160,7 @@ impl FailureDetector {
         }
     }
 
-    fn list_confirmed(&self, workers: &BTreeSet<WorkerId>) -> Vec<Accusation> {
+    fn list_confirmed(&self, now: Duration, workers: &BTreeSet<WorkerId>) -> Vec<Accusation> {
         let count_failures = |&target: &WorkerId| {
             let accusation = Accusation { target, fault: Fault::TaskFailed, reporter: None };
             self.evidence.get(&accusation).map_or(0, |evidence| evidence.count)
@@ -171,6 +171,10 @@ impl FailureDetector {
             match accusation.fault {
                 Fault::WrongResult => evidence.count >= 2,
                 Fault::TaskFailed => persists && evidence.count >= min_failure_count,
+                // A stalled worker cannot renew the evidence, and a healthy one refutes it with its next report.
+                Fault::Stalled => {
+                    workers.contains(&accusation.target) && now >= evidence.first_time + TIMING.fault_confirmation_time
+                }
                 _ => persists,
             }
         };

@@ -93,6 +93,15 @@ fn a_worker_that_was_unreachable_because_it_had_stopped_returns_without_a_cordon
 }
 
 #[test]
+fn silence_confirms_a_stall_and_no_other_fault() {
+    let mut harness = Harness::new(5);
+    let get_load = |number| create_load(if number == 1 { 1500 } else { 0 }, if number == 3 { 2000 } else { 0 });
+    harness.run_with_loads(TIMING.report_interval, get_load);
+    harness.run_for(TIMING.fault_confirmation_time, |_, _, _| {});
+    assert_eq!(harness.list_faults(), [(3, Fault::Stalled)]);
+}
+
+#[test]
 fn a_saturated_operator_with_random_stalls_cordons_nobody() {
     for seed in 0..50 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

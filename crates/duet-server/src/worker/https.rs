@@ -229,7 +229,7 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
         deployment_id: api.identity.deployment.get_id(),
         sealing_keys,
         endpoints,
-        out_of_service_urls: list_out_of_service_urls(&directory),
+        out_of_service_urls: api.view.sample_out_of_service_urls(MAX_ENDPOINT_COUNT),
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
         pacing: api.pacer.advise_phone(),
     }))

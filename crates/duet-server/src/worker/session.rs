@@ -200,7 +200,7 @@ impl PrimarySession {
                 None => tracing::info!(?state, "this worker's state changed"),
             }
         }
-        self.view.directory.send_replace(directory.clone());
+        self.view.set_directory(directory.clone());
         self.uplink.set_directory(&directory);
     }
 

@@ -6,9 +6,15 @@ use std::time::Duration;
 use duet_control::{RoundStatus, WorkerDirectory, WorkerState};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::Failure;
+
+/// Phones are told of a worker that has timed out for this long, which outlasts their requests to it.
+const DEPARTURE_NOTICE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct View {
@@ -17,11 +23,33 @@ pub(crate) struct View {
     pub(crate) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
     /// This worker's state in the last directory that listed it.
     pub(crate) state: watch::Sender<WorkerState>,
+    /// The URL of each worker that has recently left the directory, and when it did.
+    departures: Mutex<Vec<(String, Instant)>>,
 }
 
 impl View {
     pub(crate) fn get_status(&self) -> Result<Arc<RoundStatus>, Failure> {
         self.status.borrow().clone().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the worker is starting"))
+    }
+
+    pub(crate) fn set_directory(&self, directory: Arc<WorkerDirectory>) {
+        let previous = self.directory.send_replace(directory.clone());
+        let departed = previous.members.iter().filter(|member| directory.get_member(member.id).is_none());
+        let mut departures = self.departures.lock();
+        departures.retain(|(_, time)| time.elapsed() < DEPARTURE_NOTICE_DURATION);
+        departures.extend(departed.map(|member| (member.info.url.clone(), Instant::now())));
+    }
+
+    /// Returns up to `max_count` URLs of workers that are inactive or have just timed out. It omits one that an active
+    /// worker has too, as after a restart or behind a load balancer.
+    pub(crate) fn sample_out_of_service_urls(&self, max_count: usize) -> Vec<String> {
+        let (directory, departures) = (self.get_directory(Side::Own), self.departures.lock());
+        let inactive = directory.members.iter().filter(|member| !member.is_active()).map(|member| &member.info.url);
+        let recent = departures.iter().filter(|(_, time)| time.elapsed() < DEPARTURE_NOTICE_DURATION);
+        let urls = inactive.chain(recent.map(|(url, _)| url)).sample(&mut rand::rng(), max_count).into_iter();
+        let is_served =
+            |url: &String| directory.members.iter().any(|member| member.is_active() && member.info.url == *url);
+        urls.filter(|url| !is_served(url)).cloned().collect()
     }
 
     pub(crate) fn get_state(&self) -> WorkerState {
@@ -94,5 +122,25 @@ pub(crate) async fn wait_for_value<T, U>(channel: &watch::Sender<T>, select: imp
             return value;
         }
         receiver.changed().await.expect("`channel` is the sender");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn inactive_and_recently_departed_workers_are_out_of_service_unless_their_url_is_served() {
+        let (view, mut directory) = (View::default(), crate::fixture::create_directory(4));
+        for (member, url) in directory.members.iter_mut().zip(["shared", "shared", "draining", "departed"]) {
+            member.info.url = url.into();
+        }
+        view.set_directory(Arc::new(directory.clone()));
+        directory.members.pop();
+        directory.members[1..].iter_mut().for_each(|member| member.state = WorkerState::Draining);
+        view.set_directory(Arc::new(directory));
+        assert_eq!(view.sample_out_of_service_urls(4), ["draining", "departed"]);
+        tokio::time::advance(DEPARTURE_NOTICE_DURATION).await;
+        assert_eq!(view.sample_out_of_service_urls(4), ["draining"]);
     }
 }
