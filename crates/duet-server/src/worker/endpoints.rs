@@ -35,10 +35,3 @@ pub(super) fn sample_endpoints(directory: &WorkerDirectory, own_id: WorkerId, co
     }
     endpoints
 }
-
-/// Behind a load balancer, a worker shares its URL with others that are in service.
-pub(super) fn list_out_of_service_urls(directory: &WorkerDirectory) -> Vec<String> {
-    let (active, inactive): (Vec<_>, Vec<_>) = directory.members.iter().partition(|member| member.is_active());
-    let sample = inactive.sample(&mut rand::rng(), MAX_ENDPOINT_COUNT).map(|member| &member.info.url);
-    sample.filter(|url| active.iter().all(|member| member.info.url != **url)).cloned().collect()
-}

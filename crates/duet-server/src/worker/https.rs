@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use super::admission::{AdmissionControl, RequestPermit};
 use super::batching::create_overload_failure;
-use super::endpoints::{MAX_ENDPOINT_COUNT, find_balancer_url, list_out_of_service_urls, sample_endpoints};
+use super::endpoints::{MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
 use super::ingest::{Ingest, create_device_busy_failure};
