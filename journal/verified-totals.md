@@ -1,0 +1,49 @@
+# Narrow, verified totals and evaluation on arrival
+
+[docs/totals.md](../docs/totals.md) describes the result. This file records why it has that form. Unless noted, each figure is one run of
+`saturated-2m.toml` with 10,000 phones a round, on a Zen 5 with 32 virtual CPUs that ran nothing else, with the data on tmpfs.
+
+## Three passes
+
+A failed checksum has three possible causes, and an overflow is by far the most common. So the second pass is a plain one at a greater width,
+and only what fails again is computed twice. Voting on every further pass would double the cost of a pass that nearly every round has.
+
+A further pass recomputes all bits of its rows, although the first pass has their low bytes. Reusing those would keep a hardware error in
+them, and the tree expansion and the reading of the uploads cost more than the leaves of so few rows.
+
+Carries above a row's width are erased before a total leaves the operator. A total that kept them would be a sum of small numbers, which
+the other operator could compare with its own shares.
+
+## The predictor
+
+A simulation of Zipf-distributed rows with Gaussian lanes compared thresholds for widening a row. The cost is flat around its minimum, so the
+constants were not tuned further. At 200,000 phones a round, 6 to 7% of the rows then have 16 bits and about 0.2% fail the first pass. Smaller
+rounds with a scaled deviation are harder, because one upload can overflow a row that had none before: about 1% of the rows fail at 20,000 phones, and 6% at 4,000.
+Benchmarks with small rounds therefore understate the gain.
+
+The history is in the serving table, whose hash both operators sign. No further agreement between the operators is needed, and a new worker has the
+history as soon as it has the table.
+
+## Evaluation on arrival
+
+The check and the evaluation share their tree expansion, which saves about 0.9 ns of 4.5 for each row on one thread. An upload that lands in
+another round than predicted costs three evaluations, and one that is checked first and added later costs about 1.2. So the primary stops evaluation on
+arrival shortly before a seal. In the cluster, 94% of the uploads were evaluated on arrival, and none was subtracted.
+
+The relay became two calls, so that both operators evaluate at the same time. With one call, the ack would wait for two passes in sequence.
+
+## Each change by itself
+
+| Build | Published updates/s/server core | Seal to publication, s | Largest worker, MiB |
+|---|---|---|---|
+| 0.2.2, with 3,000 phones a round | 12.3 | 9.8 | 2,279 |
+| Narrow evaluation on arrival, with the authenticated fetch | 23.9 | 12.3 | about 1,900 |
+| Publication on its own threads | 25.3 | 6.2 | about 1,900 |
+
+A publication is a chain of short steps. On the threads of the first pass, each step waited for a whole batch of 32 uploads.
+
+## A stall that an independent check found
+
+A part of a further pass was first named by its index. A new primary divides a pass differently, and took a result that the former primary
+had ordered for its own part with that index. The total then never matched the list, so nothing wrong was published, but nothing was published at
+all. A part is now named by the multiset hash of its uploads, which is also compared at every read.
