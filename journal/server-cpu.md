@@ -185,3 +185,20 @@ one after the other. Running them at the same time needs a second call for each 
 phone's files on ext4, and 8.1 to 8.6 ms at 200,000 rows with them on tmpfs. The operating system took 58% of the
 samples, for synced writes, sockets and threads. Keys, proof, training and TLS together take the rest, and no
 function among them exceeds 3% of the session, so we changed nothing.
+
+## The allocator
+
+Once the kernels were narrow, page faults on message buffers were among the largest remaining costs. Each row is one run at 200,000 rows with 1,024
+sessions in progress, on a Zen 5 with 32 virtual CPUs and the data on tmpfs. The rate includes the start of the cluster.
+
+| Allocator | Updates/s/server core | Largest worker, MiB |
+|---|---|---|
+| mimalloc, returning freed memory at once | 64.6 | 504 |
+| mimalloc, returning it after 10 s | 79.4 | 788 |
+| jemalloc | 76.5 | 857 |
+| jemalloc with one arena | 73.6 | 449 |
+| mimalloc below 48 KiB, and one glibc heap above | 73.4 | 490 |
+
+One thread allocates a buffer and another frees it, so a heap for each thread keeps several times the live buffers. The last row was chosen. It
+equals jemalloc with one arena, which would need `make` to build and a page size fixed at build time. At 2,000,000 rows it lowered the largest worker from about 1,900
+to about 1,550 MiB. In its profile, the largest cost in the operating system is the allocation of page cache for segments, at 2.7% of the workers' CPU time.

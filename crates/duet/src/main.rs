@@ -3,6 +3,7 @@
 #[macro_use]
 extern crate duet_console;
 
+mod allocator;
 mod audit;
 mod commands;
 mod node;
@@ -16,9 +17,8 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Parser;
 
-/// glibc returns freed message buffers to the kernel, and the page faults on the next ones double the cost of an RPC.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Trains track embeddings on two operators, neither of which learns what a listener rated.
 #[derive(Parser)]
@@ -29,6 +29,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_heap();
     let command = CommandLine::parse().command;
     runtime::raise_open_file_limit();
     match command.run().and_then(|()| duet_console::flush_stdout().context("cannot write to standard output")) {
