@@ -1,5 +1,7 @@
 # The update kernel
 
+This is the kernel of version 1 keys, up to release 0.2.2. `narrow-evaluation.md` describes the one that replaced it.
+
 For each (phone, row) a server expands the tree, expands the leaf to 17 AES blocks, adds up to 4 payloads of 272 bytes
 under secret control bits, and adds the result to an accumulator. The target was 28.5 AES block times.
 
