@@ -4,27 +4,34 @@ use super::expand::{Entry, GROUP_VECTORS, Source};
 use super::prefetch::Prefetcher;
 use super::{Chunk, TILE_LEAVES};
 use crate::Width;
+use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::BLOCK_BYTES;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS, TAIL_BLOCK};
 
 /// Blocks with 8 bytes of each leaf of a tile.
 const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
+/// Covers the latency of main memory for the totals.
+const PREFETCH_DISTANCE_TILES: usize = 4;
 
 #[inline(always)]
 pub(super) fn add_leaves<V: Vector>(
     source: &Source<V>,
     chunk: &Chunk,
     mut totals: &mut [V],
-    prefetcher: &mut Prefetcher<V>,
+    mut prefetcher: Prefetcher<V>,
 ) {
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
+        let tile_bytes = TILE_LEAVES * width.get_total_bytes();
         for entries in chunk.leaves[index].as_chunks().0 {
+            for offset in (0..tile_bytes).step_by(CACHE_LINE_BYTES) {
+                V::prefetch(totals.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + offset));
+            }
             let tile;
-            (tile, totals) = totals.split_at_mut(TILE_LEAVES * width.get_total_bytes() / size_of::<V>());
+            (tile, totals) = totals.split_at_mut(tile_bytes / size_of::<V>());
             let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
-            let ends = add_embeddings(source, width, entries, embeddings, prefetcher);
+            let ends = add_embeddings(source, width, entries, embeddings, &mut prefetcher);
             add_heads(width, ends, heads);
         }
     });

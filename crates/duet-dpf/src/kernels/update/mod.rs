@@ -79,11 +79,8 @@ impl Kernel for EvaluateChunk<'_> {
         let group_count = self.leaf_sums.len().div_ceil(V::WIDTH);
         let get_group =
             |index: usize| bytemuck::cast_slice::<_, V>(&self.groups[index * format.count_group_blocks()..]);
-        let mut prefetcher = Prefetcher::new(totals.as_ref().map_or(&[], |(_, totals)| totals), group_count);
         for (index, leaf_sums) in self.leaf_sums.chunks_mut(V::WIDTH).enumerate() {
             let group = get_group(index);
-            let next_index = (index + 1) % group_count;
-            prefetcher.select_words(get_group(next_index), if next_index == 0 { self.next_chunk } else { chunk });
             for (level, entries) in chunk.levels.iter().enumerate() {
                 let states = if level == 0 { format.get_top_states(group) } else { &*parents };
                 let source = format.create_node_source(group, level, states);
@@ -98,12 +95,12 @@ impl Kernel for EvaluateChunk<'_> {
                 std::mem::swap(&mut parents, &mut children);
             }
             if let Some((_, totals)) = &mut totals {
-                leaves::add_leaves(
-                    &format.create_leaf_source(group, parents),
-                    chunk,
-                    bytemuck::cast_slice_mut(totals),
-                    &mut prefetcher,
-                );
+                let prefetcher = match index + 1 < group_count {
+                    true => Prefetcher::new(get_group(index + 1), chunk),
+                    false => Prefetcher::new(get_group(0), self.next_chunk),
+                };
+                let source = format.create_leaf_source(group, parents);
+                leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher);
             }
         }
         complement_if_subtracting(&mut totals);

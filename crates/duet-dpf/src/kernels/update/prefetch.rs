@@ -1,42 +1,26 @@
-//! Loads what the next group of keys and the next chunk need, a little during each expansion of leaves.
+//! Loads the words that the next group of keys needs, a little during each expansion of leaves.
 
-use super::expand::GROUP_VECTORS;
 use super::{Chunk, GroupFormat};
 use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::Vector;
-use crate::prg::BLOCK_BYTES;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS};
 
 pub(super) struct Prefetcher<'a, V> {
     next_group: *const [V; 2],
     /// The pairs of vectors of `next_group` that remain.
     word_pairs: std::slice::Iter<'a, u16>,
-    /// Within the next chunk's totals, which follow this chunk's and have about the same size.
-    next_totals: *const u8,
-    step_bytes: usize,
 }
 
 impl<'a, V: Vector> Prefetcher<'a, V> {
-    /// Spreads the next chunk's totals over `group_count` passes, so that main memory does not stall its first pass.
+    /// Covers the words that `group` needs for `chunk`.
     #[inline(always)]
-    pub(super) fn new(totals: &[u8], group_count: usize) -> Self {
-        // A step adds 9 or 10 blocks to the totals.
-        let step_bytes = ((GROUP_VECTORS + 2) * BLOCK_BYTES).div_ceil(group_count);
-        Self { next_group: std::ptr::null(), word_pairs: [].iter(), next_totals: totals.as_ptr_range().end, step_bytes }
-    }
-
-    /// Makes the following steps prefetch the words that `group` needs for `chunk`.
-    #[inline(always)]
-    pub(super) fn select_words(&mut self, group: &[V], chunk: &'a Chunk) {
-        (self.next_group, self.word_pairs) = (group.as_ptr().cast(), chunk.word_pairs.iter());
+    pub(super) fn new(group: &[V], chunk: &'a Chunk) -> Self {
+        Self { next_group: group.as_ptr().cast(), word_pairs: chunk.word_pairs.iter() }
     }
 
     #[inline(always)]
     pub(super) fn prefetch_step(&mut self) {
-        V::prefetch(self.next_totals);
-        V::prefetch(self.next_totals.wrapping_add(self.step_bytes / 2));
-        self.next_totals = self.next_totals.wrapping_add(self.step_bytes);
         if let Some(&pair) = self.word_pairs.next() {
             for offset in (0..2 * size_of::<V>()).step_by(CACHE_LINE_BYTES) {
                 V::prefetch(self.next_group.wrapping_add(pair.into()).wrapping_byte_add(offset));
