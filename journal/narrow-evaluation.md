@@ -19,7 +19,8 @@ in batches of 16. The widths are the **mix**: 85% of the rows at 8 bits, 0.1% at
 
 ## Result
 
-Version 0.2.2 ran in batches of 64, its best size. The mix was measured three times.
+Version 0.2.2 ran in batches of 64, its best size. The mix was measured three times. These runs preceded the last change of
+the totals' prefetch, whose effect of up to 3% either way is listed below.
 
 | Layout | AVX-512, 0.2.2 | AVX-512, now | Ratio | AVX2, 0.2.2 | AVX2, now | Ratio |
 |---|---|---|---|---|---|---|
@@ -59,7 +60,7 @@ beside AES. A shuffle across blocks competes with AES: 8 of each took 1.8 ns, wh
 | A leaf at 32 bits | 164 | 172 | 233 |
 | **The mix, with its tree** | 66 | 66 | 91 |
 
-The other operations are counted from the source, and agree with the assembly within a few. At 3.45 GHz the mix has a floor
+The rounds are counted in the assembly, and the other operations are estimated from the source. At 3.45 GHz the mix has a floor
 of 2.4 ns with AVX-512, where both limits coincide, and of 5.7 ns with AVX2, where the 4 pipes are the limit. Version 0.2.2
 had 175 rounds, so the floor fell 2.65 times. The rest of the gain is efficiency.
 
@@ -72,7 +73,19 @@ Timing each chunk at 8 bits showed what the kernel does while its core is undist
 
 That is 80% and 86% of the roofline.
 
-ALL_CORES
+### With all cores busy
+
+On the second machine the mix took 3.3 to 5.3 ns on one thread, and 5.3 to 5.6 on 32, in batches of 32. Beside each other on all
+32 cores, 0.2.2 took 17.4 ns and this kernel 5.84, which is again 3.0 times. We suspected main memory, and most of it is not:
+
+- A chain of multiplications inside the kernel showed a clock of 3.5 GHz on one thread and 3.05 GHz on 32. That raises the AES
+  floor to 2.7 ns, and to 5.4 ns while the sibling hyperthread runs the same kernel.
+- A loop of no-ops showed a busy sibling in about half of the samples. The threads' means ranged from 3.9 to 6.9 ns.
+- Forcing every word, state and total into the L1 cache took AVX-512 from 5.53 to 4.82, and AVX2 from 11.1 to 10.3. That bounds
+  what any change of the memory layout can gain at 13% and 7%. The totals alone account for 5%.
+- Batches of 8, 16, 32 and 64 keys took 5.6, 5.5, 5.3 and 5.5 ns, so larger ones would gain nothing.
+
+What is left is the number of AES rounds. Leaving out the shuffles of the sum across a vector, for timing only, gained 4%.
 
 ## The design
 
@@ -89,8 +102,8 @@ large batches and many rows of one width in each slot, and its lookups do not ov
 **Payloads are applied by XOR.** An additive payload needs one layout for each width, because carries cross the byte planes,
 and on AVX-512 its masked addition would mask a load with a secret. An XOR goes into the last round key as one ternary
 operation, and serves every width. We first thought it impossible, since the payloads that both parties apply no longer
-cancel. The system is triangular in the bit position, so the phone solves it in 32 passes. That and the larger key take
-key generation for a session from 1.5 to 1.8 ms to 2.4 to 3.2 ms, the new fetch key included.
+cancel. The system is triangular in the bit position, so the phone solves it in 32 passes. With the new fetch key, generating a
+session's keys took 2.4 to 3.2 ms in five runs and 6.7 in a disturbed one, where 0.2.2 took 1.5 to 1.8.
 
 **Slots follow a Z-order curve.** The payloads of 4 keys take 113 KB at 8 bits, so with independent slots nearly every word
 comes from L2. A fixed grid of slots has locality but needs a new union bound, and fails at small levels. Instead, a node's
@@ -115,7 +128,7 @@ Each row removes one part from the finished kernel.
 | Without | AVX-512 | With it | AVX2 | With it |
 |---|---|---|---|---|
 | The permutation and the stratified slots | 7.26 | 5.04 | 12.06 | 9.00 |
-| Prefetching the next group's words and the next chunk's totals | 5.93 | 5.04 | 10.28 | 9.00 |
+| Prefetching the next group's words and the totals | 5.93 | 5.04 | 10.28 | 9.00 |
 | The second level of arity 4 | 5.18 | 5.04 | 9.16 | 9.00 |
 | Sharing the first two AES rounds | 4.46 | 4.39 | 11.49 | 11.60 |
 
@@ -127,7 +140,8 @@ These were measured as they were added, with AVX-512:
 | The same with AVX2, where 10 chains spill registers | 9.97 | 10.27 |
 | A full Z-order curve instead of cells of 11 slots, all 32 bits | 15.75 | 14.99 |
 | Chunks of 1,024 leaves instead of 2,048, all 32 bits | 15.16 | 14.10 |
-| Two prefetches of totals in each step, batches of 8 | 4.79 | 4.68 |
+| Prefetch totals 4 tiles ahead, instead of spreading the next chunk over the passes, batches of 32 | 6.21 | 6.01 |
+| The same, all 32 bits | 14.21 | 14.71 |
 | Expand only the selected child, 1% of the rows, in microseconds a key | 625 | 536 |
 | Prefetch while reading the totals, in ms | 144 | 40 |
 
@@ -144,6 +158,9 @@ because the profile was flat. Forcing all words into 4 slots took it from 7.12 t
 | 4 rows in each step, which spills | 4.94 | 4.39 | 16.47 | 11.60 |
 | 16 chains in the last tree level | 4.45 | 4.39 | 12.55 | 11.60 |
 | Round 1 in 2 instructions for 5 blocks, by blending columns | 4.42 | 4.18 | 9.60 | 9.14 |
+| Chunks of 1,024 leaves, on 32 cores | 6.33 | 6.02 | | |
+| Chunks of 4,096 leaves | 4.29 | 4.13 | | |
+| Prefetch the leaves' states | 4.19 | 4.13 | | |
 | The states on a huge page | 4.76 | 4.79 | 8.72 | 8.71 |
 | Prefetch the entries | 4.75 | 4.79 | 8.74 | 8.71 |
 | Keep the compiler from turning a blend into a shuffle | 4.75 | 4.73 | | |
