@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
-use axum::routing::{any, get, post};
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use duet_control::WorkerState;
@@ -92,7 +92,10 @@ impl PhoneApi {
             .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list))
             .route("/v1/service", get(get_service))
             .route("/v1/versions/latest", get(get_folded_version))
-            .route("/v1/{*path}", any(request_upgrade));
+            .route(
+                "/v1/{*path}",
+                post(|| request_upgrade(ErrorCode::NotFound)).get(|| request_upgrade(ErrorCode::Malformed)),
+            );
         if self.identity.party == Party::Leader {
             router = router
                 .route(OUTCOME_PATH, post(post_outcome_query))
@@ -201,11 +204,12 @@ async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Re
 /// Answers a request of wire version 1.
 ///
 /// An SDK of that version repeats every failed read of the service or of the latest version, and shows none of their
-/// errors, so those two reads succeed. Of the codes that it knows, only this one ends its retries and keeps its outbox.
-async fn request_upgrade() -> Failure {
+/// errors, so those two reads succeed. Of the codes that it knows, only `not_found` ends its retries and keeps its
+/// outbox. An auditor takes that code for a missing record, so other reads get `malformed`.
+async fn request_upgrade(code: ErrorCode) -> Failure {
     let detail = "this deployment no longer accepts wire version 1 (Duet 0.2.2 and earlier): \
         upgrade the Duet SDK or the duet command. The phone's state and its outbox stay valid";
-    Failure::new(ErrorCode::NotFound, detail)
+    Failure::new(code, detail)
 }
 
 /// Returns the latest version in the form that an SDK of wire version 1 can verify. See [`request_upgrade`].

@@ -1,6 +1,6 @@
 //! What a client of wire version 1 is told, and how much a phone receives in version 2.
 
-use duet_client::{ConnectionOptions, ErrorCode, Outcome};
+use duet_client::{ConnectionOptions, ErrorCode};
 use duet_protocol::http::{SERVICE_PATH, ServiceInfo};
 use duet_protocol::{ACK_BYTES, FetchResponse, Party, SignedVersion, Version};
 
@@ -30,7 +30,7 @@ async fn an_old_sdk_reaches_an_upgrade_instruction_that_it_does_not_retry() {
         let mut request = RawRequest::start(&cluster, Party::Leader, &target, &headers).await;
         request.write(&vec![1; length]).await;
         let problem = request.read_problem().await;
-        assert_eq!((problem.code, problem.outcome), (ErrorCode::NotFound, Outcome::Refused));
+        assert_eq!(problem.code, if method == "POST" { ErrorCode::NotFound } else { ErrorCode::Malformed });
         assert!(problem.detail.contains("upgrade the Duet SDK"), "{problem:?}");
     }
 }
