@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::{PoisonError, RwLock};
 
 use crate::kernels::{AnswerFetches, FetchScratch, ScanPlan};
 use crate::pool::Pool;
@@ -18,7 +19,7 @@ pub const FETCH_RANGE_ROWS: u32 = SECTION_ROWS as u32;
 pub struct FetchEvaluator {
     catalog: Catalog,
     backend: Backend,
-    plan: ScanPlan,
+    plan: RwLock<ScanPlan>,
     scratch: Pool<FetchScratch>,
 }
 
@@ -29,12 +30,21 @@ impl FetchEvaluator {
     /// If this processor does not support `backend`.
     pub fn new(catalog: Catalog, backend: Backend) -> Self {
         backend.assert_supported();
-        Self { plan: ScanPlan::new(&catalog), catalog, backend, scratch: Pool::default() }
+        Self { plan: ScanPlan::new(&catalog).into(), catalog, backend, scratch: Pool::default() }
     }
 
     /// Returns the catalog.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// Computes the order of the rows again if a memory error has changed it, and returns whether one had.
+    pub fn repair_order(&self) -> bool {
+        let is_damaged = !self.plan.read().unwrap_or_else(PoisonError::into_inner).is_intact();
+        if is_damaged {
+            *self.plan.write().unwrap_or_else(PoisonError::into_inner) = ScanPlan::new(&self.catalog);
+        }
+        is_damaged
     }
 
     /// Returns this operator's answer to each key. Fastest with [`FETCH_BATCH_SIZE`] keys.
@@ -61,17 +71,12 @@ impl FetchEvaluator {
             rows.start.is_multiple_of(FETCH_RANGE_ROWS) && is_boundary(rows.end),
             "rows={rows:?} are not whole ranges of a catalog with row_count={row_count}"
         );
+        let plan = &*self.plan.read().unwrap_or_else(PoisonError::into_inner);
         self.scratch.lend_value(|scratch| {
             let mut answers = Vec::with_capacity(keys.len());
             for keys in keys.chunks(FETCH_BATCH_SIZE) {
                 let rows = rows.start as usize..rows.end as usize;
-                answers.extend(self.backend.run_kernel(AnswerFetches {
-                    plan: &self.plan,
-                    keys,
-                    table,
-                    rows,
-                    scratch,
-                })?);
+                answers.extend(self.backend.run_kernel(AnswerFetches { plan, keys, table, rows, scratch })?);
             }
             Ok(answers)
         })

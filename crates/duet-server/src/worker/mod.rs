@@ -216,7 +216,7 @@ impl Worker {
     fn start(shared: &Shared, store: BlobStore) -> Self {
         let network = shared.network.clone();
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
-        let tables = Arc::new(ServingTables::default());
+        let tables = Arc::new(ServingTables::new(shared));
         let loader = Arc::new(TableLoader::new(shared, network.clone(), storage.clone(), tables.clone()));
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), aggregator.first_pass.clone()));

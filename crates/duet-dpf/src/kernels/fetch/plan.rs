@@ -15,6 +15,8 @@ pub(crate) struct ScanPlan {
     pub(super) candidates: Vec<Candidates>,
     pub(super) row_orders: Vec<ChunkOrder>,
     pub(super) quad_orders: Vec<ChunkOrder>,
+    /// Of the other fields.
+    hash: blake3::Hash,
 }
 
 /// The records of a chunk, once for each table, sorted by slot.
@@ -33,11 +35,30 @@ impl ScanPlan {
             (0..record_count).step_by(CHUNK_RECORDS).map(sort_chunk).collect()
         };
         let row_count = catalog.row_count() as usize;
-        Self {
+        let mut plan = Self {
+            hash: [0; 32].into(),
             candidates: hash_range(0, row_count.div_ceil(ROWS_PER_LEAF) + MAX_GROUP_NODES),
             row_orders: sort_chunks(row_count),
             quad_orders: sort_chunks(row_count.div_ceil(QUAD_ROWS)),
+        };
+        plan.hash = plan.compute_hash();
+        plan
+    }
+
+    /// Returns whether the plan's memory is unchanged.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.compute_hash() == self.hash
+    }
+
+    fn compute_hash(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        let positions =
+            self.candidates.iter().flat_map(|node| (0..TABLE_COUNT).map(|table| node.get_position(table) as u8));
+        hasher.update(&Vec::from_iter(positions));
+        for order in self.row_orders.iter().chain(&self.quad_orders) {
+            hasher.update(bytemuck::cast_slice(&order.offsets)).update(bytemuck::cast_slice(&order.record_counts));
         }
+        hasher.finalize()
     }
 }
 
@@ -68,5 +89,26 @@ impl ChunkOrder {
             }
         }
         order
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_to_any_part_of_a_plan_is_detected() {
+        let catalog = Catalog::new(9000, [1; 32]).unwrap();
+        assert!(ScanPlan::new(&catalog).is_intact());
+        let changes: [fn(&mut ScanPlan); 3] = [
+            |plan| plan.candidates.swap(0, 1),
+            |plan| plan.row_orders[1].offsets[5] ^= 4,
+            |plan| plan.quad_orders[0].record_counts[351] ^= 1,
+        ];
+        for change in changes {
+            let mut plan = ScanPlan::new(&catalog);
+            change(&mut plan);
+            assert!(!plan.is_intact());
+        }
     }
 }

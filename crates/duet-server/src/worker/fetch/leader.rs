@@ -47,7 +47,7 @@ impl Fetcher {
     pub(crate) async fn run_fetches(self: Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
         let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
-        let rows_per_thread = self.evaluator.catalog().row_count() / self.compute.thread_count as u32;
+        let rows_per_thread = self.tables.evaluator.catalog().row_count() / self.compute.thread_count as u32;
         let linger = (LINGER_PER_ROW * rows_per_thread).min(MAX_LINGER);
         loop {
             let (jobs, slot) = batches.gather_batch(FETCH_BATCH_SIZE, || linger, &slots).await?;

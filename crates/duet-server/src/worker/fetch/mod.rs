@@ -9,7 +9,7 @@ mod tables;
 
 use std::sync::Arc;
 
-use duet_dpf::{FETCH_RANGE_ROWS, FetchEvaluator, FetchKey, add_answer};
+use duet_dpf::{FETCH_RANGE_ROWS, FetchKey, add_answer};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{DeviceId, MaskSecret, OpeningKey, Party, Request};
 use duet_transport::Router;
@@ -35,7 +35,6 @@ const MIN_SCAN_RANGE_ROWS: u32 = 500_000;
 /// Answers phones' fetches.
 pub(crate) struct Fetcher {
     identity: Arc<Identity>,
-    evaluator: FetchEvaluator,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     view: Arc<View>,
@@ -53,7 +52,6 @@ impl Fetcher {
         let (queue, batches) = create_queue();
         Self {
             identity: shared.identity.clone(),
-            evaluator: FetchEvaluator::new(shared.evaluator.catalog().clone(), shared.evaluator.backend()),
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             view: shared.view.clone(),
@@ -95,7 +93,7 @@ impl Fetcher {
             let range_count = (row_count / MIN_SCAN_RANGE_ROWS).clamp(1, fetcher.compute.thread_count as u32);
             let range_rows = row_count.div_ceil(range_count).next_multiple_of(FETCH_RANGE_ROWS);
             let scan_range = |index: u32| {
-                fetcher.evaluator.answer_range(
+                fetcher.tables.evaluator.answer_range(
                     &keys,
                     &memory,
                     index * range_rows..row_count.min((index + 1) * range_rows),

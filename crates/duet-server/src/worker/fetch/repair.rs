@@ -12,6 +12,7 @@ use duet_protocol::Version;
 use tokio::time::timeout;
 
 use super::TableLoader;
+use crate::worker::compute::Priority;
 use super::loader::create_backoff;
 
 /// Verifying a row takes about 70 ns, so this pause keeps it under 1% of a core. A table of 2,000,000 rows takes 20 s.
@@ -33,14 +34,21 @@ impl TableLoader {
     async fn verify_tables(&self, is_urgent: bool) -> bool {
         let versions: Vec<Version> = self.tables.loaded.borrow().iter().map(|table| table.get_version()).collect();
         let parameters = self.identity.deployment.get_parameters();
+        // The primary counts incidents, and one can damage several shards.
         let mut is_reported = false;
+        let mut report_once = || {
+            if !std::mem::replace(&mut is_reported, true) {
+                self.events.report_fault(self.identity.id, Fault::WrongResult);
+            }
+        };
+        if self.compute.run_with(&self.tables, Priority::Fetch, |tables| tables.evaluator.repair_order()).await {
+            tracing::error!("the scan order of the serving tables was damaged in memory, and has been computed again");
+            report_once();
+        }
         for index in 0..parameters.get_shard_count() {
             for &version in &versions {
                 if self.is_shard_damaged(version, index).await {
-                    // The primary counts incidents, and one can damage several shards.
-                    if !std::mem::replace(&mut is_reported, true) {
-                        self.events.report_fault(self.identity.id, Fault::WrongResult);
-                    }
+                    report_once();
                     self.reload_shard(version, index).await;
                 }
                 let pause = PAUSE_PER_ROW * parameters.get_shard_rows(index).len() as u32;

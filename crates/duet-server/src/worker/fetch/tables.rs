@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_control::ModelLocations;
+use duet_dpf::FetchEvaluator;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{SignedVersion, Version};
 use tokio::sync::{Notify, watch};
@@ -11,14 +12,16 @@ use tokio::time::timeout;
 
 use super::table::Table;
 use crate::Failure;
+use crate::worker::Shared;
 use crate::worker::view::wait_for_value;
 
 /// A fetch waits this long for a version that is still being loaded.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The serving tables of this worker, which the [`TableLoader`](super::TableLoader) fills.
-#[derive(Default)]
 pub(crate) struct ServingTables {
+    /// Scans any of the tables.
+    pub(super) evaluator: FetchEvaluator,
     /// The latest published version.
     pub(super) announced: watch::Sender<Option<Arc<ModelLocations>>>,
     /// The complete tables, oldest first.
@@ -45,6 +48,16 @@ impl LoadedVersion {
 }
 
 impl ServingTables {
+    pub(crate) fn new(shared: &Shared) -> Self {
+        Self {
+            evaluator: FetchEvaluator::new(shared.evaluator.catalog().clone(), shared.evaluator.backend()),
+            announced: watch::Sender::default(),
+            loaded: watch::Sender::default(),
+            repair_signal: Notify::new(),
+            newest: watch::Sender::default(),
+        }
+    }
+
     /// Records a published version, unless a later one is known.
     pub(crate) fn announce_version(&self, locations: Arc<ModelLocations>) {
         self.announced.send_if_modified(|announced| {
