@@ -18,9 +18,9 @@ use crate::worker::keyring::Token;
 
 /// One batch is scanned while others wait for the helper.
 const BATCH_SLOTS: usize = 3;
-/// A scan reads the whole table, at about 20 ns a row however few keys it serves. Waiting this long for each row and
-/// thread keeps that fixed cost under 2% of the worker's cores.
-const LINGER_PER_ROW: Duration = Duration::from_nanos(1000);
+/// A scan reads the whole table, at about 40 ns a row however few keys it serves. Waiting this long for each row and
+/// thread keeps that fixed cost near 2% of the worker's cores, until [`MAX_LINGER`] limits it.
+const LINGER_PER_ROW: Duration = Duration::from_nanos(2000);
 /// Leaves more than half of a second for both operators' scans.
 const MAX_LINGER: Duration = Duration::from_millis(400);
 

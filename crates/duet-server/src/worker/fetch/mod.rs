@@ -29,7 +29,7 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
-/// Each range of a scan has sums of its own to clear and to merge, which cost as much as scanning 25,000 rows.
+/// Each range of a scan has sums of its own to clear and to merge, which is a fixed cost.
 const MIN_SCAN_RANGE_ROWS: u32 = 500_000;
 
 /// Answers phones' fetches.

@@ -12,8 +12,8 @@ use duet_protocol::Version;
 use tokio::time::timeout;
 
 use super::TableLoader;
-use crate::worker::compute::Priority;
 use super::loader::create_backoff;
+use crate::worker::compute::Priority;
 
 /// Verifying a row takes about 70 ns, so this pause keeps it under 1% of a core. A table of 2,000,000 rows takes 20 s.
 const PAUSE_PER_ROW: Duration = Duration::from_micros(10);
