@@ -61,6 +61,8 @@ The parts act on separate faults, so each row shows one part by itself: the dete
 - **That believing those who cannot reach a cordoned worker settles any split.** A seeded test found two flaws. With three sides, a worker of the surviving side
   was cordoned, and the accusations of other cordoned workers then kept it out for good. And with 2 probes for each worker, a run of 7 neighbors on the losing side needed
   four passes. Those accusations are now void, and each broken link widens the search.
+- **That a wide search for broken links was free.** While 200 workers started on one busy machine, late pings made each probe up to 32 others, and each search made 8 proxies
+  connect to the target. The descriptors of all processes rose from 29,000 to 65,000 before any load. Probes now stay within the 8 neighbors, and a search asks 3 of them. The count was not taken again.
 - **That the result would be smaller.** The code for links, detection and worker states grew from 884 to about 1,530 lines, without comments and tests. There are two mechanisms in place of eight,
   but they also cover disks, stalls, wrong results, duplicate addresses, stale names and proxies for any call.
 - **That a fixed arrival rate suited the scenarios.** With eight clusters at once on a saturated machine, 25 phones a second exceeded their capacity, and uploads took
@@ -73,4 +75,5 @@ The parts act on separate faults, so each row shows one part by itself: the dete
 - If both operators are split, all four copies of a segment can be out of reach until the repair.
 - A worker that only the other operator cannot call, while its own calls succeed, is not cordoned. Each of its shards then waits 3 s for another owner.
 - A worker whose link to the primary is broken times out, although another worker could pass its calls on.
+- With the SDK on HTTP/2, 1 of 8 runs of `slow-workers` on two contended cores had a fetch of 12.4 s. A waiting request now also heeds a refresh that another request has caused, which cannot help a phone with one request.
 - The capped disk was imitated in the process, and not measured on a real machine.

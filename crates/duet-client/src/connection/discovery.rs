@@ -89,14 +89,25 @@ impl Connection {
     /// hardly runs still answers pings, and can take many seconds to say so itself.
     pub(super) async fn wait_for_withdrawal(&self, worker: &Worker) -> Error {
         let is_listed = |service: &Service| service.out_of_service_urls.iter().any(|url| url == worker.get_url());
-        worker.wait_for_stall().await;
-        loop {
+        let refresh_after_stall = async {
+            worker.wait_for_stall().await;
+            loop {
+                sleep(self.shared.options.probe_delay).await;
+                self.update_service_after(true).await;
+            }
+        };
+        // Any refresh may bring the news, also one that another request has caused.
+        let wait_until_listed = async {
             sleep(self.shared.options.probe_delay).await;
-            self.update_service_after(true).await;
-            drop(self.shared.refresh_lock.lock().await);
-            if self.shared.service_cache.lock().service.as_ref().is_some_and(is_listed) {
+            while !self.shared.service_cache.lock().service.as_ref().is_some_and(is_listed) {
+                sleep(MIN_REFRESH_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            never = refresh_after_stall => never,
+            () = wait_until_listed => {
                 let cause = io::Error::other("its operator has taken the worker out of service");
-                return Error::NoResponse { url: worker.get_url().into(), cause };
+                Error::NoResponse { url: worker.get_url().into(), cause }
             }
         }
     }

@@ -10,7 +10,8 @@ const HEDGE_FACTOR: u32 = 4;
 /// The usual latency is the third quartile of this many, so that the calls that outlast one fault do not raise it.
 const LATENCY_SAMPLE_COUNT: usize = 64;
 const MIN_PROBE_COUNT: usize = 2;
-const MAX_PROBE_COUNT: usize = 32;
+/// These are the neighbors that store its copies, so probes open no further connections, even if all of them are late.
+const MAX_PROBE_COUNT: usize = 8;
 
 /// How a call reaches its target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Checks a link, and finds another route while it is broken.
 //!
 //! A check pings the target until it answers. While that ping is late it tries the other routes in turn: the control
-//! connection, in case the bulk one is only congested; the target's socket address; and each neighbor as a proxy.
+//! connection, in case the bulk one is only congested; the target's socket address; and a few neighbors as proxies.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -16,6 +16,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::{Link, Network};
 use crate::api::{BulkPing, Ping};
 use crate::worker::view::wait_for_value;
+
+/// Each proxy that is asked opens a connection to the target, so a search asks only the best few neighbors.
+const PROXY_CANDIDATE_COUNT: usize = 3;
 
 /// What the neighbors say about a worker.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,7 +89,7 @@ impl Network {
     /// Returns the neighbors that could be a proxy for `link`.
     pub(super) fn list_proxies(&self, link: Link) -> Vec<WorkerId> {
         let neighbors = self.list_neighbors(Side::Own, |member| (Side::Own, member.id) != link);
-        neighbors.iter().map(|neighbor| neighbor.get_id()).collect()
+        neighbors.iter().take(PROXY_CANDIDATE_COUNT).map(|neighbor| neighbor.get_id()).collect()
     }
 
     /// Returns the time after which a ping to the operator `side` is late.
