@@ -92,6 +92,12 @@ impl FurtherPass {
         Self { id: hash_bytes(&encode(&(round, kind, &shards))), round, kind, shards }
     }
 
+    /// Returns whether an upload without a checksum may be evaluated. A released checksum that lacked one upload would differ
+    /// from the lanes in exactly that upload's rows, and a deviating leader can list such an upload in any round.
+    pub fn accepts_legacy_uploads(&self) -> bool {
+        self.kind == PassKind::Replicated && self.shards.values().all(RowWidths::are_all_32_bits)
+    }
+
     /// Returns whether this pass yields the total that `query` asks for.
     pub fn answers_query(&self, query: &TotalQuery) -> bool {
         (self.round, self.kind) == (query.round, query.kind)

@@ -60,6 +60,11 @@ impl RowWidths {
         widths
     }
 
+    /// Returns whether every evaluated row has 32 bits.
+    pub fn are_all_32_bits(&self) -> bool {
+        self.0.iter().all(|byte| (byte ^ byte >> 1) & 0b0101_0101 == 0)
+    }
+
     /// Returns the number of evaluated rows.
     pub fn count_rows(&self) -> usize {
         self.0.iter().map(|byte| ((byte | byte >> 1) & 0b0101_0101).count_ones() as usize).sum()
@@ -83,6 +88,7 @@ mod tests {
         fn packed_widths_unpack_to_the_same(widths in prop::collection::vec(prop::sample::select(&CODES), 0..50)) {
             let packed = RowWidths::new(&widths);
             prop_assert_eq!(packed.count_rows(), widths.iter().flatten().count());
+            prop_assert_eq!(packed.are_all_32_bits(), widths.iter().flatten().all(|width| *width == Width::Bits32));
             prop_assert_eq!(packed.unpack(widths.len() + 5), [&widths[..], &[None; 5]].concat());
             prop_assert_eq!(packed.unpack(widths.len() / 2), &widths[..widths.len() / 2]);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use duet_control::aggregation::{
-    AggregationCommand, AggregationEvent, MultisetHash, PartId, PassKind, RowWidths, TotalQuery,
+    AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, TotalQuery,
 };
 use duet_control::{Event, Registration, Task, WorkerCommand};
 use duet_dpf::Width;
@@ -110,6 +110,17 @@ fn a_result_over_other_uploads_does_not_end_a_part() {
     assert_eq!(count_finished_passes(&harness), 0);
     end_part(&mut harness, (number, id), Some(2));
     assert_eq!(count_finished_passes(&harness), 1);
+}
+
+#[test]
+fn a_legacy_upload_enters_no_pass_that_releases_checksums_or_narrow_totals() {
+    let accepts_legacy_uploads = |kind, width| {
+        let shards = [(0, RowWidths::new(&[Some(Width::Bits32), None, Some(width)]))];
+        FurtherPass::new(Round(0), kind, shards.into()).accepts_legacy_uploads()
+    };
+    assert!(accepts_legacy_uploads(PassKind::Replicated, Width::Bits32));
+    assert!(!accepts_legacy_uploads(PassKind::Replicated, Width::Bits16));
+    assert!(!accepts_legacy_uploads(PassKind::Widened, Width::Bits32));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::{AggregationEvent, FurtherPass, PartId, PassKind, UploadSet};
 use duet_control::{Event, Fault};
 use duet_dpf::{Evaluator, Layout, Sign, UPDATE_BATCH_SIZE, Width};
@@ -128,6 +128,10 @@ impl FurtherPasses {
         let mut loads = stream::iter(batches).map(load).buffer_unordered(LOAD_CONCURRENCY);
         let (mut loaded, mut key_count) = (Vec::new(), 0);
         while let Some((uploads, keys)) = loads.try_next().await?.transpose()? {
+            ensure!(
+                matches!(keys, LoadedKeys::Current(_)) || pass.accepts_legacy_uploads(),
+                "a legacy upload is evaluated only in a replicated pass at 32 bits"
+            );
             if key_count + uploads.count_uploads() > UPDATE_BATCH_SIZE {
                 (sum, key_count) = (self.add_batches(sum, std::mem::take(&mut loaded)).await, 0);
             }

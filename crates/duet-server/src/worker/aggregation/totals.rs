@@ -84,7 +84,15 @@ impl Totals {
             "the widths are not those of shard {}",
             shard.query.shard_index
         );
-        Ok(self.get_total(shard.query).await)
+        let (round, shard_index) = (shard.query.round, shard.query.shard_index);
+        Ok(self.get_total(shard.query).await.map_err(|error| match error {
+            // The cause can hold the hash of a partial sum, against which the other operator could test guesses.
+            SumError::Failed(error) => {
+                tracing::info!(%round, shard_index, error, "cannot give the other operator a total");
+                SumError::Failed("the sum has failed; the cause is in the log of the operator that computes it".into())
+            }
+            error => error,
+        }))
     }
 
     pub(super) async fn handle_compute_total(
