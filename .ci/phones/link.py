@@ -44,10 +44,23 @@ class Conditions:
 
     # All that the phone's interface has sent, with IP headers, retransmissions and what the queue dropped.
     sent_bytes: int = 0
-    source_ports: list[bytes] = field(default_factory=list)
+    # For each connection's port, its first sequence number and the TLS bytes that it has sent, each counted once.
+    streams: dict[bytes, tuple[int, int]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.generators = {is_uplink: random.Random(2 * self.seed + is_uplink) for is_uplink in (False, True)}
+
+    def record_packet(self, packet: bytes) -> None:
+        self.sent_bytes += len(packet)
+        port, sequence_number = struct.unpack_from("!2s2xI", packet, 20)
+        if packet[33] == TCP_SYN:
+            self.streams.setdefault(port, (sequence_number, 0))
+        elif port in self.streams and (payload_bytes := len(packet) - 20 - 4 * (packet[32] >> 4)):
+            start, length = self.streams[port]
+            self.streams[port] = (start, max(length, (sequence_number - start) % 2**32 + payload_bytes - 1))
+
+    def count_stream_bytes(self) -> int:
+        return sum(length for _, length in self.streams.values())
 
 
 class Link:
@@ -81,17 +94,15 @@ class Link:
             if packet[0] != 0x45 or packet[9] != TCP_PROTOCOL:
                 continue
             phone_port = packet[20:22] if is_uplink else packet[22:24]
-            if is_uplink and packet[33] == TCP_SYN and phone_port not in conditions.source_ports:
-                conditions.source_ports.append(phone_port)
             idle_at = max(idle_at, now)
             if is_uplink:
-                conditions.sent_bytes += len(packet)
+                conditions.record_packet(packet)
                 bytes_per_second = conditions.uplink_kbit_per_second * 125
                 if idle_at - now > conditions.queue_bytes / bytes_per_second:
                     continue
                 idle_at += len(packet) / bytes_per_second
             is_dropped = (
-                conditions.sent_bytes > conditions.drop_after_bytes and phone_port in conditions.source_ports[:1]
+                conditions.sent_bytes > conditions.drop_after_bytes and phone_port in list(conditions.streams)[:1]
             )
             if not is_dropped and conditions.generators[is_uplink].random() >= conditions.loss_fraction:
                 packets.put((idle_at + conditions.round_trip_seconds / 2, packet))

@@ -15,7 +15,8 @@ FIXED_UPLOAD_DELAY = "--upload-delay-seconds=1.5"
 def run_session(cluster: Cluster, conditions: Conditions, *options: str) -> dict[str, Any]:
     cluster.link.set_conditions(conditions)
     [session] = cluster.run_phones(*options)
-    print(f"\n{len(conditions.source_ports)} connections, {conditions.sent_bytes} IP bytes, {session}")
+    print(f"\n{len(conditions.streams)} connections, {conditions.sent_bytes} IP bytes")
+    print(f"{conditions.count_stream_bytes()} TLS bytes, {session}")
     return session
 
 
@@ -23,7 +24,7 @@ def run_session(cluster: Cluster, conditions: Conditions, *options: str) -> dict
 def test_session_needs_one_connection(cluster: Cluster, round_trip_seconds: float) -> None:
     conditions = Conditions(round_trip_seconds=round_trip_seconds)
     session = run_session(cluster, conditions, FIXED_UPLOAD_DELAY)
-    assert (session["error"], session["attempt_count"], len(conditions.source_ports)) == (None, 2, 1)
+    assert (session["error"], session["attempt_count"], len(conditions.streams)) == (None, 2, 1)
 
 
 @pytest.mark.parametrize(("loss_fraction", "queue_bytes"), [(0.0, 1 << 20), (0.02, 1 << 20), (0.02, 32 << 10)])
@@ -43,7 +44,7 @@ def test_dead_address_needs_no_retry(cluster: Cluster) -> None:
     cluster.set_addresses(DEAD_ADDRESS, SERVER_ADDRESS)
     conditions = Conditions()
     session = run_session(cluster, conditions, FIXED_UPLOAD_DELAY, "--retry-seconds=0")
-    assert (session["error"], len(conditions.source_ports)) == (None, 2)
+    assert (session["error"], len(conditions.streams)) == (None, 2)
 
 
 def test_reinstalled_phone_sends_its_upload_once(cluster: Cluster) -> None:
@@ -51,7 +52,7 @@ def test_reinstalled_phone_sends_its_upload_once(cluster: Cluster) -> None:
     conditions = Conditions()
     session = run_session(cluster, conditions, "--subject=listener", "--retry-seconds=15")
     assert "device busy" in session["error"] and session["attempt_count"] > 4
-    assert conditions.sent_bytes <= MAX_CALL_BYTES
+    assert conditions.count_stream_bytes() <= MAX_CALL_BYTES
 
 
 def test_paused_cluster_receives_no_upload(cluster: Cluster) -> None:
@@ -62,4 +63,4 @@ def test_paused_cluster_receives_no_upload(cluster: Cluster) -> None:
     finally:
         cluster.run_duet("resume", "--config=leader/duet.toml")
     assert "paused" in session["error"] and session["attempt_count"] > 4
-    assert conditions.sent_bytes < SESSION_BYTES / 2
+    assert conditions.count_stream_bytes() < SESSION_BYTES / 2

@@ -26,14 +26,14 @@ def run_phones(cluster: Cluster, *options: str) -> list[int]:
 def test_phones_stay_behind_the_balancer_and_reach_every_worker(cluster: Cluster) -> None:
     conditions = cluster.link.set_conditions(Conditions())
     assert all(run_phones(cluster))
-    assert len(conditions.source_ports) == PHONE_COUNT
+    assert len(conditions.streams) == PHONE_COUNT
 
 
 def test_phones_leave_a_worker_that_is_drained_during_their_sessions(cluster: Cluster) -> None:
     conditions = cluster.link.set_conditions(Conditions())
     with ThreadPoolExecutor() as executor:
         upload_counts = executor.submit(run_phones, cluster, "--upload-delay-seconds=10")
-        wait_until(lambda: len(conditions.source_ports) >= PHONE_COUNT)
+        wait_until(lambda: len(conditions.streams) >= PHONE_COUNT)
         cluster.run_duet("drain", "--config=leader/duet.toml", f"{WORKERS[0]}:7400")
         wait_until(lambda: not read_monitor(WORKERS[0], "/readyz"))
         assert upload_counts.result()[0] == 0

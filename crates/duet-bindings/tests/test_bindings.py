@@ -109,7 +109,7 @@ def test_errors_name_their_category_and_cause(cluster: Cluster, tmp_path: Path) 
 def test_cancellation_ends_a_call_without_its_event_loop(cluster: Cluster, tmp_path: Path) -> None:
     phone = Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=3_600_000))
     enroll_phone(cluster, phone)
-    cancellation = Cancellation()
+    cancellation = Cancellation()  # type: ignore[no-untyped-call]
 
     async def run_session() -> None:
         asyncio.get_running_loop().call_later(0.5, cancellation.cancel)

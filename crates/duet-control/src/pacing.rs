@@ -18,6 +18,10 @@ const MAX_LEAD: Duration = Duration::from_secs(5);
 const MAX_STARTS_PER_UPLOAD: u32 = 8;
 /// The longest virtual queue. Its windows end within the day that a phone accepts.
 const MAX_QUEUE_TIME: Duration = Duration::from_hours(12);
+/// A spike takes all phones that were about to wake. So one deferred phone in [`RESERVE_STRIDE`] returns soon, while it is
+/// probably still charging, and fills the next rounds.
+const RESERVE: Window = Window { start_seconds: 0, width_seconds: 3600 };
+const RESERVE_STRIDE: u64 = 3;
 /// The time constant of the measured upload rate.
 const RATE_PERIOD: Duration = Duration::from_secs(5);
 /// The rate that is assumed until more is measured. One core takes about this many uploads a second at 2,000,000 rows.
@@ -33,6 +37,7 @@ pub struct Pacer {
     recent_upload_count: f64,
     counted_at: Duration,
     deferred_sessions: VirtualQueue,
+    deferral_count: u64,
     refused_fetches: VirtualQueue,
 }
 
@@ -46,8 +51,12 @@ impl Pacer {
     /// Returns the advice for a phone that is about to start a session.
     pub fn advise_phone(&mut self, now: Duration, target_interval: Duration) -> Pacing {
         if !target_interval.is_zero() && (self.uploads.is_ahead(now) || self.starts.is_ahead(now)) {
-            let deferral = Some(self.deferred_sessions.add_phone(now, target_interval));
-            return Pacing { next_session: NEXT_SESSION, deferral };
+            let mut window = self.deferred_sessions.add_phone(now, target_interval);
+            self.deferral_count += 1;
+            if self.deferral_count.is_multiple_of(RESERVE_STRIDE) && window.width_seconds > RESERVE.width_seconds {
+                window = RESERVE;
+            }
+            return Pacing { next_session: NEXT_SESSION, deferral: Some(window) };
         }
         self.starts.add_event(now, target_interval / MAX_STARTS_PER_UPLOAD);
         Pacing { next_session: NEXT_SESSION, deferral: None }
@@ -55,8 +64,13 @@ impl Pacer {
 
     /// Returns the window for a phone whose fetch is refused because the cluster is overloaded.
     pub fn refuse_fetch(&mut self, now: Duration) -> Window {
+        self.refused_fetches.add_phone(now, self.get_upload_interval(now))
+    }
+
+    /// Returns the recent mean time between two acks.
+    pub fn get_upload_interval(&self, now: Duration) -> Duration {
         let upload_rate = MIN_UPLOAD_RATE.max(self.count_recent_uploads(now) / RATE_PERIOD.as_secs_f64());
-        self.refused_fetches.add_phone(now, Duration::from_secs_f64(upload_rate.recip()))
+        Duration::from_secs_f64(upload_rate.recip())
     }
 
     fn count_recent_uploads(&self, now: Duration) -> f64 {
@@ -72,8 +86,9 @@ struct RateLimit {
 }
 
 impl RateLimit {
+    /// Uploads arrive in bursts, so a lull leaves some credit.
     fn add_event(&mut self, now: Duration, interval: Duration) {
-        self.scheduled_until = self.scheduled_until.max(now) + interval;
+        self.scheduled_until = self.scheduled_until.max(now.saturating_sub(MAX_LEAD)) + interval;
     }
 
     fn is_ahead(&self, now: Duration) -> bool {

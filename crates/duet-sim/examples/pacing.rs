@@ -1,7 +1,8 @@
 //! Simulates how a fleet of phones fills rounds, with the workers' and the phones' own pacing logic.
 //!
 //! A phone that is due runs its session once it is idle and charging. The rate at which that happens swings fourfold
-//! through the day, and at 03:00 all waiting phones wake within a minute. The servers' capacity is unlimited.
+//! through the day, and at 03:00 all waiting phones wake within a minute. A deferred phone may still be charging when it
+//! is due again. The servers' capacity is unlimited.
 
 use std::f64::consts::TAU;
 use std::time::Duration;
@@ -21,6 +22,8 @@ const MEASURED_DAYS: usize = 3;
 const SESSION_SECONDS: usize = 5;
 /// The mean time that a due phone waits at 02:00. At 14:00 it is four times as long.
 const MIN_WAIT_SECONDS: f64 = 2.0 * 3600.0;
+/// The mean time for which a phone stays idle and charging.
+const AVAILABLE_SECONDS: f64 = 3600.0;
 
 struct Report {
     /// The time that each round took to fill, in ascending order.
@@ -61,6 +64,8 @@ fn simulate_fleet(phone_count: usize, worker_count: usize, is_paced: bool) -> Re
         Duration::from_secs((usize::from(is_paced) * DAY_SECONDS * worker_count) as u64) / phone_count as u32;
     let mut pacers = Vec::from_iter((0..worker_count).map(|_| Pacer::default()));
     let mut due_counts = vec![0_u64; end_second + PacingLimits::AFTER_ACK.max_delay.as_secs() as usize];
+    // The phones that are still available when they are due.
+    let mut available_counts = due_counts.clone();
     (0..phone_count).for_each(|_| due_counts[rng.random_range(0..DAY_SECONDS)] += 1);
     let mut running_sessions: [Vec<usize>; SESSION_SECONDS] = Default::default();
     let (mut waiting_count, mut open_count, mut opened_at) = (0, 0, 0);
@@ -81,6 +86,7 @@ fn simulate_fleet(phone_count: usize, worker_count: usize, is_paced: bool) -> Re
         let woken_count =
             Binomial::new(waiting_count, get_wake_probability(second)).expect("a probability").sample(rng);
         waiting_count -= woken_count;
+        let woken_count = woken_count + available_counts[second];
         for _ in 0..woken_count {
             let worker_index = rng.random_range(0..worker_count);
             let pacing = pacers[worker_index].advise_phone(now, target_interval);
@@ -91,7 +97,10 @@ fn simulate_fleet(phone_count: usize, worker_count: usize, is_paced: bool) -> Re
                     PacingLimits::AFTER_ACK.draw_delay(pacing.next_session, rng)
                 }
             };
-            due_counts[second + delay.as_secs() as usize] += 1;
+            let is_available =
+                pacing.deferral.is_some() && rng.random_bool((-delay.as_secs_f64() / AVAILABLE_SECONDS).exp());
+            let counts = if is_available { &mut available_counts } else { &mut due_counts };
+            counts[second + delay.as_secs() as usize] += 1;
         }
         if is_measured {
             session_count += sessions.len();

@@ -14,7 +14,7 @@ use crate::Failure;
 
 /// At full scale this is several seconds of one worker's work.
 const QUEUE_CAPACITY: usize = 1024;
-/// If no batch starts for this long, the waiting requests are refused, so that their phones try another worker.
+/// If no batch starts for this long, the waiting requests fail as overloaded.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The weight of the last batch in the mean time of a job.
 const JOB_TIME_WEIGHT: f64 = 0.2;

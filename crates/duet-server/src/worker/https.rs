@@ -1,5 +1,6 @@
 //! The routes that phones and auditors call.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use duet_protocol::http::{
 use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
 use futures::FutureExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::{AdmissionControl, RequestPermit};
 use super::batching::create_overload_failure;
@@ -40,11 +41,15 @@ use crate::monitor::WorkerMetrics;
 const SERVICE_MAX_AGE_SECONDS: u32 = 10;
 /// A new request waits this long for a publication to make room.
 const CAPACITY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A request whose body has been sent waits longer, within the 30 s that a phone allows.
-const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A request whose body has been sent is held longer, within the 30 s that a phone allows.
+const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The queues stay long enough to keep the cores busy until refused phones return.
 const MAX_FETCH_BACKLOG: Duration = Duration::from_secs(3);
 const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(8);
+/// An upload that takes longer to arrive waits for its own link, and is not part of the backlog meanwhile.
+const FAST_BODY_TIME: Duration = Duration::from_secs(1);
+/// The least time between two submissions of a held upload.
+const RESUBMISSION_DELAY: Duration = Duration::from_millis(500);
 const OUT_OF_SERVICE: &str = "this worker is out of service";
 
 type ApiState = State<Arc<PhoneApi>>;
@@ -127,7 +132,7 @@ impl PhoneApi {
 
     /// Fails if the queues are too long for a request of `kind`. Fetches are refused first, so that started sessions end.
     fn check_backlog(&self, kind: RequestKind) -> Result<(), Failure> {
-        let upload_delay = self.ingest.estimate_queue_delay();
+        let upload_delay = self.pacer.estimate_upload_delay();
         let has_capacity = match kind {
             RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG,
             RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
@@ -135,13 +140,32 @@ impl PhoneApi {
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
 
+    /// Repeats a request that finds the rounds or a queue full, which is cheaper than having the phone send it again.
+    async fn hold_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+        let deadline = Instant::now() + ADMITTED_CAPACITY_TIMEOUT;
+        loop {
+            // The body may have taken a minute.
+            tokio::select! {
+                biased;
+                result = self.check_availability(kind, deadline - Instant::now()) => result?,
+                () = self.view.wait_for_cordon() => return Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
+            }
+            match self.handle_request(kind, request.clone(), token.clone()).await {
+                Err(failure) if self.is_capacity_failure(&failure) && Instant::now() < deadline => {
+                    sleep(RESUBMISSION_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn is_capacity_failure(&self, failure: &Failure) -> bool {
+        *failure == create_overload_failure()
+            || (failure.code == ErrorCode::Overloaded && self.view.find_refusal().is_some())
+    }
+
     /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
     async fn handle_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
-        // The body may have taken a minute.
-        tokio::select! {
-            result = self.check_availability(kind, ADMITTED_CAPACITY_TIMEOUT) => result?,
-            () = self.view.wait_for_cordon() => return Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
-        }
         let (response, code) = match kind {
             RequestKind::Fetch => (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable),
             RequestKind::Upload => (self.ingest.handle_upload(request, token).right_future(), ErrorCode::NoVerdict),
@@ -166,11 +190,17 @@ async fn post_request(
         let deployment = &api.identity.deployment;
         let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_catalog(), kind))?;
         check_busy_round(&head.headers, open_round)?;
+        let count_upload = || (kind == RequestKind::Upload).then(|| api.pacer.add_waiting_upload());
+        let waiting_upload = count_upload();
         api.check_availability(kind, CAPACITY_TIMEOUT).await?;
         api.check_backlog(kind)?;
-        let bytes = permit.read_body(deployment, body).await?;
+        let mut read = pin!(permit.read_body(deployment, body));
+        let early_result = timeout(FAST_BODY_TIME, &mut read).await;
+        drop(waiting_upload);
+        let bytes = if let Ok(result) = early_result { result? } else { read.await? };
+        let _waiting_upload = count_upload();
         let start_time = Instant::now();
-        let response = api.handle_request(kind, Request::decode(deployment, kind, bytes)?, token).await?;
+        let response = api.hold_request(kind, Request::decode(deployment, kind, bytes)?, token).await?;
         Ok::<_, Failure>((response, start_time.elapsed()))
     }
     .await;

@@ -1,6 +1,7 @@
-//! Runs this worker's [`Pacer`] on its share of the target rate.
+//! Runs this worker's [`Pacer`] on its share of the target rate, and measures its backlog of uploads.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use duet_control::{Member, Pacer};
@@ -17,12 +18,38 @@ pub(super) struct PhonePacer {
     view: Arc<View>,
     start_time: Instant,
     pacer: Mutex<Pacer>,
+    waiting_count: AtomicU32,
+}
+
+/// Counts an upload as waiting for the cluster until it is dropped.
+pub(super) struct WaitingUpload<'a>(&'a AtomicU32);
+
+impl Drop for WaitingUpload<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl PhonePacer {
     pub(super) fn new(shared: &Shared) -> Self {
         let (identity, view) = (shared.identity.clone(), shared.view.clone());
-        Self { identity, view, start_time: Instant::now(), pacer: Mutex::default() }
+        Self {
+            identity,
+            view,
+            start_time: Instant::now(),
+            pacer: Mutex::default(),
+            waiting_count: AtomicU32::default(),
+        }
+    }
+
+    pub(super) fn add_waiting_upload(&self) -> WaitingUpload<'_> {
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        WaitingUpload(&self.waiting_count)
+    }
+
+    /// Returns the time until the waiting uploads are acked, whichever stage holds them up.
+    pub(super) fn estimate_upload_delay(&self) -> Duration {
+        self.pacer.lock().get_upload_interval(self.start_time.elapsed()) * self.waiting_count.load(Ordering::Relaxed)
     }
 
     pub(super) fn record_upload(&self) {

@@ -87,7 +87,6 @@ impl View {
 
     /// Waits for at most `timeout` while sealed rounds leave no room for uploads.
     pub(crate) async fn wait_for_capacity(&self, timeout: Duration) {
-        let is_overloaded = |status: &RoundStatus| matches!(status.refusal, Some((ErrorCode::Overloaded, _)));
         if self.get_status().is_ok_and(|status| is_overloaded(&status)) {
             let _ = tokio::time::timeout(timeout, self.wait_for_status(|status| !is_overloaded(status))).await;
         }
@@ -108,6 +107,10 @@ impl View {
     pub(crate) async fn wait_for_status(&self, predicate: impl Fn(&RoundStatus) -> bool) -> Arc<RoundStatus> {
         wait_for_value(&self.status, |status| status.clone().filter(|status| predicate(status))).await
     }
+}
+
+fn is_overloaded(status: &RoundStatus) -> bool {
+    matches!(status.refusal, Some((ErrorCode::Overloaded, _)))
 }
 
 fn is_unavailable(status: &RoundStatus) -> bool {

@@ -49,10 +49,6 @@ impl Ingest {
         self.network.check_peer_links()
     }
 
-    pub(crate) fn estimate_queue_delay(&self) -> Duration {
-        self.queue.estimate_delay()
-    }
-
     /// Returns the encoded ack of `request`.
     pub(crate) async fn handle_upload(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         // The ledger would decline it too, but only after both operators had built the check table of that version. The
