@@ -34,7 +34,7 @@ use crate::world::World;
 
 const SEED_VARIABLE: &str = "DUET_SIMULATION_SEED";
 
-/// About 40 s on two cores.
+/// Under a minute on two cores.
 const DEFAULT_SEED_COUNT: u64 = 24;
 
 /// Start the lines in which a seed's process states its result.
@@ -50,26 +50,26 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("InvalidProof answer", 24),
     ("Malformed answer", 24),
     ("DeviceBusy answer", 24),
-    ("ListsDeleted answer", 24),
-    ("NoVerdict answer", 24),
+    ("ListsDeleted answer", 400),
+    ("NoVerdict answer", 400),
     ("ack from a published list", 400),
     ("subtraction pass", 24),
     ("Widened total", 24),
-    ("Replicated total", 24),
+    ("Replicated total", 400),
     ("publication with noise", 400),
     ("fault during further", 400),
     ("fault during subtraction", 400),
-    ("round with a memory error", 24),
+    ("round with a memory error", 400),
     ("WrongResult cordon", 400),
     ("SlowDisk cordon", 400),
     ("DiskFailed cordon", 400),
     ("Stalled cordon", 400),
     ("Unreachable cordon", 400),
-    ("promoting a learner", 24),
-    ("using a proxy around a broken link", 24),
-    ("discarding an accumulator whose batches were reassigned", 24),
+    ("promoting a learner", 400),
+    ("using a proxy around a broken link", 400),
+    ("discarding an accumulator whose batches were reassigned", 400),
     ("the helper's ledger is behind; sending it the co-signed checkpoint", 400),
-    ("this ledger is behind; adopting the other operator's checkpoint", 24),
+    ("this ledger is behind; adopting the other operator's checkpoint", 400),
     ("a stored copy is damaged or missing", 400),
     ("reconstructed a blob from damaged copies", 400),
 ];
