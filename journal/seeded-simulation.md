@@ -11,7 +11,7 @@ copy of itself in that model.
 
 | Option | Outcome |
 |---|---|
-| Make every component a state machine without I/O | The decisions are in `duet-control` now. But the first three bugs below were in the asynchronous code around them, which such a simulation does not run. |
+| Make every component a state machine without I/O | The decisions are in `duet-control` now. But the first two bugs below were in the asynchronous code around them, which such a simulation does not run. |
 | One paused runtime for all nodes | Not built. A task that a node spawns cannot be told from another node's, so a node could be neither killed nor paused. |
 | Simulated TCP under the real HTTP/2 and TLS | Not built. It would also test the connection pool, at an estimated 3 s more for each seed. |
 | One paused runtime for each node, advanced in steps | Chosen. A kill drops the runtime, and a pause gives it no steps. |

@@ -13,6 +13,7 @@
 mod admin;
 mod checkers;
 mod disk;
+mod endpoint;
 mod faults;
 mod network;
 mod node;

@@ -4,20 +4,18 @@
 //! call with another message, so a handler can still start or finish after that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
-use axum::http::{Request, header};
 use bytes::Bytes;
-use duet_transport::{Client, EncodedCall, Role, RpcError, Side};
+use duet_transport::{EncodedCall, Role, RpcError, Side};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tower_service::Service;
 
 use crate::checkers::SharedCheckers;
-use crate::node::{Node, ServerKind};
+use crate::endpoint::{Endpoint, Message, NewCall, Response, get_name, start_handler};
+use crate::node::Node;
 use crate::system::get_time;
 use crate::topology::{NodeId, draw_duration, get_other_party};
 use crate::trace;
@@ -29,39 +27,6 @@ const PING_TIMEOUTS: [Duration; 2] = [Duration::from_secs(7), Duration::from_sec
 
 /// The longest delay of a message on a working link.
 pub const MAX_DELAY_MS: u64 = 4000;
-
-type Response = Result<Bytes, RpcError>;
-
-#[derive(Clone)]
-pub enum Message {
-    Rpc(EncodedCall),
-    /// A `POST` if it has a body. A response with an error status is an [`RpcError::Failed`] that holds the problem.
-    Http {
-        address: String,
-        path: String,
-        token: String,
-        body: Option<Bytes>,
-    },
-}
-
-/// Sends the calls of one node.
-#[derive(Clone)]
-pub struct Endpoint {
-    source: NodeId,
-    outbox: mpsc::Sender<(NodeId, Message, oneshot::Sender<Response>)>,
-}
-
-impl Endpoint {
-    pub fn send(&self, message: Message) -> impl Future<Output = Response> + use<> {
-        let (sender, receiver) = oneshot::channel();
-        self.outbox.send((self.source, message, sender)).unwrap();
-        async { receiver.await.expect("the network answers every call") }
-    }
-
-    pub fn create_client(self) -> Client {
-        Client::with_carrier(Arc::new(move |call| self.send(Message::Rpc(call)).boxed()))
-    }
-}
 
 /// What the active faults do to the network.
 #[derive(Default)]
@@ -78,8 +43,8 @@ pub struct Network {
     /// The time that a message takes between the operators, beyond the step in which it is sent.
     peer_latency: Duration,
     addresses: BTreeMap<String, NodeId>,
-    outbox: mpsc::Sender<(NodeId, Message, oneshot::Sender<Response>)>,
-    new_calls: mpsc::Receiver<(NodeId, Message, oneshot::Sender<Response>)>,
+    outbox: mpsc::Sender<NewCall>,
+    new_calls: mpsc::Receiver<NewCall>,
     calls: Vec<Call>,
     connections: BTreeSet<Connection>,
     checkers: SharedCheckers,
@@ -282,39 +247,4 @@ impl Network {
 fn get_connect_timeout(message: &Message) -> Duration {
     let Message::Rpc(call) = message else { return CONNECT_TIMEOUT };
     CONNECT_TIMEOUT.min(call.timeout.saturating_sub(Duration::from_millis(2 * MAX_STEP_MS)))
-}
-
-fn get_name(message: &Message) -> &str {
-    match message {
-        Message::Rpc(call) => &call.method_name,
-        Message::Http { path, .. } => path,
-    }
-}
-
-fn start_handler(node: &Node, source: NodeId, message: Message) -> JoinHandle<Response> {
-    let (server, runtime) = (node.get_server().unwrap(), &node.process.as_ref().unwrap().runtime);
-    match (message, &server.kind) {
-        (Message::Rpc(call), _) => {
-            let router = server.rpc_router.clone();
-            runtime.spawn(async move { router.dispatch_encoded(source.get_role(), call).await })
-        }
-        (Message::Http { path, token, body, .. }, ServerKind::Worker(https_router)) => {
-            let request = match body {
-                Some(body) => Request::post(path).header(header::CONTENT_LENGTH, body.len()).body(Body::from(body)),
-                None => Request::get(path).body(Body::empty()),
-            };
-            let (mut request, mut router) = (request.unwrap(), https_router.clone());
-            request.headers_mut().insert(header::AUTHORIZATION, format!("Bearer {token}").parse().unwrap());
-            runtime.spawn(async move {
-                let (head, body) = router.call(request).await.unwrap().into_parts();
-                let body = to_bytes(body, usize::MAX).await.unwrap();
-                if head.status.is_success() {
-                    Ok(body)
-                } else {
-                    Err(RpcError::Failed(String::from_utf8_lossy(&body).into()))
-                }
-            })
-        }
-        (Message::Http { .. }, ServerKind::Coordinator(_)) => unreachable!("phones call only workers"),
-    }
 }

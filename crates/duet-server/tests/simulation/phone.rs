@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::checkers::{Answer, SharedCheckers, Upload, Wait};
-use crate::network::{Endpoint, Message};
+use crate::endpoint::{Endpoint, Message};
 use crate::system::{START_UNIX_SECONDS, get_time};
 use crate::topology::{Topology, choose, draw_duration};
 use crate::trace::{count_occurrence, print_line};

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 
 pub use self::answers::Answer;
 pub use self::progress::Wait;
-use crate::network::Message;
+use crate::endpoint::Message;
 use crate::topology::{NodeId, Topology};
 use crate::trace::{count_occurrence, print_line};
 

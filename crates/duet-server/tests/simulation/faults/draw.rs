@@ -64,6 +64,20 @@ define_kinds! {
 }
 
 impl FaultKind {
+    /// The faults after which a node or a link stays faulty. Partitions have the most variants.
+    pub const LASTING: [Self; 10] = [
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Throttle,
+        Self::HangDisk,
+        Self::FailDisk,
+        Self::SlowDisk,
+        Self::CutLink,
+        Self::Partition,
+        Self::Partition,
+        Self::Partition,
+    ];
+
     pub fn hits_coordinators(self) -> bool {
         use FaultKind::*;
         !matches!(self, SlowKernels | FillDisk | CorruptFile | Drain | FlipBit | StuckBit)

@@ -43,6 +43,8 @@ pub struct Faults {
     max_gap_ms: u64,
     /// Each run uses a random subset of the kinds, so that frequent faults do not mask the effects of others.
     kinds: Vec<FaultKind>,
+    /// The run has one fault, which lasts to the end. The cluster must work around it.
+    is_single: bool,
     /// Each run also has its own triggers, and its own share of faults that wait for one.
     triggers: [&'static str; 2],
     aim_probability: f64,
@@ -69,10 +71,13 @@ enum DiskBudget {
 impl Faults {
     pub fn draw(topology: &Topology) -> Self {
         let probability = choose(&[0.1, 0.3, 0.6]);
-        let kinds = match rand::random_range(0..20) {
+        let profile = rand::random_range(0..20);
+        let is_single = (1..=6).contains(&profile);
+        let kinds = match profile {
             0 => Vec::new(),
             1 | 2 => vec![FaultKind::StuckBit],
-            3 | 4 => vec![FaultKind::FlipBit, FaultKind::StuckBit, choose(&FaultKind::ALL)],
+            3..=6 => vec![choose(&FaultKind::LASTING)],
+            7 | 8 => vec![FaultKind::FlipBit, FaultKind::StuckBit, choose(&FaultKind::ALL)],
             _ => {
                 FaultKind::ALL.into_iter().filter(|_| rand::random_bool(probability)).chain([FaultKind::Kill]).collect()
             }
@@ -82,6 +87,7 @@ impl Faults {
             next_time: draw_duration(0..8000),
             max_gap_ms: choose(&[2000, 6000, 12_000, 50_000]),
             kinds,
+            is_single,
             triggers: [choose(&TRIGGERS[..4]), choose(&TRIGGERS)],
             aim_probability: choose(&[0.1, 0.4, 0.8]),
             aimed: Vec::new(),
@@ -111,7 +117,8 @@ impl World {
         for (effect, _) in self.faults.active.extract_if(.., |(_, end_time)| now >= *end_time) {
             print_line(format_args!("FAULT ends: {effect:?}"));
         }
-        if now < self.faults.end_time && !self.faults.kinds.is_empty() {
+        let is_complete = self.faults.kinds.is_empty() || self.faults.is_single && count > 0;
+        if now < self.faults.end_time && !is_complete {
             for (node, activity) in activities {
                 let Some(index) = self.faults.aimed.iter().position(|(_, trigger)| trigger == activity) else {
                     continue;
@@ -128,7 +135,7 @@ impl World {
                 let max_gap_ms = if rand::random_bool(0.2) { 1000 } else { self.faults.max_gap_ms };
                 self.faults.next_time = now + draw_duration(0..max_gap_ms);
                 let kind = choose(&self.faults.kinds);
-                if !self.faults.has_only_stuck_bit() && rand::random_bool(self.faults.aim_probability) {
+                if !self.faults.is_single && rand::random_bool(self.faults.aim_probability) {
                     self.faults.aimed.push((kind, choose(&self.faults.triggers)));
                 } else {
                     has_changed |= self.start_fault(kind, self.choose_target(kind));
@@ -155,7 +162,7 @@ impl World {
         // Some faults outlast the limits of the progress checker, so the cluster must work around them.
         let duration = match &effect {
             Effect::None => Duration::ZERO,
-            _ if self.faults.has_only_stuck_bit() || rand::random_bool(0.15) => self.faults.end_time,
+            _ if self.faults.is_single || rand::random_bool(0.15) => self.faults.end_time,
             _ => draw_duration(0..choose(&[500, 8000, 8000, 16_000])),
         };
         print_line(format_args!("FAULT {kind:?} at {target:?}, for {duration:?}: {effect:?}"));
