@@ -77,7 +77,11 @@ Each row is one change to the production code, made by hand and reverted. Seeds 
 | Draw new noise for each total | 11 | A round is not published in 10 s. |
 | Never cordon for wrong results | 17 | A worker is wrong in 9 rounds, and is not cordoned. |
 | Ignore a fetch's minimum version | 72 | A phone that has seen version 10 gets version 9. |
-| Never hand the leadership over | none | Seeds 0 to 61 passed, and seed 62 failed for the restore above. The `primary-*` scenarios test handovers. |
+| Never hand the leadership over | 113 | A phone's fetch is not answered in 15 s. |
+
+The last change first passed seeds 0 to 61, and seed 62 failed for the restore above. Each new fault restarts the progress checker's clock, so
+few runs had a faulty primary for long enough. Its row is from after three runs in ten were given one lasting fault, which is also later than
+the counts below.
 
 ## The states that seeds reach
 
