@@ -76,7 +76,8 @@ def create_flip_scenarios() -> dict[str, Table]:
         "key": GAUSSIAN,
         "accumulator": UNIFORM,
         "partial_sum": FALSE_CHECKSUMS,
-        "noise": PRIVATE,
+        # Only the owner of a shard samples noise, so there must be a shard for every worker.
+        "noise": PRIVATE | {"catalog_rows": 20000},
         "shard": GAUSSIAN,
         "serving_table": RULE,
     }
@@ -147,6 +148,20 @@ def create_mixed_scenarios() -> dict[str, Table]:
                 create_fault(0.7, "hang_disk", "helper.worker.4", None),
             ],
         },
+        # Uniform updates keep a further pass running most of the time.
+        "primary-changes-in-passes": UNIFORM
+        | {
+            "catalog_rows": 30000,
+            "fault_series": [
+                {
+                    "actions": ["kill", "pause"],
+                    "targets": ["leader.coordinator.primary", "helper.coordinator.primary"],
+                    "phases": ["seal", "spread"],
+                    "duration_seconds": 3,
+                }
+            ],
+            "phones": UNRELIABLE_PHONES | {"false_checksum": 0.03},
+        },
         "private-crashes": PRIVATE
         | {
             "faults": [
@@ -156,6 +171,18 @@ def create_mixed_scenarios() -> dict[str, Table]:
             ]
         },
     }
+
+
+def create_random_scenarios() -> dict[str, Table]:
+    """Draws faults of every action at random, and flips fixed bits in every part of a key or a sum."""
+    actions = ["kill", "pause", "partition", "slow", "hang_disk", "fail_disk", "power_loss", "wipe", "restore"]
+    random_faults = {"random_faults": {"run_seconds": 70, "max_duration_seconds": 5, "actions": actions}}
+    scenarios = {f"random-{name}": workload | random_faults for name, workload in WORKLOADS.items()}
+    # Bit 5 of a decoded key is in its root, and bit 800,000 is past its payloads.
+    for memory, bit in [("key", 5), ("key", 800000), ("accumulator", 31), ("partial_sum", 2239)]:
+        fault = create_fault(0.15, "flip_bit", "helper.worker.1", None, memory=memory, bit=bit, persistent=True)
+        scenarios[f"stuck-{memory}-{bit}"] = UNIFORM | {"cluster": {"workers_per_operator": 3}, "faults": [fault]}
+    return scenarios
 
 
 def format_entries(table: Table) -> str:
@@ -184,7 +211,8 @@ def format_scenario(name: str, settings: Table) -> str:
 
 def write_scenarios(output_directory: Path) -> None:
     output_directory.mkdir(parents=True, exist_ok=True)
-    for name, settings in (create_action_scenarios() | create_flip_scenarios() | create_mixed_scenarios()).items():
+    scenarios = create_action_scenarios() | create_flip_scenarios() | create_mixed_scenarios()
+    for name, settings in (scenarios | create_random_scenarios()).items():
         (output_directory / f"{name}.toml").write_text(format_scenario(name, settings))
 
 
