@@ -3,7 +3,8 @@
 ## Telling a dead worker from a slow one
 
 A paused or unreachable worker must cost a phone only seconds. But an upload takes 15 s at 100 kbit/s, and a fetch on a
-loaded worker can be silent for several seconds, so no single timeout serves.
+loaded worker can be silent for several seconds, so no single timeout serves. This section is about the design up to 0.2.2, which
+[phone-transport.md](phone-transport.md) replaces.
 
 | Option | Result |
 |---|---|

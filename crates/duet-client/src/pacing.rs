@@ -1,5 +1,5 @@
 //! The time of a phone's next session. The leader only suggests a window: the phone draws its own time in it, within
-//! limits that keep the leader from choosing which phones share a round, from draining a battery or from silencing a phone.
+//! limits that keep the leader from making chosen phones return at once, from draining a battery or from silencing a phone.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -1,0 +1,34 @@
+# The phone's connection
+
+At 64 kbit/s with a 300 ms round trip, 17 of 19 sessions of 0.2.2 failed, after about 1 MB and 50 connections. Its probe was a second TLS
+handshake, which queued behind the phone's own upload ([phone-sdk.md](phone-sdk.md)). A call during a pause sent 5.4 MB.
+[docs/phone-network.md](../docs/phone-network.md) has the figures of the design below. The options that were not built were not measured, and the
+chosen parts were measured only together.
+
+## Progress
+
+| Option | Result |
+|---|---|
+| Pings alone | Not built. A ping waits behind the whole upload in a deep queue, 24 s here, and h2 allows one ping at a time. |
+| The kernel's count of unacknowledged bytes | Not built. It needs unsafe code for each platform, and a proxy acknowledges everything at once. |
+| A timeout from the measured rate | Not built. A shaper's burst makes the first estimate far too high. |
+| The worker repeats `100 Continue` as the body arrives | Chosen. It travels on the free downlink, and means that bytes have reached the worker. |
+
+Pings cover the time after the body, and measure the queue. A lost packet silences the connection for about one queueing delay, so the limit on
+silence grows with it. hyper sends no informational response over HTTP/2, so both sides use h2 directly.
+
+## Admission
+
+A plain `Expect: 100-continue` costs two more round trips a session. Sending TCP's initial window ahead hides them, but a phone has only 47 KB to
+spare below 300 KB. So only the first request after a success sends those 12 KiB.
+
+Only the ledger knows that a device is busy, and asking it before every body would double the calls to the primary. The first refusal therefore
+costs the upload. It names the open round, the phone sends that back, and any worker can then refuse by itself.
+
+## One connection
+
+Service discovery went to an endpoint of the deployment file, and the fetch to another worker. Staying would put all phones on those few endpoints,
+so a phone stores a worker, drawn by weight, at which its next session starts. A stale one costs a second.
+
+A worker cannot see whether a phone came through a load balancer. It assumes so if it has no `--url` and the request's host is no worker's URL.
+A DNS alias looks the same, and keeps phones on the workers behind it.
