@@ -40,6 +40,9 @@ The relay became two calls, so that both operators evaluate at the same time. Wi
 | Narrow evaluation on arrival, with the authenticated fetch | 23.9 | 12.3 | about 1,900 |
 | Publication on its own threads | 25.3 | 6.2 | about 1,900 |
 
+These rates are between the second and the third publication. The earlier of those is late, because the first rounds have large widened passes, so
+the new builds' rates are too high. They compare builds with each other, and [docs/performance.md](../docs/performance.md) has the figures from a later window.
+
 A publication is a chain of short steps. On the threads of the first pass, each step waited for a whole batch of 32 uploads.
 
 ## A stall that an independent check found
