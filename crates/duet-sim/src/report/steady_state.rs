@@ -5,10 +5,11 @@ use serde::Serialize;
 use super::{Percentiles, RoundReport, RoundSamples};
 use crate::history::History;
 
-/// In the first rounds the queues fill, and the rows' widths have no history.
-const WARMUP_ROUND_COUNT: usize = 2;
+/// The first two rounds have no history of widths, so they are published late. A rate that started at such a publication
+/// would be too high.
+const WARMUP_ROUND_COUNT: usize = 3;
 
-/// The rounds after the first two and before the last full one, which is published on an idle cluster. Rates are taken
+/// The rounds after the first three and before the last full one, which is published on an idle cluster. Rates are taken
 /// between the publication that precedes these rounds and their last.
 #[derive(Clone, Debug, Serialize)]
 pub struct SteadyState {
@@ -89,16 +90,16 @@ mod tests {
     }
 
     #[test]
-    fn the_first_two_rounds_the_last_full_round_and_a_short_round_are_excluded() {
-        for update_counts in [&[100; 5][..], &[100, 100, 100, 100, 100, 7]] {
+    fn the_first_three_rounds_the_last_full_round_and_a_short_round_are_excluded() {
+        for update_counts in [&[100; 6][..], &[100, 100, 100, 100, 100, 100, 7]] {
             let state = measure_rounds(update_counts).unwrap();
-            assert_eq!((state.round_count, state.updates_per_second), (2, 25.0));
+            assert_eq!((state.round_count, state.updates_per_second), (2, 200.0 / 12.0));
             assert_eq!(
                 (state.updates_per_server_cpu_second, state.simulator_cpu_ms_per_update),
-                (Some(6.25), Some(20.0))
+                (Some(200.0 / 48.0), Some(30.0))
             );
-            assert_eq!((state.upload_ms.p50, state.upload_ms.max), (2.0, 3.0));
+            assert_eq!((state.upload_ms.p50, state.upload_ms.max), (3.0, 4.0));
         }
-        assert!((0..=3).all(|round_count| measure_rounds(&vec![100; round_count]).is_none()));
+        assert!((0..=4).all(|round_count| measure_rounds(&vec![100; round_count]).is_none()));
     }
 }
