@@ -79,7 +79,7 @@ async fn workers_of_another_deployment_end_a_session_and_keep_its_outbox() {
     let storage = MemoryStorage::default();
     let mut phone = open_phone(cluster.connect(), storage.clone());
     phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    cluster.lock().faults.extend([Fault::EarlyError(ErrorCode::WrongDeployment); 10_000]);
+    cluster.lock().faults.extend(std::iter::repeat_n(Fault::EarlyError(ErrorCode::WrongDeployment), 10_000));
     cluster.lock().service.deployment_id = Default::default();
     assert_eq!(diagnose_session(cluster.deployment.clone(), storage).await, Some(Diagnosis::OutdatedDeployment));
     assert!(phone.get_outbox().await.unwrap().is_some());
