@@ -137,3 +137,27 @@ The run of `220d5c4` kept its workers 99% busy: evaluation 52%, fetches 9%, chec
 reduce. One run each cannot show that the 3 s gained is the code's. The backlog is unchanged: seals come every 40 s, and the second
 publication came 53 s after the first. A longer run would therefore be paced by refusals at two sealed rounds, which began at the
 third seal. The 1,000-machine runs cost too much to repeat.
+
+## Narrow evaluation on 98 machines
+
+All runs had 42 one-core Zen 5 workers for each operator, 2,000,000 rows and 20,000 phones a round. The lists start with the second round.
+
+| Run | Sessions | Change | Keys in a scan; in a first pass | Seal to seal, s | Seal to publication, s |
+|---|---|---|---|---|---|
+| L | 4,000 | `6c637f2` | 13.7; 6.6 | 24.3, 23.6, 22.2, 21.8 | 13.0, 12.5, 10.4, 9.6 |
+| M | 3,200 | Uploads wait 400 ms for a batch, and 2 fetch batches are in progress | 16.5; 15.2 | 23.5, 23.4, 23.6 | 14.3, 10.7, 10.1 |
+| N | 3,200 | Uploads and fetches wait 800 ms | 22.9; 21.1 | 25.0, 24.5, 23.5 | 13.8, 10.2, 9.6 |
+| O | 650 a second | `9a6753e`, with faults | | 30.7, 30.8, 31.2, 30.9 | 12.1, 7.6, 10.8, 8.7 |
+
+The batch sizes are those of one leader worker. Runs M and N were not checked. The guess behind them was that small batches waste the fixed cost of a pass.
+Neither was faster, so neither change was kept. They also had fewer sessions, and in N the sampled worker was 19% idle, so a gain with more sessions is not
+excluded. It would add to latencies that already miss their targets.
+
+A profile of one leader worker in run L, without the withheld time, had 36% in the first pass, 13% in scans, 3% in publication, 3% in opening requests, 21% in
+Duet's I/O threads, and 20% in the overlay. No node logged a warning in that run, and no worker was cordoned.
+
+In run O the election and all registrations took 1.7 s. One leader worker registered again, without any injected fault, during the first round's publication.
+
+The backlog of 0.2.2 is gone: the first pass ends 1.5 s after the seal, where it took 20 to 33 s. What remains is the reduce through the overlay. Two designs
+would shorten it and were not built. The widened pass could start from the rows that are already known to be near their limit, beside the reduce. And a
+worker could send its accumulator in slices before the seal, with only corrections afterwards, which doubles the bytes.
