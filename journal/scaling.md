@@ -156,7 +156,8 @@ excluded. It would add to latencies that already miss their targets.
 A profile of one leader worker in run L, without the withheld time, had 36% in the first pass, 13% in scans, 3% in publication, 3% in opening requests, 21% in
 Duet's I/O threads, and 20% in the overlay. No node logged a warning in that run, and no worker was cordoned.
 
-In run O the election and all registrations took 1.7 s. One leader worker registered again, without any injected fault, during the first round's publication.
+In run O the election and all registrations took 1.7 s. One leader worker registered again, without any injected fault, during the first round's publication. It was a
+gateway, and its call to itself had timed out. The cause was not traced.
 
 The backlog of 0.2.2 is gone: the first pass ends 1.5 s after the seal, where it took 20 to 33 s. What remains is the reduce through the overlay. Two designs
 would shorten it and were not built. The widened pass could start from the rows that are already known to be near their limit, beside the reduce. And a
