@@ -92,7 +92,12 @@ def create_flip_scenarios() -> dict[str, Table]:
             create_fault(progress, "flip_bit", target, None, memory=memory, persistent=True)
             for progress, target in [(0.1, "leader.worker.3"), (0.3, "helper.worker.0")]
         ]
-        persistent_workload = {"key": FALSE_CHECKSUMS, "accumulator": FALSE_CHECKSUMS, "partial_sum": UNIFORM}
+        persistent_workload = {
+            "key": FALSE_CHECKSUMS,
+            "accumulator": FALSE_CHECKSUMS,
+            # With fewer shards than workers, a targeted worker may compute no partial sum.
+            "partial_sum": UNIFORM | {"catalog_rows": 20000},
+        }
         scenarios[f"flip-{memory}-persistent"] = persistent_workload.get(memory, workload) | {
             "faults": persistent_flips
         }

@@ -188,31 +188,38 @@ shared 6 cores, on a machine whose load average was 60 to 350.
 |---|---|---|---|---|
 | Two earlier builds, with parts of the campaign and its drafts | 57 | 54 | 104,600 | 179 |
 | With the fix of the stall | 48 | 48 | 88,600 | 147 |
+| A later build, with the same scenarios | 48 | 47 | 90,600 | 154 |
 
-The totals leave out the two runs that ended without a complete record. The three failures were these:
+The totals leave out the three runs that ended without a complete record. The four failures were these:
 
 | Failure | Cause | Result |
 |---|---|---|
 | Publication stopped for ever after the whole helper ran slowly for 6 s, in 1 of 4 runs. | The primary changed during a further pass. A part was named by its pass and index, which the new primary reused for other uploads, so it could accept a result that the old one had ordered. This was deduced from the logs and the code. | A part is now named by its multiset hash. |
 | A wrong version was co-signed when one builder at each operator flipped the same bit of every shard. | Only the comparison of the operators' hashes protects a shard that is being built, and both operators assign shards alike. | Not fixed. [totals.md](../docs/totals.md#limits) states the limit, and the scenario is not in the campaign. |
 | A flip in the noise never fired. | The scenario was wrong: with 2 shards, the targeted worker owned none. | It now has 20,000 rows. |
+| On the last build, a persistent flip in a partial sum never fired. It had fired in two earlier runs. | Probably the same: the scenario had 2 shards for 4 workers. | It now has 20,000 rows, and then passed 3 of 3 runs with both workers cordoned. |
 
 Other observations:
 
 - No valid upload was rejected, and every persistent flip outside the noise got its worker cordoned. Of two workers with a persistent
   flip in the noise, only the leader's was cordoned before the run ended.
-- In two runs a healthy worker was cordoned for slow evaluation in the first 13 s, and returned after 4 and 12 s. The overloaded
-  machine may have starved it.
+- In three runs a healthy worker was cordoned for slow evaluation in the first 13 s, and returned after 4 to 12 s. The overloaded
+  machine may have starved it. Two were in the first round of one differential-privacy scenario, so sampling noise may contribute.
 - An operator whose nodes all run 1% of the time still acks: 53 and 89 attempts in 6 s. It is reachable, so this is no outage.
 - With 48 phones, 16 further runs each had one permanent fault: a hung or failed disk or a slow process at a worker or a primary
   of either operator, or one broken link. The slowest upload took 7 s, and the slowest publication 6 s. Under the campaign's
-  load, overlapping faults on single nodes delayed an upload by up to 32 s, and outages by up to 66 s.
+  load, faults on single nodes delayed an upload by up to 32 s, and outages by up to 66 s.
 
 **The upgrade.** A 0.2.2 cluster with 30,000 rows was stopped under load, by SIGKILL or SIGINT, with three published rounds, a sealed one and
 an open one. A copy was finished by 0.2.2, whose `duet check` confirmed every ack. The upgraded cluster produced the same lists and the
 same bytes in every version, and passed `duet audit`, also from a checkpoint of 0.2.2. It did so too when the nodes were replaced group by group
 and then all killed. When new uploads with known values filled the open round, the result differed by exactly those values. An old
-`duet load` failed at once with the instruction to upgrade. An old `duet audit` reported a missing list instead, which was then changed.
+`duet load` failed at once with the instruction to upgrade. An old `duet audit` reported a missing list instead, and gives the instruction on the last build.
+
+**Changed tests.** The same model read four changes to tests. `slow_senders_block_nobody_and_time_out` with 200 devices, and the isolated worker's
+cordon, are as strict as before. The limit of 255,000 bytes a session is looser than 250,000, and follows the new key's budget. The three scenarios
+with a sick worker keep their limits, but their closed loop exposes at most 16 phones to a stall, so it is weaker than the Poisson arrivals
+that it replaced. The Poisson versions each passed one run on the last build.
 
 **Not covered:** P0, signatures, an operator that deviates, clock skew, full disks, several machines, catalogs above 50,000 rows, an old phone's outbox,
 and an upgrade in the differential-privacy mode. The recorded noise comes from Duet's own sampler, and only its deviation and its independence between rounds were checked.
