@@ -107,20 +107,19 @@ impl CoordinatorMetrics {
         }
     }
 
-    /// Replaces the series of `duet_worker_fault`.
+    /// Replaces the series of `duet_worker_fault`. A healthy worker has one too, so that a missing series is not read as health.
     pub(crate) fn set_faults(&self, workers: &[WorkerStatus]) {
-        let get_labels = |worker: &WorkerStatus| {
+        let mut current = Vec::new();
+        for worker in workers {
             let cordon = worker.state.get_fault();
-            let reason = serde_json::json!(cordon.or(worker.deferred_fault)?).as_str()?.to_owned();
-            Some([
+            let fault = cordon.or(worker.deferred_fault);
+            let labels = [
                 ("worker", worker.info.address.clone()),
-                ("reason", reason),
+                ("reason", serde_json::json!(fault).as_str().unwrap_or_default().to_owned()),
                 ("cordoned", cordon.is_some().to_string()),
-            ])
-        };
-        let current: Vec<_> = workers.iter().filter_map(get_labels).collect();
-        for labels in &current {
-            self.worker_faults.get_or_create(labels).set(1);
+            ];
+            self.worker_faults.get_or_create(&labels).set(fault.is_some().into());
+            current.push(labels);
         }
         for labels in std::mem::replace(&mut *self.fault_labels.lock(), current.clone()) {
             if !current.contains(&labels) {
