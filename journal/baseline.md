@@ -155,3 +155,30 @@ This is not a gain over 0.2.1, since no kernel changed. Two comparisons in the p
 the handling of broken links, were worse at 2,000,000 rows. `7ee8973` gave 3.87, 4.27 and 3.51 updates/s/core against the baseline's
 2.85, 3.19 and 3.06, and `cf12d50` gave 4.12, 3.86 and 3.98 against 3.08, 3.24 and 2.96. The median of all nine is 3.98, or 4.3 times the
 floor, against 3.06. The update kernel's nine times at that size were 22.9 to 25.1 ns, and once 29.1.
+
+The method of these sections is that of `docs/performance.md` at commit `0af3a38`, which also has the old kernels' figures and
+their roofline.
+
+## Narrow evaluation
+
+From here on the baseline is 0.2.2, and the method is today's. The machine is the Zen 3, and every check passed. Cells list the runs
+in order.
+
+| Updates/s/server core | 0.2.2 | `4194eee` | `9a6753e` |
+|---|---|---|---|
+| 2,000,000 rows, third round | 4.46 | 12.25 | |
+| 200,000 rows, rounds 3 and 4 (3 to 5 for 0.2.2) | 35.2, 35.3, 43.2 | 63.2, 70.0, 74.1 | |
+| The same runs, round 4 alone | | 52, 52, 57 | |
+| 2,000,000 rows, fourth round (third for 0.2.2), 15 minutes later | 4.99, 5.05, 4.70 | | 11.99, 11.97, 15.43 |
+
+- **The first definition of the steady state overstated the rate.** It began at the second publication. Round 2 has no predicted
+  widths and is published late, so much of round 3 was evaluated before that interval began. At 200,000 rows the five intervals of one
+  run took 347, 234, 122, 194 and 108 core-seconds. That made a gain of 1.5 times look like 2.0. The steady state now begins one round later.
+- **One round is a short interval.** The run with 15.43 was only 10% faster than the others over all five rounds, and the
+  cause was not isolated.
+- **The kernels gain less with all cores busy.** The update, the check and the fetch together went from 29.9 to 12.0 ns on one
+  thread, and from 40.4 to 21.0 ns on 32, in single runs. The virtual CPUs waited longer for the host around the second pair.
+- **Latency at 70% of capacity is worse than that of 0.2.2 above**, at 2.6 times the rate and with rounds of 10,000 instead of 700.
+  Only the round that overlaps no publication is fast. The cause was not isolated.
+- The largest worker at 2,000,000 rows took 1,827 MiB with `4194eee` and 1,554 MiB with `9a6753e`. The allocator's configuration
+  changed between them, among other things.
