@@ -106,3 +106,9 @@ Of 300 seeds, this many reached each state.
 The old one knew which attempt was in which segment. The new one sees only what a phone sees, so it checks that a listed upload had some
 earlier attempt that was not refused. The old one checked each operator's share of a total. The new one checks the version, and that a
 total has only one value. The old one also duplicated messages, which a call over TCP never does; retries and hedged calls do that here.
+
+## A cordon that outlasts its fault
+
+One seed in 1,200 failed the progress check without a fault in the product. Of a helper's three workers, one was cordoned for two wrong results and another had a full
+disk, so uploads were rightly refused. The checker counted the first as healthy, because its injected error had ended. It now counts a worker as affected while it
+has that cordon, which another checker allows only after an injected memory error.

@@ -23,6 +23,8 @@ pub struct CordonChecker {
     pub has_fault: bool,
     /// The workers that have been given a memory error.
     pub faulty_workers: BTreeSet<NodeId>,
+    /// Those of them that are cordoned for it, which lasts an hour and so outlasts the error and the run.
+    pub wrong_result_cordons: BTreeSet<NodeId>,
     last_fault: Option<MemoryFault>,
     /// The number of bits that each worker has flipped, and the rounds that were open then.
     flips: BTreeMap<NodeId, (u64, BTreeSet<Round>)>,
@@ -36,6 +38,7 @@ impl CordonChecker {
             topology,
             has_fault: false,
             faulty_workers: BTreeSet::new(),
+            wrong_result_cordons: BTreeSet::new(),
             last_fault: None,
             flips: BTreeMap::new(),
             cordons: BTreeMap::new(),
@@ -80,6 +83,9 @@ impl CordonChecker {
             assert!(self.has_fault, "{worker:?} is cordoned for {fault:?} in a run without faults");
             let is_justified = fault != Fault::WrongResult || self.faulty_workers.contains(&worker);
             assert!(is_justified, "{worker:?} is cordoned for wrong results, and has had no memory error");
+            if status.state.get_fault() == Some(Fault::WrongResult) {
+                self.wrong_result_cordons.insert(worker);
+            }
             if self.cordons.entry(worker).or_default().insert(fault) {
                 count_occurrence(format!("{fault:?} cordon"));
             }

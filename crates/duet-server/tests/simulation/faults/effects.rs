@@ -88,7 +88,7 @@ impl World {
 
     /// Returns `None` if a fault affects a whole operator.
     fn list_affected_nodes(&self) -> Option<BTreeSet<NodeId>> {
-        let mut affected = BTreeSet::new();
+        let mut affected = self.checkers.lock().cordons.wrong_result_cordons.clone();
         for (effect, _) in &self.faults.active {
             match effect {
                 // The cluster must work around any single link, and around one wrong clock in each operator.
