@@ -28,7 +28,7 @@ history as soon as it has the table.
 
 The check and the evaluation share their tree expansion, which saves about 0.9 ns of 4.5 for each row on one thread. An upload that lands in
 another round than predicted costs three evaluations, and one that is checked first and added later costs about 1.2. So the primary stops evaluation on
-arrival shortly before a seal. In the cluster, 94% of the uploads were evaluated on arrival, and none was subtracted.
+arrival shortly before a seal. In the cluster, 94% of the uploads were evaluated on arrival, and one run had no subtraction and another 84 in 80,000 evaluations.
 
 The relay became two calls, so that both operators evaluate at the same time. With one call, the ack would wait for two passes in sequence.
 
@@ -44,6 +44,19 @@ These rates are between the second and the third publication. The earlier of tho
 the new builds' rates are too high. They compare builds with each other, and [docs/performance.md](../docs/performance.md) has the figures from a later window.
 
 A publication is a chain of short steps. On the threads of the first pass, each step waited for a whole batch of 32 uploads.
+
+## More sessions, and where the time goes
+
+With the fetch prefetching and the new allocator, 1,024 sessions in progress gave 26.3 updates/s/server core and 2,048 gave 27.3, in the same window as above. The
+upload p99 rose from 2.4 to 4.5 s and the largest worker from 1,547 to 1,720 MiB, so larger batches are not worth their queue. In the second run, the workers' threads took these
+shares of the CPU time: first pass 54%, I/O 18%, scans 14%, publication 8%, and opening requests 5%.
+
+The slowest requests are those that overlap a publication. The niceness of the four thread pools is the suspected cause, and no other values were measured.
+
+## A needless cordon
+
+In three runs on an overloaded machine, a healthy worker was cordoned for `slow_evaluation` for 4 to 12 s. The first measured pass alone set a worker's rate, so one
+preempted pass could be the whole evidence. A rate now needs three passes. The cause comes from reading the code: the cordon was not reproduced before or after the change.
 
 ## A stall that an independent check found
 
