@@ -1,5 +1,6 @@
 //! A node's metrics and readiness. No label or value depends on the contents of a key.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use duet_control::WorkerStatus;
 use duet_control::aggregation::PassKind;
 use duet_dpf::Width;
 use duet_protocol::http::ErrorCode;
+use duet_transport::Traffic;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -51,6 +53,10 @@ impl Monitor {
         metric
     }
 
+    pub(crate) fn register_traffic(&self, traffic: &Traffic) {
+        self.register_metric("network_bytes", "The bytes exchanged with other nodes and with phones", traffic.clone());
+    }
+
     /// Adds the gauge `duet_NAME`.
     pub fn register_gauge(&self, name: &str, help: &str) -> Gauge {
         self.register_metric(name, help, Gauge::default())
@@ -68,7 +74,7 @@ pub(crate) struct CoordinatorMetrics {
     pub(crate) live_workers: Gauge,
     worker_faults: Family<Labels<3>, Gauge>,
     /// The labels that `worker_faults` has.
-    fault_labels: Mutex<Vec<Labels<3>>>,
+    fault_labels: Mutex<HashSet<Labels<3>>>,
     pub(crate) backlog_uploads: Gauge,
     pub(crate) underreplicated_blobs: Gauge,
     pub(crate) has_disagreement: Gauge,
@@ -109,7 +115,7 @@ impl CoordinatorMetrics {
 
     /// Replaces the series of `duet_worker_fault`. A healthy worker has one too, so that a missing series is not read as health.
     pub(crate) fn set_faults(&self, workers: &[WorkerStatus]) {
-        let mut current = Vec::new();
+        let mut current = HashSet::new();
         for worker in workers {
             let cordon = worker.state.get_fault();
             let fault = cordon.or(worker.deferred_fault);
@@ -119,13 +125,13 @@ impl CoordinatorMetrics {
                 ("cordoned", cordon.is_some().to_string()),
             ];
             self.worker_faults.get_or_create(&labels).set(fault.is_some().into());
-            current.push(labels);
+            current.insert(labels);
         }
-        for labels in std::mem::replace(&mut *self.fault_labels.lock(), current.clone()) {
-            if !current.contains(&labels) {
-                self.worker_faults.remove(&labels);
-            }
+        let mut previous = self.fault_labels.lock();
+        for labels in previous.difference(&current) {
+            self.worker_faults.remove(labels);
         }
+        *previous = current;
     }
 }
 

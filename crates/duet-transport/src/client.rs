@@ -21,6 +21,7 @@ use crate::{
     dialer::{Dialer, Resolver, create_system_resolver},
     method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
     pool::{Connection, Destination, Pool},
+    traffic::ByteCounters,
 };
 
 /// Why a call returned no response.
@@ -84,7 +85,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<M::Response, RpcError> {
         let destination = Destination { side, role: M::SERVER, address: address.to_owned(), is_bulk: M::IS_BULK };
-        self.send(destination, M::NAME, request, timeout).await
+        self.send(destination, (M::NAME, M::NAME), request, timeout).await
     }
 
     /// Like [`Self::call`], for a proxy, which passes on a request to a worker and its response without decoding them.
@@ -97,7 +98,9 @@ impl Client {
         timeout: Duration,
     ) -> Result<Bytes, RpcError> {
         let destination = Destination { side, role: Role::Worker, address: address.to_owned(), is_bulk: true };
-        self.send(destination, method_name, Encoded(request), timeout).await.map(|Encoded(response)| response)
+        self.send(destination, (method_name, "proxied"), Encoded(request), timeout)
+            .await
+            .map(|Encoded(response)| response)
     }
 
     /// Returns the number of connections that this client keeps open.
@@ -112,7 +115,7 @@ impl Client {
     >(
         &self,
         destination: Destination,
-        method_name: &str,
+        (method_name, traffic_label): (&str, &'static str),
         request: Request,
         timeout: Duration,
     ) -> Result<Response, RpcError> {
@@ -134,6 +137,7 @@ impl Client {
                 return borsh::from_slice(&response).map_err(|error| RpcError::NoAnswer(describe(&error.to_string())));
             }
         };
+        let counters = ByteCounters::for_method(pool.tls.get_traffic(), destination.side, traffic_label);
         let connection = pool.get_connection(destination, deadline).await.map_err(not_sent)?;
 
         let mut grpc = Grpc::with_origin(Channel(connection), Uri::from_static("https://duet.internal"))
@@ -142,7 +146,7 @@ impl Client {
         pool.tls.get_affiliation().write_headers(&mut headers);
         headers.insert(DESTINATION_HEADER, address.parse().map_err(|_| not_sent("invalid address".to_owned()))?);
         let request = tonic::Request::from_parts(MetadataMap::from_headers(headers), Extensions::new(), request);
-        let response = grpc.unary(request, path, BorshCodec::new(Code::Internal));
+        let response = grpc.unary(request, path, BorshCodec::new(Code::Internal, counters));
         match timeout_at(deadline, response).await.map_err(timed_out)? {
             Ok(response) => Ok(response.into_inner()),
             Err(status) => Err(match status.code() {

@@ -9,6 +9,8 @@ use tonic::{
     codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 
+use crate::traffic::ByteCounters;
+
 /// The request did not reach its handler. tonic never produces this code by itself.
 pub(crate) const CODE_NOT_HANDLED: Code = Code::FailedPrecondition;
 /// The handler returned an error. tonic never produces this code by itself.
@@ -37,12 +39,13 @@ impl BorshDeserialize for Encoded {
 /// Encodes `Sent` and decodes `Received`.
 pub(crate) struct BorshCodec<Sent, Received> {
     decode_error_code: Code,
+    counters: ByteCounters,
     types: PhantomData<fn(Sent) -> Received>,
 }
 
 impl<Sent, Received> BorshCodec<Sent, Received> {
-    pub(crate) fn new(decode_error_code: Code) -> Self {
-        Self { decode_error_code, types: PhantomData }
+    pub(crate) fn new(decode_error_code: Code, counters: ByteCounters) -> Self {
+        Self { decode_error_code, counters, types: PhantomData }
     }
 }
 
@@ -55,11 +58,11 @@ impl<Sent: BorshSerialize + Send + 'static, Received: BorshDeserialize + Send + 
     type Decoder = Self;
 
     fn encoder(&mut self) -> Self {
-        Self::new(self.decode_error_code)
+        Self::new(self.decode_error_code, self.counters.clone())
     }
 
     fn decoder(&mut self) -> Self {
-        Self::new(self.decode_error_code)
+        Self::new(self.decode_error_code, self.counters.clone())
     }
 }
 
@@ -69,7 +72,9 @@ impl<Sent: BorshSerialize, Received> Encoder for BorshCodec<Sent, Received> {
 
     fn encode(&mut self, message: Sent, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
         let to_status = |error| Status::internal(format!("cannot encode the message: {error}"));
-        buffer.reserve(borsh::object_length(&message).map_err(to_status)?);
+        let size_bytes = borsh::object_length(&message).map_err(to_status)?;
+        self.counters.sent.inc_by(size_bytes as u64);
+        buffer.reserve(size_bytes);
         message.serialize(&mut buffer.writer()).map_err(to_status)
     }
 
@@ -84,6 +89,7 @@ impl<Sent, Received: BorshDeserialize> Decoder for BorshCodec<Sent, Received> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Received>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
+        self.counters.received.inc_by(bytes.len() as u64);
         borsh::from_slice(&bytes).map(Some).map_err(|error| {
             Status::new(self.decode_error_code, format!("cannot decode a message of {} bytes: {error}", bytes.len()))
         })

@@ -27,6 +27,7 @@ use crate::{
     http2::Http2Connection,
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
     tls::ALPN_HTTP2,
+    traffic::{ByteCounters, CountingStream},
 };
 
 /// The limit for a connection without a complete request head. It spans the gap between a fetch and its upload.
@@ -52,6 +53,7 @@ pub async fn serve_https(listener: TcpListener, tls: Tls, router: axum::Router, 
 }
 
 async fn serve_connection(stream: TcpStream, handle: ConnectionHandle, tls: Tls, router: axum::Router) -> Result<()> {
+    let stream = CountingStream { stream, counters: ByteCounters::for_phones(tls.get_traffic()) };
     let mut stream = timeout(HANDSHAKE_TIMEOUT, tls.get_https_acceptor().accept(stream)).await??;
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(BUFFER_BYTES));

@@ -23,6 +23,7 @@ mod pool;
 mod router;
 mod server;
 mod tls;
+mod traffic;
 mod validity;
 
 pub use affiliation::Affiliation;
@@ -38,3 +39,4 @@ pub use pki::{Authority, generate_authority, issue_credential};
 pub use router::Router;
 pub use server::serve_rpc;
 pub use tls::Tls;
+pub use traffic::Traffic;

@@ -13,16 +13,17 @@ use hyper::body::Incoming;
 use tonic::{Status, body::Body, server::Grpc};
 
 use crate::{
-    Affiliation, EncodedCall, Method, Role, RpcError, Side,
+    EncodedCall, Method, Role, RpcError, Side, Tls,
     codec::{BorshCodec, CODE_HANDLER_FAILED, CODE_NOT_HANDLED},
     method::{DESTINATION_HEADER, PATH_PREFIX, get_size_limit_bytes},
+    traffic::ByteCounters,
 };
 
 /// An error message travels percent-encoded in a header, and tripled it must fit hyper's 16 KiB header limit.
 const MAX_ERROR_BYTES: usize = 4096;
 
 type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
-type Handler = dyn Fn(http::Request<Incoming>) -> BoxFuture<http::Response<Body>> + Send + Sync;
+type Handler = dyn Fn(http::Request<Incoming>, ByteCounters) -> BoxFuture<http::Response<Body>> + Send + Sync;
 type EncodedHandler = dyn Fn(&[u8]) -> io::Result<BoxFuture<anyhow::Result<Bytes>>> + Send + Sync;
 
 /// The methods that a server offers.
@@ -35,6 +36,7 @@ pub struct Router {
 
 #[derive(Clone)]
 struct Route {
+    name: &'static str,
     callers: &'static [(Side, Role)],
     handler: Arc<Handler>,
     /// The same handler, for [`Router::dispatch_encoded`].
@@ -65,15 +67,15 @@ impl Router {
             let response = shared_handler(borsh::from_slice(request)?);
             Ok(Box::pin(async move { Ok(borsh::to_vec(&response.await?)?.into()) }))
         });
-        let handler: Arc<Handler> = Arc::new(move |request| {
+        let handler: Arc<Handler> = Arc::new(move |request, counters| {
             let service = UnaryHandler(handler.clone());
             let limit_bytes = Some(get_size_limit_bytes(M::IS_BULK));
             Box::pin(async move {
-                let codec = BorshCodec::<M::Response, M>::new(CODE_NOT_HANDLED);
+                let codec = BorshCodec::<M::Response, M>::new(CODE_NOT_HANDLED, counters);
                 Grpc::new(codec).apply_max_message_size_config(limit_bytes, limit_bytes).unary(service, request).await
             })
         });
-        self.insert_route(M::NAME, Route { callers: M::CALLERS, handler, encoded_handler });
+        self.insert_route(Route { name: M::NAME, callers: M::CALLERS, handler, encoded_handler });
         self
     }
 
@@ -84,8 +86,8 @@ impl Router {
     /// If both routers have a method of the same name.
     #[must_use]
     pub fn merge(mut self, other: Self) -> Self {
-        for (name, route) in other.routes {
-            self.insert_route(name, route);
+        for route in other.routes.into_values() {
+            self.insert_route(route);
         }
         self
     }
@@ -107,24 +109,29 @@ impl Router {
         Ok(())
     }
 
-    fn insert_route(&mut self, name: &'static str, route: Route) {
+    fn insert_route(&mut self, route: Route) {
+        let name = route.name;
         assert!(self.routes.insert(name, route).is_none(), "method {name} has two handlers");
     }
 
     /// Runs the handler of `request`. The body of a request that `caller` may not make is never read.
     pub(crate) async fn dispatch(
         &self,
-        affiliation: &Affiliation,
+        tls: &Tls,
         caller: (Side, Role),
         request: http::Request<Incoming>,
     ) -> http::Response<Body> {
-        if let Err(error) =
-            affiliation.check_caller(caller.0, request.headers()).and(self.check_destination(request.headers()))
+        if let Err(error) = tls
+            .get_affiliation()
+            .check_caller(caller.0, request.headers())
+            .and(self.check_destination(request.headers()))
         {
             return Status::new(CODE_NOT_HANDLED, error.to_string()).into_http();
         }
         match self.find_route(caller, request.uri().path()) {
-            Ok(route) => (route.handler)(request).await,
+            Ok(route) => {
+                (route.handler)(request, ByteCounters::for_method(tls.get_traffic(), caller.0, route.name)).await
+            }
             Err(cause) => Status::new(CODE_NOT_HANDLED, cause).into_http(),
         }
     }

@@ -40,8 +40,8 @@ async fn serve_connection(stream: TcpStream, tls: Tls, router: Arc<Router>) -> R
     session.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
     let caller = tls.identify_caller(session.peer_certificates().unwrap_or_default())?;
     let service = service_fn(move |request| {
-        let (router, affiliation) = (router.clone(), tls.get_affiliation().clone());
-        async move { Ok::<_, Infallible>(router.dispatch(&affiliation, caller, request).await) }
+        let (router, tls) = (router.clone(), tls.clone());
+        async move { Ok::<_, Infallible>(router.dispatch(&tls, caller, request).await) }
     });
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

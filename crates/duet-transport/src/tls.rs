@@ -20,7 +20,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Affiliation, Role, Side, validity::ValidityProblems};
+use crate::{Affiliation, Role, Side, Traffic, validity::ValidityProblems};
 
 pub(crate) const ALPN_HTTP2: &[u8] = b"h2";
 const ALPN_HTTP1: &[u8] = b"http/1.1";
@@ -36,6 +36,7 @@ pub struct Tls {
     affiliation: Arc<Affiliation>,
     credential: Arc<CredentialFile>,
     validity_problems: Arc<ValidityProblems>,
+    traffic: Traffic,
     own_client: Arc<ClientConfig>,
     peer_client: Arc<ClientConfig>,
     rpc_server: Arc<ServerConfig>,
@@ -60,6 +61,7 @@ impl Tls {
         Ok(Self {
             affiliation: Arc::new(affiliation),
             validity_problems: Arc::default(),
+            traffic: Traffic::default(),
             own_client: build_client_config(own_roots, &credential)?,
             peer_client: build_client_config(peer_roots, &credential)?,
             rpc_server: build_server_config(build_verifier(all_roots)?, &credential, &[ALPN_HTTP2])?,
@@ -75,6 +77,11 @@ impl Tls {
     /// Returns the role in the local credential.
     pub fn get_role(&self) -> Role {
         self.credential.role
+    }
+
+    /// Returns the byte counters of all clients and servers that use this credential.
+    pub fn get_traffic(&self) -> &Traffic {
+        &self.traffic
     }
 
     pub(crate) fn get_affiliation(&self) -> &Arc<Affiliation> {

@@ -49,6 +49,7 @@ pub async fn run_coordinator(
     );
     bind_coordinator_directory(&data_directory, &deployment, party, &policy, &secret)?;
     let listener = bind_listener(listen)?;
+    monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
     let addresses = deployment.get_profile(party).coordinators.clone();
     let group = duet_consensus::Options { directory: data_directory, address, addresses };

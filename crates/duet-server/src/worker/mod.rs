@@ -81,6 +81,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
     let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
     let identity = Identity { is_url_configured: options.is_url_configured, ..Identity::new(party, info, deployment) };
+    monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
     let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, StallMonitor::start()?, monitor);
     let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };

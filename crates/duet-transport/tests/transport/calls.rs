@@ -1,10 +1,10 @@
 //! Results, limits and cancellation of calls.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_transport::{MAX_CONTROL_MESSAGE_BYTES, Method, Role, Router, RpcError, Side};
+use duet_transport::{Client, MAX_CONTROL_MESSAGE_BYTES, Method, Role, Router, RpcError, Side, serve_rpc};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::fixture::{BulkEcho, Echo, Operators, TIMEOUT, build_echo_router};
+use crate::fixture::{BulkEcho, Echo, Operators, TIMEOUT, bind_loopback, build_echo_router};
 
 #[tokio::test]
 async fn messages_of_all_sizes_round_trip() {
@@ -15,6 +15,22 @@ async fn messages_of_all_sizes_round_trip() {
         let bytes: Vec<u8> = (0..size_bytes).map(|index| (index % 251) as u8).collect();
         assert!(client.call(Side::Own, &address, BulkEcho(bytes.clone()), TIMEOUT).await.unwrap() == bytes);
     }
+}
+
+#[tokio::test]
+async fn both_ends_count_the_bytes_of_a_call() {
+    let operators = Operators::generate();
+    let (server, caller) =
+        (operators.load_tls(Side::Own, Role::Worker), operators.load_tls(Side::Peer, Role::Coordinator));
+    let (listener, address) = bind_loopback();
+    tokio::spawn(serve_rpc(listener, server.clone(), Router::new().route(|Echo(_)| async { Ok(vec![0; 6]) })));
+    Client::new(caller.clone(), None).call(Side::Peer, &address, Echo(vec![0; 996]), TIMEOUT).await.unwrap();
+    let counts = [caller, server].map(|tls| {
+        ["sent", "received"].map(|direction| {
+            tls.get_traffic().get_or_create(&[("link", "peer"), ("method", "Echo"), ("direction", direction)]).get()
+        })
+    });
+    assert_eq!(counts, [[1000, 10], [10, 1000]]);
 }
 
 #[tokio::test]
