@@ -39,6 +39,8 @@ pub struct PolicySettings {
     pub retained_list_days: u32,
     /// The work and the files of a worker are reassigned after this time without a report.
     pub worker_timeout_ms: u64,
+    /// From this many workers on, some only serve fetches and the others only evaluate uploads.
+    pub min_workers_for_roles: usize,
 }
 
 impl Default for PolicySettings {
@@ -55,6 +57,7 @@ impl Default for PolicySettings {
             retained_lists: policy.retained_lists,
             retained_list_days: policy.retained_list_days,
             worker_timeout_ms: policy.worker_timeout.as_millis() as u64,
+            min_workers_for_roles: policy.min_workers_for_roles,
         }
     }
 }
@@ -73,6 +76,7 @@ impl PolicySettings {
             retained_lists: self.retained_lists,
             retained_list_days: self.retained_list_days,
             worker_timeout: Duration::from_millis(self.worker_timeout_ms),
+            min_workers_for_roles: self.min_workers_for_roles,
         }
     }
 
@@ -98,6 +102,7 @@ impl PolicySettings {
             // Deduplication needs the list of every round that an upload may be in.
             ("retained_lists", self.retained_lists, u64::from(max_staleness) + 1),
             ("worker_timeout_ms", self.worker_timeout_ms, MIN_WORKER_TIMEOUT_MS),
+            ("min_workers_for_roles", self.min_workers_for_roles as u64, 2),
         ] {
             ensure!(value >= minimum, "policy.{key}={value} must be at least {minimum}");
         }

@@ -67,14 +67,22 @@ fn complete_round(pair: &mut LedgerPair) {
 }
 
 fn measure_scans(chain: &Chain, policy: &Policy) {
-    let mut scheduler = Scheduler::new(policy.clone(), Duration::ZERO);
+    let mut scheduler = Scheduler::new(duet_protocol::Party::Leader, policy.clone(), Duration::ZERO);
     let load = WorkerLoad { has_space: true, ..WorkerLoad::default() };
     let register = |number: usize| {
         let info = WorkerInfo { address: format!("worker-{number}"), ..WorkerInfo::default() };
         let blobs = chain.list_required_blobs().skip(number / 2).step_by(WORKER_COUNT / 2).collect();
         let session = Session { worker: info.get_id(), nonce: 0 };
-        let registration =
-            Registration { session, info, incarnation: 0, cordon: None, load, blobs, accumulators: Vec::new() };
+        let registration = Registration {
+            session,
+            info,
+            incarnation: 0,
+            cordon: None,
+            role: Default::default(),
+            load,
+            blobs,
+            accumulators: Vec::new(),
+        };
         scheduler.handle_registration(Duration::ZERO, chain, registration).expect("each address is new");
         session
     };

@@ -56,6 +56,34 @@ impl WorkerState {
     }
 }
 
+/// Which part of a session's work a worker does. Any worker accepts any request, stores blobs and builds shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerRole {
+    /// Both parts, as in every small operator.
+    #[default]
+    Combined,
+    /// It holds the serving tables and answers fetches. On the leader it also talks to the phones.
+    Serving,
+    /// It holds accumulators and evaluates uploads.
+    Evaluating,
+}
+
+impl WorkerRole {
+    /// Every role.
+    pub const ALL: [Self; 3] = [Self::Combined, Self::Serving, Self::Evaluating];
+
+    /// Returns whether the worker holds the serving tables.
+    pub fn serves_fetches(self) -> bool {
+        self != Self::Evaluating
+    }
+
+    /// Returns whether the worker should hold accumulators.
+    pub fn evaluates_uploads(self) -> bool {
+        self != Self::Serving
+    }
+}
+
 /// One live worker.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
@@ -63,17 +91,24 @@ pub struct Member {
     pub id: WorkerId,
     /// The worker's addresses.
     pub info: WorkerInfo,
-    /// The worker's relative speed.
+    /// The worker's speed, relative to the others of its role.
     pub weight: u32,
     /// Whether it gets work.
     pub state: WorkerState,
+    /// Which work it gets.
+    pub role: WorkerRole,
     /// Whether its disk has room for more uploads.
     pub has_space: bool,
 }
 
 impl Member {
-    /// The weight of a worker of median speed. Other weights are between a quarter of it and twice it.
-    pub const MEDIAN_WEIGHT: u32 = 8;
+    /// The weight of a worker of median speed.
+    pub const MEDIAN_WEIGHT: u32 = 32;
+
+    /// Limits `weight` to between a quarter of the median and twice the median.
+    pub(crate) fn clamp_weight(weight: u32) -> u32 {
+        weight.clamp(Self::MEDIAN_WEIGHT / 4, Self::MEDIAN_WEIGHT * 2)
+    }
 
     /// Returns whether the worker takes new work.
     pub fn is_active(&self) -> bool {
@@ -113,6 +148,11 @@ impl WorkerDirectory {
     /// Returns the members that take new work.
     pub fn list_active(&self) -> Vec<&Member> {
         self.members.iter().filter(|member| member.is_active()).collect()
+    }
+
+    /// Returns the members that phones are sent to.
+    pub fn list_serving(&self) -> Vec<&Member> {
+        self.members.iter().filter(|member| member.is_active() && member.role.serves_fetches()).collect()
     }
 
     /// Returns the member that sums and builds the shard `shard_index` after `attempt` failures. Any member can, but

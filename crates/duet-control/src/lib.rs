@@ -20,7 +20,7 @@ mod timing;
 
 pub use clock::ClockEstimate;
 pub use cosigning::{Cosigner, PeerStatus, WorkerShortage};
-pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerState};
+pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{

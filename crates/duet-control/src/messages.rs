@@ -13,7 +13,7 @@ use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
 
 use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
-use crate::{Fault, WorkerDirectory, WorkerId, WorkerInfo};
+use crate::{Fault, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
 
 /// A worker's whole state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,8 @@ pub struct Registration {
     pub incarnation: u64,
     /// Why an earlier primary has cordoned the worker, if it has.
     pub cordon: Option<Fault>,
+    /// The role that an earlier primary has given it.
+    pub role: WorkerRole,
     /// The worker's current load.
     pub load: WorkerLoad,
     /// Everything on the worker's disk.
@@ -57,7 +59,9 @@ pub struct WorkerLoad {
     pub has_space: bool,
     /// The recent rate of evaluation while busy, or 0 before the first batch.
     pub uploads_per_second: u32,
-    /// The newest version in memory.
+    /// The share of the processor time available to the worker that it has used in the last second.
+    pub utilization_percent: u8,
+    /// The newest version of which the worker has in memory what its role needs.
     pub loaded_version: Option<Version>,
     /// The duration of the last disk operation, or the age of the oldest one in progress if that is longer.
     pub disk_time_ms: u32,

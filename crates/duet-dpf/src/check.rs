@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{ComputeWeights, EvaluateProof, TILE_LEAVES};
@@ -55,7 +57,12 @@ impl Challenge {
         let leading_term = if party == Party::Leader { self.powers[DEGREE] } else { 0 };
         let (sum, triple) = (self.fold_halves(leaf_sums.map(reduce)), proof.triple);
         let masked_factors = [sum ^ triple[0], denominator ^ leading_term ^ triple[1]];
-        CheckState { party, masked_factors, numerator: self.fold_halves(numerators), triple }
+        CheckState {
+            is_leader: party == Party::Leader,
+            masked_factors,
+            numerator: self.fold_halves(numerators),
+            triple,
+        }
     }
 
     fn fold_halves(&self, [low, high]: [u64; 2]) -> u64 {
@@ -72,10 +79,10 @@ impl fmt::Debug for Challenge {
 /// One operator's state in the check of one key, which tests `sum * denominator = numerator` on XOR shares.
 ///
 /// The operators exchange [`opening`](Self::opening)s. The key is valid if and only if their results of
-/// [`finish`](Self::finish) are equal.
-#[derive(Clone)]
+/// [`finish`](Self::finish) are equal. The state is secret, and must not leave its operator.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct CheckState {
-    party: Party,
+    is_leader: bool,
     /// Shares of the sum and of the denominator, masked with the triple's first two elements.
     masked_factors: [u64; 2],
     numerator: u64,
@@ -92,7 +99,7 @@ impl CheckState {
     pub fn finish(&self, peer_opening: &[u8; 16]) -> [u8; 8] {
         let peer_factors: [u64; 2] = bytemuck::cast(*peer_opening);
         let [masked_sum, masked_denominator] = [0, 1].map(|index| self.masked_factors[index] ^ peer_factors[index]);
-        let public_term = if self.party == Party::Leader { multiply(masked_sum, masked_denominator) } else { 0 };
+        let public_term = if self.is_leader { multiply(masked_sum, masked_denominator) } else { 0 };
         let [a, b, c] = self.triple;
         (public_term ^ multiply(masked_sum, b) ^ multiply(masked_denominator, a) ^ c ^ self.numerator).to_le_bytes()
     }
@@ -100,6 +107,6 @@ impl CheckState {
 
 impl fmt::Debug for CheckState {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("CheckState").field("party", &self.party).finish_non_exhaustive()
+        formatter.debug_struct("CheckState").finish_non_exhaustive()
     }
 }

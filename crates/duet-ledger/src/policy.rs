@@ -25,6 +25,8 @@ pub struct Policy {
     pub retained_list_days: u32,
     /// A worker that is silent for this long loses its work, and its copies are restored elsewhere.
     pub worker_timeout: Duration,
+    /// From this many workers on, some only serve fetches and the others only evaluate uploads.
+    pub min_workers_for_roles: usize,
 }
 
 impl Policy {
@@ -41,6 +43,7 @@ impl Policy {
             retained_lists: 4096,
             retained_list_days: 30,
             worker_timeout: Duration::from_secs(4),
+            min_workers_for_roles: 32,
         }
     }
 }

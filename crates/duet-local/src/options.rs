@@ -34,6 +34,8 @@ pub struct LocalOptions {
     pub retained_lists: u64,
     /// Older lists also stay on disk, for at least this many days.
     pub retained_list_days: u32,
+    /// From this many workers on, some only serve fetches and the others only evaluate uploads.
+    pub min_workers_for_roles: usize,
     /// With a single worker, each operator stores one copy of a file instead of two.
     pub workers_per_operator: usize,
     /// The size of each Raft group.
@@ -62,6 +64,7 @@ impl LocalOptions {
             retained_daily_models: policy.retained_daily_models,
             retained_lists: policy.retained_lists,
             retained_list_days: policy.retained_list_days,
+            min_workers_for_roles: policy.min_workers_for_roles,
             workers_per_operator: 3,
             coordinators_per_operator: 3,
             worker_thread_count: 0,
@@ -85,6 +88,7 @@ impl LocalOptions {
         (self.retained_models, self.retained_hourly_models, self.retained_daily_models) =
             (policy.retained_models, policy.retained_hourly_models, policy.retained_daily_models);
         (self.retained_lists, self.retained_list_days) = (policy.retained_lists, policy.retained_list_days);
+        self.min_workers_for_roles = policy.min_workers_for_roles;
         self.workers_per_operator = config.endpoints.len();
         self.coordinators_per_operator = config.coordinators.len();
         Ok(true)
@@ -130,6 +134,7 @@ impl LocalOptions {
             retained_daily_models: self.retained_daily_models,
             retained_lists: self.retained_lists,
             retained_list_days: self.retained_list_days,
+            min_workers_for_roles: self.min_workers_for_roles,
             ..defaults
         }
     }

@@ -12,6 +12,7 @@ use duet_control::{
     AddressInUse, Admission, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session, WorkerCommand,
     WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
+use duet_dpf::CheckState;
 use duet_ledger::{
     BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, SegmentId,
     Submission, SubmissionResult,
@@ -134,6 +135,13 @@ define_methods! {
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
         -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
+    /// Returns the number of requests of phones that this worker is processing for other workers.
+    Worker GetBacklog {} -> u32, callers: [WORKER, PEER_WORKER];
+    /// Leader: durably stores a segment for a serving worker, evaluates it into `round` and starts each upload's check.
+    Worker EvaluateSegment { id: SegmentId, bytes: Payload, base_versions: Vec<Version>, round: Option<Round> }
+        -> Result<Vec<CheckState>, Failure>, callers: [WORKER], bulk: true;
+    /// Leader: returns the response to a fetch that a phone has sent to a worker without serving tables.
+    Worker ForwardFetch { request: Payload, token: String } -> Result<Payload, Failure>, callers: [WORKER], bulk: true;
     /// Helper: durably stores a segment, evaluates it into `round` and returns its opening of each upload's sparsity check.
     Worker RelaySegment { segment: Payload, tokens: Vec<String>, round: Option<Round> }
         -> Result<Vec<Result<CheckOpening, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;

@@ -14,7 +14,14 @@ pub(crate) fn create_deployment() -> Deployment {
 pub(crate) fn create_directory(worker_count: usize) -> WorkerDirectory {
     let create_member = |index| {
         let info = WorkerInfo { address: format!("worker-{index}"), ..WorkerInfo::default() };
-        Member { id: info.get_id(), info, weight: Member::MEDIAN_WEIGHT, state: Default::default(), has_space: true }
+        Member {
+            id: info.get_id(),
+            info,
+            weight: Member::MEDIAN_WEIGHT,
+            state: Default::default(),
+            role: Default::default(),
+            has_space: true,
+        }
     };
     let mut members: Vec<Member> = (0..worker_count).map(create_member).collect();
     members.sort_by_key(|member| member.id);

@@ -153,6 +153,7 @@ pub(crate) struct WorkerMetrics {
     pub(crate) damaged_serving_shards: Counter,
     pub(crate) disk_time_seconds: Gauge<f64, AtomicU64>,
     pub(crate) stall_seconds: Gauge<f64, AtomicU64>,
+    pub(crate) utilization: Gauge<f64, AtomicU64>,
     pub(crate) outbound_connections: Gauge,
     pub(crate) faulty_links: Gauge,
 }
@@ -208,6 +209,11 @@ impl WorkerMetrics {
             disk_time_seconds: monitor.register_metric(
                 "disk_time_seconds",
                 "The duration of the last write, or of an operation in progress",
+                Gauge::default(),
+            ),
+            utilization: monitor.register_metric(
+                "utilization",
+                "The share of its available processor time that the worker used",
                 Gauge::default(),
             ),
             stall_seconds: monitor.register_metric(

@@ -143,16 +143,24 @@ impl RouteSelector {
     /// Returns a key that orders workers by the state of their links, then by suspicion, then by their calls in progress
     /// in proportion to their weights. `random_fraction`, below 1, breaks the ties.
     pub fn rank_member(&self, now: Duration, member: &Member, random_fraction: f64) -> ((u8, bool), u64) {
-        let link = self.get_link(member.id);
+        let load = (f64::from(self.get_link(member.id).call_count) + random_fraction) / f64::from(member.weight);
+        // Non-negative numbers have the order of their bits.
+        (self.rank_health(now, member.id), load.to_bits())
+    }
+
+    /// Returns whether `id` is reached without a proxy, and has not recently been late or refused a call.
+    pub fn is_healthy(&self, now: Duration, id: WorkerId) -> bool {
+        self.rank_health(now, id) == (0, false)
+    }
+
+    fn rank_health(&self, now: Duration, id: WorkerId) -> (u8, bool) {
+        let link = self.get_link(id);
         let state_rank = match link.state {
             LinkState::Working | LinkState::Checking | LinkState::Rerouted(Route::Direct | Route::Socket) => 0,
             LinkState::Rerouted(Route::Proxy(_)) => 1,
             LinkState::Late | LinkState::Broken => 2,
         };
-        let is_suspect = link.suspicion_time.is_some_and(|time| now < time + TIMING.suspicion_duration);
-        let load = (f64::from(link.call_count) + random_fraction) / f64::from(member.weight);
-        // Non-negative numbers have the order of their bits.
-        ((state_rank, is_suspect), load.to_bits())
+        (state_rank, link.suspicion_time.is_some_and(|time| now < time + TIMING.suspicion_duration))
     }
 
     /// Forgets the idle links whose targets do not satisfy `is_member`.

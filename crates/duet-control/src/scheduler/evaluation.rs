@@ -1,7 +1,7 @@
 //! Assigns each co-signed batch to exactly one worker's accumulator, for the first pass of its round.
 //!
 //! A batch goes to the worker that has claimed its segment, which has usually evaluated it already. One that has lost its
-//! worker goes to another with a short queue: one that stores its segment if possible, and otherwise any.
+//! worker goes to an evaluating worker with a short queue, if possible one that stores its segment.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -157,14 +157,16 @@ impl Evaluation {
         storage: &Storage,
         membership: &mut Membership,
     ) {
-        let workers = membership.list_active_ids();
+        let mut workers = membership.list_active_ids();
+        workers.retain(|id| membership.workers[id].role.evaluates_uploads());
         let is_available = |worker: &WorkerId| workers.binary_search(worker).is_ok();
         let mut assigned_segments = Vec::new();
         for (&round, work) in self.rounds.iter_mut().filter(|(_, work)| !work.unassigned.is_empty()) {
             let is_sealed = round < chain.get_open_round();
-            work.assign_batches(membership, is_sealed, |batch, _| {
+            work.assign_batches(membership, is_sealed, |batch, membership| {
                 let segment = batch.assignment.uploads.segment;
-                claims.find_claimant(&segment).filter(is_available).inspect(|_| assigned_segments.push(segment))
+                let claimant = claims.find_claimant(&segment).filter(|id| membership.is_active(*id));
+                claimant.inspect(|_| assigned_segments.push(segment))
             });
             // Every holder is served before a batch goes to a worker that must download it.
             work.assign_batches(membership, is_sealed, |batch, membership| {

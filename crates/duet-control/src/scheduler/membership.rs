@@ -9,7 +9,7 @@ use duet_protocol::Version;
 
 use crate::{
     Fault, Member, Registration, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad,
-    WorkerState,
+    WorkerRole, WorkerState,
 };
 
 const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
@@ -26,6 +26,9 @@ pub(super) struct Worker {
     /// Whether an administrator has asked for a drain. `state` follows at the next refresh of the directory.
     pub(super) is_draining: bool,
     pub(super) state: WorkerState,
+    pub(super) role: WorkerRole,
+    /// Its weight in the serving role, in which it has no rate of evaluation.
+    pub(super) serving_weight: u32,
     /// The fault for which the worker would be cordoned if its operator could spare it.
     pub(super) deferred_fault: Option<Fault>,
     pub(super) report_time: Duration,
@@ -47,6 +50,8 @@ impl Worker {
             load: registration.load,
             is_draining: false,
             state: WorkerState::Active,
+            role: registration.role,
+            serving_weight: MEDIAN_WEIGHT,
             deferred_fault: None,
             report_time: now,
             disconnect_time: None,
@@ -142,9 +147,10 @@ impl Membership {
         Duration::from_millis((2 * self.workers.len()).next_multiple_of(8).clamp(8, 400) as u64)
     }
 
-    /// Returns the newest version that 9 in 10 active workers have in memory.
+    /// Returns the newest version that 9 in 10 serving workers have in memory.
     pub(super) fn get_loaded_version(&self) -> Option<Version> {
-        let mut versions: Vec<_> = self.list_active().filter_map(|worker| worker.load.loaded_version).collect();
+        let workers = self.list_active().filter(|worker| worker.role.serves_fetches());
+        let mut versions: Vec<_> = workers.filter_map(|worker| worker.load.loaded_version).collect();
         versions.sort_unstable();
         versions.get(versions.len() / 10).copied()
     }
@@ -173,12 +179,21 @@ impl Membership {
         let get_member = |(&id, worker): (&WorkerId, &Worker)| {
             let previous_weight = self.directory.get_member(id).map(|member| member.weight);
             let weight = match (worker.load.uploads_per_second, previous_weight) {
+                _ if worker.role == WorkerRole::Serving => worker.serving_weight,
                 (_, Some(weight)) if !is_weight_due => weight,
                 (0, _) => MEDIAN_WEIGHT,
-                (rate, _) => (rate.saturating_mul(MEDIAN_WEIGHT).saturating_add(median_rate / 2) / median_rate)
-                    .clamp(MEDIAN_WEIGHT / 4, MEDIAN_WEIGHT * 2),
+                (rate, _) => Member::clamp_weight(
+                    rate.saturating_mul(MEDIAN_WEIGHT).saturating_add(median_rate / 2) / median_rate,
+                ),
             };
-            Member { id, info: worker.info.clone(), weight, state: worker.state, has_space: worker.load.has_space }
+            Member {
+                id,
+                info: worker.info.clone(),
+                weight,
+                state: worker.state,
+                role: worker.role,
+                has_space: worker.load.has_space,
+            }
         };
         let directory = WorkerDirectory { members: self.workers.iter().map(get_member).collect() };
         (directory != *self.directory).then(|| {

@@ -13,6 +13,7 @@ mod evaluation;
 mod membership;
 mod passes;
 mod progress;
+mod roles;
 mod states;
 mod storage;
 
@@ -22,9 +23,10 @@ use std::time::Duration;
 
 use aggregation::Aggregation;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
-use duet_protocol::{Round, SealingKeys, Version};
+use duet_protocol::{Party, Round, SealingKeys, Version};
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
+use roles::RoleBalancer;
 pub use states::Notice;
 use storage::Storage;
 
@@ -68,12 +70,14 @@ pub struct AddressInUse(pub String);
 
 /// The state of one primary's term. It starts empty and learns everything from the chain and the workers.
 pub struct Scheduler {
+    party: Party,
     policy: Policy,
     start_time: Duration,
     /// When a worker last registered that was not known.
     join_time: Duration,
     membership: Membership,
     health: FailureDetector,
+    roles: RoleBalancer,
     /// The result of the next step: each notice with its worker's address.
     notices: Vec<(String, Notice)>,
     storage: Storage,
@@ -87,13 +91,15 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Returns a scheduler that knows no workers.
-    pub fn new(policy: Policy, now: Duration) -> Self {
+    pub fn new(party: Party, policy: Policy, now: Duration) -> Self {
         Self {
+            party,
             policy,
             start_time: now,
             join_time: now,
             membership: Membership::default(),
             health: FailureDetector::default(),
+            roles: RoleBalancer::default(),
             notices: Vec::new(),
             storage: Storage::default(),
             aggregation: Aggregation::default(),
@@ -124,7 +130,7 @@ impl Scheduler {
         let mut worker = Worker::new(now, &registration, self.membership.broadcasts.clone());
         if let Some(earlier) = self.remove_worker(now, id) {
             (worker.is_draining, worker.state) = (earlier.is_draining, earlier.state);
-            worker.deferred_fault = earlier.deferred_fault;
+            (worker.deferred_fault, worker.role) = (earlier.deferred_fault, earlier.role);
         } else {
             self.join_time = now;
             if let Some(fault) = registration.cordon {
@@ -191,7 +197,7 @@ impl Scheduler {
         let is_registration_complete = chain.get_latest_version().is_none()
             || now >= self.start_time + TIMING.registration_period + 4 * self.get_batch_interval();
         if is_registration_complete && self.membership.is_refresh_due(now) {
-            self.update_states(now);
+            self.update_states(now, chain);
         }
         if is_registration_complete {
             self.storage.detect_total_loss(now, chain);

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Scheduler;
 use super::membership::Worker;
-use crate::{Fault, WorkerId, WorkerInfo, WorkerLoad, WorkerState};
+use crate::{Fault, WorkerId, WorkerInfo, WorkerLoad, WorkerRole, WorkerState};
 
 /// One worker, as an administrator sees it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
@@ -17,6 +17,8 @@ pub struct WorkerStatus {
     /// Whether it gets work.
     #[serde(flatten)]
     pub state: WorkerState,
+    /// Which work it gets.
+    pub role: WorkerRole,
     /// The fault for which it would be cordoned if its operator could publish without it.
     pub deferred_fault: Option<Fault>,
     /// The worker's last report.
@@ -54,6 +56,7 @@ impl Scheduler {
             WorkerStatus {
                 info: worker.info.clone(),
                 state: worker.state,
+                role: worker.role,
                 deferred_fault: worker.deferred_fault,
                 load: worker.load,
                 queued_upload_count: worker.queued_upload_count,

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use duet_ledger::Chain;
+
 use super::membership::Worker;
+use super::roles::estimate_serving_share;
 use super::{Conditions, Scheduler};
 use crate::{Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
 
@@ -69,8 +72,8 @@ impl Scheduler {
         }
     }
 
-    /// Gives each worker the state that it should have, and tells all workers if the directory has changed.
-    pub(super) fn update_states(&mut self, now: Duration) {
+    /// Gives each worker the state and the role that it should have, and tells all workers if the directory has changed.
+    pub(super) fn update_states(&mut self, now: Duration, chain: &Chain) {
         let workers = &self.membership.workers;
         let ids: BTreeSet<WorkerId> = workers.keys().copied().collect();
         self.health.update(now, &ids);
@@ -85,6 +88,8 @@ impl Scheduler {
             };
             self.set_state(now, id, state, deferred_fault);
         }
+        let initial_share = estimate_serving_share(self.party, chain.get_deployment().get_parameters().catalog_rows);
+        self.roles.assign_roles(now, &mut self.membership.workers, self.policy.min_workers_for_roles, initial_share);
         if let Some(directory) = self.membership.refresh_directory(now) {
             self.membership.broadcast_command(WorkerCommand::SetDirectory(directory));
         }

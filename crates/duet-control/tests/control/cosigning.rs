@@ -13,7 +13,7 @@ const START: Duration = Duration::ZERO;
 /// Returns the leader's state at the start of a term, and the status of a healthy helper.
 fn create_leader(pair: &LedgerPair) -> (Cosigner, PeerStatus) {
     let key = OperatorSecret(Secret([2; 32])).sign_sealing_key(pair.get_chain().get_deployment(), Default::default());
-    let scheduler = Scheduler::new(pair.policy.clone(), START);
+    let scheduler = Scheduler::new(duet_protocol::Party::Leader, pair.policy.clone(), START);
     let status = Cosigner::new(Party::Helper, &pair.policy).create_status(START, &scheduler, &Settings::default(), key);
     (Cosigner::new(Party::Leader, &pair.policy), PeerStatus { is_synchronized: true, worker_count: 2, ..status })
 }

@@ -268,7 +268,14 @@ fn workers_are_ranked_by_link_then_by_suspicion_then_by_load() {
         let mut numbers = [0, 1, 2, 3, 4];
         numbers.sort_by_key(|&number| {
             let (info, state) = (WorkerInfo::default(), WorkerState::Active);
-            let member = Member { id: WorkerId(number), info, weight: Member::MEDIAN_WEIGHT, state, has_space: true };
+            let member = Member {
+                id: WorkerId(number),
+                info,
+                weight: Member::MEDIAN_WEIGHT,
+                state,
+                role: Default::default(),
+                has_space: true,
+            };
             routes.rank_member(now, &member, 0.5)
         });
         numbers

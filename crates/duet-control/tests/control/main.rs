@@ -10,5 +10,6 @@ mod fuzzer;
 mod health;
 mod leadership;
 mod passes;
+mod roles;
 mod scheduler;
 mod states;

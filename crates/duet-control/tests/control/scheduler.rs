@@ -9,7 +9,7 @@ use duet_control::{
 };
 use duet_ledger::{BlobId, BlockBody, Manifest, Policy};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Round, Version};
+use duet_protocol::{Party, Round, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
 
@@ -27,6 +27,7 @@ pub fn create_registration(number: u64) -> Registration {
         info,
         incarnation: 0,
         cordon: None,
+        role: Default::default(),
         load: WorkerLoad { has_space: true, ..WorkerLoad::default() },
         blobs: Vec::new(),
         accumulators: Vec::new(),
@@ -50,7 +51,7 @@ impl Harness {
         let mut pair = LedgerPair::with_initial_version(32 * batch_count.max(1));
         let uploads: Vec<_> = (0..32 * batch_count).map(|number| create_upload(number.into(), 0)).collect();
         uploads.chunks(32).for_each(|uploads| _ = pair.submit_uploads(uploads));
-        let scheduler = Scheduler::new(pair.policy.clone(), Duration::ZERO);
+        let scheduler = Scheduler::new(Party::Leader, pair.policy.clone(), Duration::ZERO);
         Self {
             pair,
             scheduler,
@@ -449,7 +450,7 @@ fn weights_follow_the_evaluation_rate_within_bounds() {
     harness.run_for(SETTLING_MS);
     let directory = harness.scheduler.get_directory();
     let weights = harness.workers.values().map(|worker| directory.get_member(worker.session.worker).unwrap().weight);
-    assert_eq!(weights.collect::<Vec<_>>(), [2, 4, 8, 8, 12, 16, 8]);
+    assert_eq!(weights.collect::<Vec<_>>(), [8, 16, 32, 32, 48, 64, 32]);
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl PrimaryState {
     pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
         Self {
             start_time: Instant::now(),
-            scheduler: Mutex::new(Scheduler::new(coordinator.policy.clone(), Duration::ZERO)),
+            scheduler: Mutex::new(Scheduler::new(coordinator.party, coordinator.policy.clone(), Duration::ZERO)),
             proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO)),
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),

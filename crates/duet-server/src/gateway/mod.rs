@@ -25,7 +25,14 @@ fn list_gateways(directory: &WorkerDirectory) -> Vec<&Member> {
     let worker_count = directory.members.len();
     let gateway_count = if worker_count < MIN_WORKER_COUNT { 0 } else { (worker_count / 2).isqrt() };
     let is_fast = |member: &&Member| member.is_active() && member.weight > Member::MEDIAN_WEIGHT / 2;
-    directory.members.iter().filter(is_fast).take(gateway_count).collect()
+    // A serving worker's network threads are its busiest.
+    directory
+        .members
+        .iter()
+        .filter(is_fast)
+        .filter(|member| member.role.evaluates_uploads())
+        .take(gateway_count)
+        .collect()
 }
 
 /// Returns the time for which a gateway gathers a batch.

@@ -28,8 +28,10 @@ impl Worker {
         get_job_delay: fn() -> Duration,
     ) -> Result<Self> {
         let (identity, compute) = (Identity::new(party, info, deployment), Compute::create_inline(get_job_delay));
-        let shared =
-            Shared { faults, ..Shared::new(identity, client, compute, StallMonitor::start_task(), Monitor::default()) };
+        // Work takes no processor time here. A fixed, arbitrary utilization keeps the roles changing.
+        let utilization_percent = rand::random_range(0..=100_u8);
+        let meters = (StallMonitor::start_task(), Arc::new(move || utilization_percent) as _);
+        let shared = Shared { faults, ..Shared::new(identity, client, compute, meters, Monitor::default()) };
         Ok(Self::start(&shared, shared.open_store(disk, None)?))
     }
 }

@@ -18,10 +18,10 @@ pub(super) fn find_balancer_url(directory: &WorkerDirectory, head: &Parts) -> Op
     (!directory.members.iter().any(is_own_url)).then_some(url)
 }
 
-/// Returns up to `count` distinct URLs of workers in service. That of `own_id` is among them if it is in service, so that
+/// Returns up to `count` distinct URLs of serving workers. That of `own_id` is among them if it is one, so that
 /// the phone keeps its connection.
 pub(super) fn sample_endpoints(directory: &WorkerDirectory, own_id: WorkerId, count: usize) -> Vec<Endpoint> {
-    let mut members = directory.list_active();
+    let mut members = directory.list_serving();
     // A worker with a full disk refuses uploads, but is better than none for fetches.
     if members.iter().any(|member| member.has_space) {
         members.retain(|member| member.has_space);

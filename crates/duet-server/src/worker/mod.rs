@@ -33,6 +33,7 @@ mod pacing;
 mod problem;
 mod session;
 mod storage;
+mod utilization;
 mod view;
 mod voting;
 
@@ -62,8 +63,9 @@ use self::session::PrimarySession;
 use self::storage::Storage;
 use self::storage::disk::{Disk, FileSystemDisk};
 use self::storage::store::{BlobStore, DiskLimits};
+use self::utilization::{UtilizationMeter, create_meter};
 use self::view::View;
-use crate::api::{CountBitFlips, Forward, SetMemoryFault};
+use crate::api::{CountBitFlips, Forward, GetBacklog, SetMemoryFault};
 use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
@@ -83,7 +85,8 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let identity = Identity { is_url_configured: options.is_url_configured, ..Identity::new(party, info, deployment) };
     monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
-    let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, StallMonitor::start()?, monitor);
+    let meters = (StallMonitor::start()?, create_meter(options.thread_count));
+    let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, meters, monitor);
     let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
     let store = shared.open_store(disk, options.max_disk_bytes)?;
@@ -142,6 +145,7 @@ pub(crate) struct Shared {
     client: Client,
     clock: Arc<Clock>,
     stall_monitor: StallMonitor,
+    utilization_meter: UtilizationMeter,
     metrics: Arc<WorkerMetrics>,
     monitor: Monitor,
 }
@@ -167,7 +171,7 @@ impl Shared {
         identity: Identity,
         client: Client,
         compute: Compute,
-        stall_monitor: StallMonitor,
+        (stall_monitor, utilization_meter): (StallMonitor, UtilizationMeter),
         monitor: Monitor,
     ) -> Self {
         let (identity, compute, backend) = (Arc::new(identity), Arc::new(compute), Backend::detect());
@@ -201,6 +205,7 @@ impl Shared {
             client,
             clock,
             stall_monitor,
+            utilization_meter,
             monitor,
         }
     }
@@ -227,6 +232,9 @@ impl Worker {
         let forwarder = Arc::new(Forwarder::new(shared.uplink.direct.clone()));
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
+                .merge(route(&shared.admission, |admission, GetBacklog {}| {
+                    std::future::ready(Ok(admission.count_relayed_requests()))
+                }))
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(loader.create_router())

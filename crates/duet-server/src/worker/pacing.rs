@@ -73,7 +73,7 @@ impl PhonePacer {
             return Duration::ZERO;
         }
         let directory = self.view.get_directory(Side::Own);
-        let members = directory.list_active();
+        let members = directory.list_serving();
         let own_member = members.iter().find(|member| member.id == self.identity.id);
         let own_weight = own_member.map_or(Member::MEDIAN_WEIGHT, |member| member.weight.max(1));
         Duration::from_nanos(interval_ns) * members.iter().map(|member| member.weight).sum::<u32>() / own_weight

@@ -8,7 +8,7 @@ use duet_control::{
     Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad, WorkerState,
 };
 use duet_io::Backoff;
-use duet_protocol::Party;
+use duet_protocol::{Party, Version};
 use duet_transport::Side;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -20,6 +20,7 @@ use super::fetch::ServingTables;
 use super::keyring::Keyring;
 use super::network::Network;
 use super::storage::Storage;
+use super::utilization::UtilizationMeter;
 use super::view::View;
 use super::{Identity, Shared};
 use crate::Monitor;
@@ -42,6 +43,7 @@ pub(crate) struct PrimarySession {
     aggregator: Arc<Aggregator>,
     monitor: Monitor,
     stall_monitor: StallMonitor,
+    utilization_meter: UtilizationMeter,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -66,6 +68,7 @@ impl PrimarySession {
             aggregator,
             monitor: shared.monitor.clone(),
             stall_monitor: shared.stall_monitor.clone(),
+            utilization_meter: shared.utilization_meter.clone(),
             tasks: Mutex::default(),
         }
     }
@@ -124,6 +127,7 @@ impl PrimarySession {
             info: self.identity.info.clone(),
             incarnation: self.identity.incarnation,
             cordon: self.view.get_state().get_fault(),
+            role: self.view.get_role(),
             load: self.measure_load(),
             blobs: self.storage.store.list_blobs(),
             accumulators: self.aggregator.first_pass.take_reports(),
@@ -200,6 +204,11 @@ impl PrimarySession {
                 None => tracing::info!(?state, "this worker's state changed"),
             }
         }
+        if let Some(role) = directory.get_member(self.identity.id).map(|member| member.role)
+            && self.view.role.send_replace(role) != role
+        {
+            tracing::info!(?role, "this worker's role changed");
+        }
         self.view.set_directory(directory.clone());
         self.uplink.set_directory(&directory);
     }
@@ -212,17 +221,26 @@ impl PrimarySession {
         }
     }
 
+    fn get_loaded_version(&self) -> Option<Version> {
+        match self.view.get_role().serves_fetches() {
+            true => self.tables.get_loaded_version(),
+            false => self.tables.get_announced_version().map(|version| version.record.version),
+        }
+    }
+
     fn measure_load(&self) -> WorkerLoad {
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
             uploads_per_second: self.aggregator.first_pass.get_rate(),
-            loaded_version: self.tables.get_loaded_version(),
+            utilization_percent: (self.utilization_meter)(),
+            loaded_version: self.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
             stall_ms: self.stall_monitor.get_stall_ms(),
             connection_count: self.network.count_connections() as u32,
         };
         self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
         self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);
+        self.metrics.utilization.set(f64::from(load.utilization_percent) / 100.0);
         self.metrics.outbound_connections.set(load.connection_count.into());
         self.metrics.faulty_links.set(self.network.count_faulty_links() as i64);
         self.metrics.has_space.set(load.has_space.into());
@@ -240,7 +258,7 @@ impl PrimarySession {
             && (self.identity.party == Party::Helper || count_members(Side::Peer) > 0);
         if self.view.get_state() != WorkerState::Active {
             self.monitor.set_ready(false);
-        } else if has_peers && status.sealing_keys.is_some() && self.tables.get_loaded_version().is_some() {
+        } else if has_peers && status.sealing_keys.is_some() && self.get_loaded_version().is_some() {
             self.monitor.set_ready(true);
         }
     }

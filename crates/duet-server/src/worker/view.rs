@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{RoundStatus, WorkerDirectory, WorkerState};
+use duet_control::{RoundStatus, WorkerDirectory, WorkerRole, WorkerState};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ pub(crate) struct View {
     pub(crate) peer_directory: watch::Sender<Arc<WorkerDirectory>>,
     /// This worker's state in the last directory that listed it.
     pub(crate) state: watch::Sender<WorkerState>,
+    /// This worker's role in the same directory.
+    pub(crate) role: watch::Sender<WorkerRole>,
     /// The URL of each worker that has recently left the directory, and when it did.
     departures: Mutex<Vec<(String, Instant)>>,
 }
@@ -54,6 +56,10 @@ impl View {
 
     pub(crate) fn get_state(&self) -> WorkerState {
         *self.state.borrow()
+    }
+
+    pub(crate) fn get_role(&self) -> WorkerRole {
+        *self.role.borrow()
     }
 
     /// Resolves when this worker is cordoned.

@@ -90,6 +90,7 @@ impl Topology {
             retained_list_days: 0,
             retained_hourly_models: 0,
             retained_daily_models: 0,
+            min_workers_for_roles: choose(&[2, 4, 32]),
             ..Policy::new(round_size)
         };
         let create_nodes = |party| {

@@ -100,8 +100,16 @@ impl StubWorker {
         self.assignments.lock().clear();
         self.events.take();
         let (info, load, blobs) = (self.info.clone(), *self.load.lock(), self.blobs.lock().iter().copied().collect());
-        let registration =
-            Registration { session, info, incarnation: 0, cordon: None, load, blobs, accumulators: Vec::new() };
+        let registration = Registration {
+            session,
+            info,
+            incarnation: 0,
+            cordon: None,
+            role: Default::default(),
+            load,
+            blobs,
+            accumulators: Vec::new(),
+        };
         self.primary.call(Register { registration }, CALL_TIMEOUT).await??;
         tokio::select! {
             result = self.send_reports(session) => result,

@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use duet_config::PARTIES;
+use duet_ledger::Policy;
 use duet_local::NodeId;
 use duet_model::NoiseSettings;
 use itertools::iproduct;
@@ -83,6 +84,8 @@ pub struct Cluster {
     pub worker_thread_count: Option<usize>,
     /// The disk quota of each worker.
     pub max_disk_bytes: Option<u64>,
+    /// See [`Policy::min_workers_for_roles`].
+    pub min_workers_for_roles: usize,
 }
 
 impl Scenario {
@@ -166,6 +169,7 @@ impl Default for Cluster {
             operator_round_trip_ms: 0.0,
             worker_thread_count: None,
             max_disk_bytes: None,
+            min_workers_for_roles: Policy::new(0).min_workers_for_roles,
         }
     }
 }

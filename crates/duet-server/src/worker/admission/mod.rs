@@ -27,8 +27,8 @@ const MAX_REQUESTS_PER_DEVICE: usize = 4;
 const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
 /// Reads of records and lists need no token, so only this many run at once.
 const MAX_PUBLIC_READS: usize = 8;
-/// The batches that a helper worker processes at once. Each takes up to 12 MB.
-const MAX_RELAYS: usize = 32;
+/// The requests that a worker processes for other workers at once. Each takes up to 400 KB.
+const MAX_RELAYED_REQUESTS: usize = 1024;
 
 pub(super) struct AdmissionControl {
     /// The number of requests in progress for each device that has any.
@@ -63,7 +63,7 @@ impl AdmissionControl {
             buffers: BufferPool::new(limits.body_bytes / 4),
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
             public_reads: Semaphore::new(MAX_PUBLIC_READS),
-            relays: Semaphore::new(MAX_RELAYS),
+            relays: Semaphore::new(MAX_RELAYED_REQUESTS),
         }
     }
 
@@ -94,8 +94,13 @@ impl AdmissionControl {
         Ok(Bytes::from_owner(AdmittedResponse { bytes, _memory }))
     }
 
-    pub(super) fn admit_relay(&self) -> Result<SemaphorePermit<'_>, Failure> {
-        self.relays.try_acquire().map_err(|_| create_overload_failure())
+    pub(super) fn admit_relay(&self, request_count: usize) -> Result<SemaphorePermit<'_>, Failure> {
+        let permit_count = request_count.try_into().unwrap_or(u32::MAX);
+        self.relays.try_acquire_many(permit_count).map_err(|_| create_overload_failure())
+    }
+
+    pub(super) fn count_relayed_requests(&self) -> u32 {
+        (MAX_RELAYED_REQUESTS - self.relays.available_permits()) as u32
     }
 
     pub(super) async fn admit_public_read(&self) -> Result<SemaphorePermit<'_>, Failure> {

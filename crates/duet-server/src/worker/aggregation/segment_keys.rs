@@ -47,6 +47,15 @@ pub(super) enum LoadedKeys {
     Legacy(Vec<LegacyUpdateKey>),
 }
 
+impl LoadedKeys {
+    pub(super) fn into_current(self) -> Result<SegmentKeys> {
+        match self {
+            Self::Current(keys) => Ok(keys),
+            Self::Legacy(_) => anyhow::bail!("a legacy upload has no first pass"),
+        }
+    }
+}
+
 pub(super) struct KeyLoader {
     identity: Arc<Identity>,
     compute: Arc<Compute>,
@@ -69,8 +78,17 @@ impl KeyLoader {
     /// Opens all of `uploads`. The segment's hash shows that they are the bytes that were checked.
     pub(super) async fn load_keys(self: &Arc<Self>, uploads: UploadSet) -> Result<LoadedKeys> {
         let bytes = self.storage.load_blob(BlobId::Segment(uploads.segment), &[]).await?;
+        self.open_uploads(Segment { id: uploads.segment, bytes }, uploads, Priority::Publication).await
+    }
+
+    /// Opens the `uploads` of a verified `segment`, which another worker has authenticated.
+    pub(super) async fn open_uploads(
+        self: &Arc<Self>,
+        segment: Segment,
+        uploads: UploadSet,
+        priority: Priority,
+    ) -> Result<LoadedKeys> {
         let decode = move |loader: &Self| -> Result<Vec<(usize, StoredUpload)>> {
-            let segment = Segment { id: uploads.segment, bytes };
             let encodings = segment.split_uploads(&loader.identity.deployment)?;
             let decode_one = |index: usize| {
                 let bytes = encodings.get(index).with_context(|| format!("the segment has no upload {index}"))?;
@@ -79,10 +97,10 @@ impl KeyLoader {
             Vec::from_iter(uploads.list_indices()).into_par_iter().map(decode_one).collect()
         };
         let mut sealed = Vec::new();
-        for (index, upload) in self.compute.run_with(self, Priority::Publication, decode).await? {
+        for (index, upload) in self.compute.run_with(self, priority, decode).await? {
             sealed.push((index, self.keyring.get_opening_key(upload.get_key_id(self.identity.party)).await?, upload));
         }
-        self.compute.run_with(self, Priority::Publication, move |loader| loader.open_keys(&sealed)).await
+        self.compute.run_with(self, priority, move |loader| loader.open_keys(&sealed)).await
     }
 
     fn open_keys(&self, sealed: &[(usize, Arc<OpeningKey>, StoredUpload)]) -> Result<LoadedKeys> {

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, encode};
+use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, RequestKind, encode};
 use duet_transport::Side;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Fetcher;
 use crate::Failure;
-use crate::api::RelayFetches;
+use crate::api::{ForwardFetch, RelayFetches};
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::keyring::Token;
 
@@ -40,6 +40,26 @@ impl Fetcher {
 
     /// Returns the encoded response to `request`.
     pub(crate) async fn handle_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+        if self.view.get_role().serves_fetches() {
+            return self.queue_fetch(request, token).await;
+        }
+        // A load balancer, or a phone that starts at this worker, does not know the roles.
+        let servers = self.network.list_neighbors(Side::Own, |member| member.role.serves_fetches());
+        let call = ForwardFetch { request: Payload(request.as_bytes().clone()), token: token.text };
+        Ok(self.network.call_hedged(Side::Own, &servers, call).await?.1.0.into())
+    }
+
+    pub(super) async fn handle_forward_fetch(self: Arc<Self>, call: ForwardFetch) -> Result<Result<Payload, Failure>> {
+        let answer = async {
+            let _permit = self.admission.admit_relay(1)?;
+            let requests = vec![(call.request.0, call.token)];
+            let (request, token) = self.keyring.decode_requests(RequestKind::Fetch, requests).await.remove(0)?;
+            self.queue_fetch(request, token).await.map(Payload::from)
+        };
+        Ok(answer.await)
+    }
+
+    async fn queue_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         self.tables.wait_for_version(request.get_header().version).await?;
         self.queue.process_request(request, token).await
     }
@@ -93,9 +113,9 @@ impl Fetcher {
             version: version.record.version,
             fetches: jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.text.clone())).collect(),
         };
-        let helpers = self.network.list_neighbors(Side::Peer, |_| true);
+        let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
         let ((_, helper_answers), answers) = tokio::try_join!(
-            self.network.call_hedged(Side::Peer, &helpers, request),
+            self.network.call_least_busy(Side::Peer, helpers, request, jobs.len()),
             self.scan_table(table, keys.clone())
         )?;
         let combine = |(answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {

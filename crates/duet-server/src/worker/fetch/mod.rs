@@ -66,7 +66,7 @@ impl Fetcher {
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         match self.identity.party {
-            Party::Leader => Router::new(),
+            Party::Leader => route(self, Self::handle_forward_fetch),
             Party::Helper => route(self, Self::handle_relay_fetches),
         }
     }

@@ -1,6 +1,8 @@
-//! The path of an upload: `upload` and `ack` on the leader, `relay` on the helper, and `sparsity` and `rejection` on both.
+//! The path of an upload: `upload`, `delegation` and `ack` on the leader, `relay` on the helper, and `sparsity` and
+//! `rejection` on both.
 
 mod ack;
+mod delegation;
 mod outcome;
 mod rejection;
 mod relay;
@@ -82,7 +84,7 @@ impl Ingest {
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let router = route(self, Self::handle_search_list).merge(route(self, Self::handle_repeat_check));
         match self.identity.party {
-            Party::Leader => router,
+            Party::Leader => router.merge(route(self, Self::handle_evaluate_segment)),
             Party::Helper => router
                 .merge(route(self, Self::handle_relay_segment))
                 .merge(route(self, Self::handle_finish_relay))

@@ -35,20 +35,21 @@ impl Ingest {
             if let (Err(failure), Some(request)) = (&result, request)
                 && failure.code.get_outcome() == Outcome::Rejected
             {
-                self.confirm_result(&request, CheckOpening::default(), Err(failure.clone())).await?;
+                self.confirm_result(self.identity.id, &request, CheckOpening::default(), Err(failure.clone())).await?;
             }
             result
         };
         join_all(opened.into_iter().zip(copies).map(confirm).collect::<Vec<_>>()).await
     }
 
-    /// Confirms this operator's messages in each of the `failed` sparsity checks, given with the other operator's opening.
+    /// Confirms the messages of `checker` in each of the `failed` sparsity checks, given with the other operator's opening.
     pub(super) async fn confirm_checks(
         &self,
+        checker: WorkerId,
         failed: Vec<(&Request, &CheckState, CheckOpening)>,
     ) -> Result<(), Failure> {
         let confirm = |(request, check, peer_opening): (_, &CheckState, _)| {
-            self.confirm_result(request, peer_opening, Ok((check.opening(), check.finish(&peer_opening))))
+            self.confirm_result(checker, request, peer_opening, Ok((check.opening(), check.finish(&peer_opening))))
         };
         join_all(failed.into_iter().map(confirm).collect::<Vec<_>>()).await.into_iter().collect()
     }
@@ -73,21 +74,24 @@ impl Ingest {
         Ok(self.compute.run_with(&self, Priority::Check, check).await)
     }
 
-    /// Returns a refusal unless another worker also computes `result` for `request`.
+    /// Returns a refusal unless a worker other than `checker` also computes `result` for `request`.
     async fn confirm_result(
         &self,
+        checker: WorkerId,
         request: &Request,
         peer_opening: CheckOpening,
         result: CheckResult,
     ) -> Result<(), Failure> {
         let own_id = self.identity.id;
-        let neighbors = self.network.list_neighbors(Side::Own, |_| true);
-        let candidates: Vec<_> = neighbors.iter().map(WorkerInfo::get_id).take(3).chain([own_id]).collect();
+        let neighbors = self.network.list_neighbors(Side::Own, |member| member.id != checker);
+        let mut candidates: Vec<_> =
+            neighbors.iter().map(WorkerInfo::get_id).take(3).chain([own_id, checker]).collect();
+        candidates.dedup();
         let repeat_check = async |worker: WorkerId| {
             let call = RepeatCheck { upload: Payload(request.as_bytes().clone()), peer_opening };
             Ok(self.network.call_worker(Side::Own, worker, call, CALL_TIMEOUT).await?)
         };
-        let known = Some((own_id, result.clone()));
+        let known = Some((checker, result.clone()));
         match self.voting.decide_result(known, &candidates, repeat_check, |worker, _, _| worker).await {
             Ok(agreed) if agreed == result => Ok(()),
             Ok(_) => Err(Failure::new(ErrorCode::Unavailable, "a worker has made an error in checking an upload")),

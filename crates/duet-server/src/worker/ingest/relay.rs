@@ -36,7 +36,7 @@ impl Ingest {
         self: Arc<Self>,
         RelaySegment { segment, tokens, round }: RelaySegment,
     ) -> Result<Result<Vec<Result<CheckOpening, Failure>>, Failure>> {
-        let _slot = match self.admission.admit_relay() {
+        let _slot = match self.admission.admit_relay(tokens.len()) {
             Ok(slot) => slot,
             Err(failure) => return Ok(Err(failure)),
         };
@@ -97,7 +97,7 @@ impl Ingest {
                 CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share }
             }));
         }
-        Ok(self.confirm_checks(failed_checks).await.and_then(|()| {
+        Ok(self.confirm_checks(self.identity.id, failed_checks).await.and_then(|()| {
             let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
             self.first_pass.claim_segment(segment, keys);
             Ok(Signed::new(

@@ -7,7 +7,7 @@ use anyhow::Result;
 use duet_control::TIMING;
 use duet_control::WorkerId;
 use duet_dpf::{CheckState, UpdateKey};
-use duet_ledger::{BlobId, SegmentId, Submission, SubmissionResult};
+use duet_ledger::{SegmentId, Submission, SubmissionResult};
 use duet_protocol::Request;
 use duet_protocol::http::ErrorCode;
 use duet_transport::{RpcError, Side};
@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
+use super::delegation::StartedChecks;
 use crate::api::{CheckOpening, FinishRelay, RelaySegment, Submit};
 use crate::primary::create_backoff;
-use crate::worker::aggregation::SegmentKeys;
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::compute::Priority;
 use crate::worker::keyring::Token;
@@ -107,28 +107,26 @@ impl Ingest {
 
     /// Has both operators store, check and evaluate the uploads at the same time.
     async fn store_segment(self: &Arc<Self>, jobs: &[Job], keys: Vec<UpdateKey>) -> Result<StoredSegment, Failure> {
-        let helpers = self.network.list_neighbors(Side::Peer, |member| member.has_space);
+        let mut helpers =
+            self.network.list_neighbors(Side::Peer, |member| member.has_space && member.role.evaluates_uploads());
+        if helpers.is_empty() {
+            helpers = self.network.list_neighbors(Side::Peer, |member| member.has_space);
+        }
         if helpers.is_empty() && !self.network.list_neighbors(Side::Peer, |_| true).is_empty() {
             return Err(create_disk_full_failure());
         }
         let status = self.view.get_status()?;
         let requests: Vec<Request> = jobs.iter().map(|job| job.request.clone()).collect();
-        let base_versions: Vec<_> = requests.iter().map(|request| Some(request.get_header().version)).collect();
+        let base_versions: Vec<_> = requests.iter().map(|request| request.get_header().version).collect();
         let (epoch, round) = (status.epoch, status.arrival_round);
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
-        let keys = SegmentKeys::new(keys.into_iter().map(Some).collect(), &self.faults);
-        self.first_pass.claim_segment(segment.id, keys.clone());
         let tokens = jobs.iter().map(|job| job.token.text.clone()).collect();
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };
-        let check = async {
-            let (checks, (helper, openings)) = tokio::try_join!(
-                self.start_checks((segment.id, &keys), &base_versions, round),
-                self.network.call_hedged(Side::Peer, &helpers, relay)
-            )?;
-            self.finish_checks(segment.id, jobs, checks.into_iter().flatten().collect(), (helper, openings)).await
-        };
-        let store = self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone());
-        Ok(tokio::try_join!(check, store)?.0)
+        let (checks, openings) = tokio::try_join!(
+            self.store_and_evaluate(&segment, (keys, base_versions), round),
+            self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len())
+        )?;
+        self.finish_checks(segment.id, jobs, checks, openings).await
     }
 
     /// Exchanges the second half of each check with `helper`, which has sent its `openings`.
@@ -136,7 +134,7 @@ impl Ingest {
         &self,
         segment: SegmentId,
         jobs: &[Job],
-        checks: Vec<CheckState>,
+        (checker, checks): StartedChecks,
         (helper, openings): (WorkerId, Vec<Result<CheckOpening, Failure>>),
     ) -> Result<StoredSegment, Failure> {
         let finish = |(check, opening): (&CheckState, &Result<_, _>)| {
@@ -154,7 +152,7 @@ impl Ingest {
             let has_failed = receipt.value.uploads[index].as_ref()?.helper_share != leader_shares[index];
             has_failed.then_some((&jobs[index].request, &checks[index], *openings[index].as_ref().ok()?))
         };
-        self.confirm_checks((0..jobs.len()).filter_map(get_failed_check).collect()).await?;
+        self.confirm_checks(checker, (0..jobs.len()).filter_map(get_failed_check).collect()).await?;
         let helper_failures = openings.into_iter().map(Result::err).collect();
         Ok(StoredSegment { submission: Submission { receipt, leader_shares }, helper_failures })
     }

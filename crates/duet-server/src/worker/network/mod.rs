@@ -3,6 +3,7 @@
 //! A caller names a worker, or a list of them, and never a route. `calls` sends a call by the route that works, `links`
 //! finds that route, and `probes` tests the links that no call is using.
 
+mod balancing;
 mod calls;
 mod links;
 mod probes;
@@ -78,14 +79,16 @@ impl Network {
     /// operator these are other workers, in other zones where possible.
     pub(crate) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
         let (own_directory, directory) = (self.view.get_directory(Side::Own), self.view.get_directory(side));
-        let first_index = own_directory.locate_member(self.identity.id) * directory.members.len()
-            / own_directory.members.len().max(1);
+        let mut neighbors =
+            Vec::from_iter(directory.members.iter().filter(|member| member.is_active() && filter(member)));
+        // The workers of one role start at evenly spaced neighbors.
+        let role = self.view.get_role();
+        let callers = own_directory.members.iter().filter(|member| member.role == role);
+        let rank = callers.clone().take_while(|member| member.id < self.identity.id).count();
+        let first_index = rank * neighbors.len() / callers.count().max(1);
+        neighbors.rotate_left(first_index);
+        neighbors.retain(|member| side == Side::Peer || member.id != self.identity.id);
         let shares_zone = |member: &Member| side == Side::Own && member.info.shares_zone(&self.identity.info);
-        let is_self = |member: &Member| side == Side::Own && member.id == self.identity.id;
-        let mut neighbors: Vec<&Member> = directory
-            .rotate_members(first_index)
-            .filter(|member| member.is_active() && !is_self(member) && filter(member))
-            .collect();
         neighbors.sort_by_key(|member| shares_zone(member));
         neighbors.truncate(NEIGHBOR_COUNT);
         let (routes, now) = (self.get_routes(side).borrow(), self.get_time());

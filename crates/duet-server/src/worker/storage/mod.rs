@@ -10,7 +10,7 @@ mod timer;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{TIMING, WorkerId, WorkerInfo};
+use duet_control::{Member, TIMING, WorkerId, WorkerInfo};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, hash_bytes};
@@ -54,22 +54,31 @@ impl Storage {
 
     /// Returns once this worker and `copy_count - 1` others have stored the blob durably.
     pub(crate) async fn store_copies(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
-        let copy_count = self.view.get_status()?.copy_count as usize;
-        let needs_space = matches!(id, BlobId::Segment(_));
-        let mut candidates = self.network.list_neighbors(Side::Own, |member| member.has_space || !needs_space);
-        if candidates.len() + 1 < copy_count && self.network.list_neighbors(Side::Own, |_| true).len() + 1 >= copy_count
-        {
+        tokio::try_join!(self.store_replicas(id, bytes.clone(), &[]), self.store_locally(id, bytes)).map(|_| ())
+    }
+
+    /// Stores the copies of [`Self::store_copies`] that neither this worker nor the `other_holders` store.
+    pub(crate) async fn store_replicas(
+        &self,
+        id: BlobId,
+        bytes: Payload,
+        other_holders: &[WorkerId],
+    ) -> Result<(), Failure> {
+        let replica_count = (self.view.get_status()?.copy_count as usize).saturating_sub(1 + other_holders.len());
+        let list_candidates = |needs_space: bool| {
+            let can_store = |member: &Member| (member.has_space || !needs_space) && !other_holders.contains(&member.id);
+            self.network.list_neighbors(Side::Own, can_store)
+        };
+        let mut candidates = list_candidates(matches!(id, BlobId::Segment(_)));
+        if candidates.len() < replica_count && list_candidates(false).len() >= replica_count {
             return Err(create_disk_full_failure());
         }
-        let store_replicas = async {
-            for _ in 1..copy_count {
-                let (holder, ()) =
-                    self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?;
-                candidates.retain(|candidate| candidate.get_id() != holder);
-            }
-            Ok(())
-        };
-        tokio::try_join!(self.store_locally(id, bytes.clone()), store_replicas).map(|_| ())
+        for _ in 0..replica_count {
+            let (holder, ()) =
+                self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?;
+            candidates.retain(|candidate| candidate.get_id() != holder);
+        }
+        Ok(())
     }
 
     pub(crate) async fn handle_store_blob(
@@ -115,7 +124,7 @@ impl Storage {
     }
 
     /// Only uploads are refused for lack of space: shards and lists are what lets a full disk drain.
-    async fn store_locally(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
+    pub(crate) async fn store_locally(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
         if matches!(id, BlobId::Segment(_)) {
             self.check_space()?;
         }

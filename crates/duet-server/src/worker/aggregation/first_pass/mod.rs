@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use super::segment_keys::{KeyLoader, LoadedKeys, SegmentKeys};
 use super::sum::Sum;
 use super::throughput::Throughput;
+use crate::Segment;
 use crate::monitor::WorkerMetrics;
 use crate::worker::Shared;
 use crate::worker::compute::{Compute, Priority};
@@ -107,6 +108,12 @@ impl FirstPass {
         self.state.lock().arrivals.push_back(Arrival { round, challenge, uploads, keys, response });
         self.work_signal.notify_one();
         receiver.await.context("the worker is stopping")
+    }
+
+    /// Opens the first `upload_count` uploads of a verified `segment`, which another worker has authenticated.
+    pub(crate) async fn open_segment(&self, segment: Segment, upload_count: usize) -> Result<SegmentKeys> {
+        let uploads = UploadSet { segment: segment.id, mask: !u64::MAX.unbounded_shl(upload_count as u32) };
+        self.loader.open_uploads(segment, uploads, Priority::Check).await?.into_current()
     }
 
     /// Asks the primary for the batches of `segment`, and keeps its `keys` for them.
@@ -230,10 +237,7 @@ impl FirstPass {
 
     async fn load_batch(self: Arc<Self>, assignment: Assignment, sum: SharedSum) {
         let Assignment { round, batch_index, uploads } = assignment;
-        let keys = self.loader.load_keys(uploads).await.and_then(|keys| match keys {
-            LoadedKeys::Current(keys) => Ok(keys),
-            LoadedKeys::Legacy(_) => anyhow::bail!("a legacy upload has no first pass"),
-        });
+        let keys = self.loader.load_keys(uploads).await.and_then(LoadedKeys::into_current);
         if let Some(accumulator) = self.state.lock().find_accumulator(round, &sum) {
             if let Err(error) = &keys {
                 tracing::warn!(%round, batch_index, error = format!("{error:#}"), "cannot load a batch");

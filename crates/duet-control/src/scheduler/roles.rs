@@ -1,0 +1,144 @@
+//! Divides the workers of a large operator into serving and evaluating ones, so that both kinds are equally busy.
+//!
+//! In each round a serving table enters every worker that serves fetches, and an accumulator leaves every worker that
+//! evaluates uploads. That cost does not fall as workers are added, and roles halve it. See `journal/roles.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use duet_protocol::Party;
+
+use super::membership::Worker;
+use crate::{Member, WorkerId, WorkerRole};
+
+/// Utilizations are averaged over this long, which is about one round at full speed.
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(15);
+/// Each role has at least this share of the workers, so that its workers' neighbors include all those of the other.
+const MIN_ROLE_SHARE: f64 = 0.2;
+/// Below this utilization the fixed costs dominate, and say nothing about the balance under load.
+const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
+/// A smaller difference between two utilizations is noise.
+const UTILIZATION_TOLERANCE: f64 = 0.04;
+/// One worker in this many may leave or join before another changes its role to make up for it.
+const WORKERS_PER_TOLERATED_CHANGE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct RoleBalancer {
+    /// The share of the active workers that should serve, or `None` while the operator has no roles.
+    serving_share: Option<f64>,
+    adjustment_time: Duration,
+    /// The sum and the number of each worker's utilizations since the last adjustment.
+    samples: BTreeMap<WorkerId, (f64, u32)>,
+}
+
+/// Returns the share of an operator's processor time that serving takes, as measured on one-core machines.
+pub(super) fn estimate_serving_share(party: Party, row_count: u32) -> f64 {
+    let million_rows = f64::from(row_count) / 1e6;
+    let (serving_ms, evaluating_ms) = if party == Party::Leader { (5.0, 1.0) } else { (2.0, 3.0) };
+    let (serving_ms, evaluating_ms) = (serving_ms + 1.5 * million_rows, evaluating_ms + 6.5 * million_rows);
+    serving_ms / (serving_ms + evaluating_ms)
+}
+
+impl RoleBalancer {
+    /// Sets the role of each of `workers`. Roles begin at `min_worker_count` active workers, and end below 3/4 of that.
+    pub(super) fn assign_roles(
+        &mut self,
+        now: Duration,
+        workers: &mut BTreeMap<WorkerId, Worker>,
+        min_worker_count: usize,
+        initial_share: f64,
+    ) {
+        let [combined_count, serving_count, evaluating_count] =
+            WorkerRole::ALL.map(|role| count_workers(workers, role));
+        let active_count = combined_count + serving_count + evaluating_count;
+        let min_count = if combined_count == active_count { min_worker_count } else { min_worker_count / 4 * 3 };
+        if active_count < min_count.max(2) {
+            workers.values_mut().for_each(|worker| worker.role = WorkerRole::Combined);
+            *self = Self { adjustment_time: now, ..Self::default() };
+            return;
+        }
+        // A new primary keeps the balance that the previous one has found.
+        let actual_share = (serving_count.min(evaluating_count) > 0)
+            .then(|| serving_count as f64 / (serving_count + evaluating_count) as f64);
+        let utilizations = self.sample_utilizations(now, workers);
+        adjust_weights(workers, &utilizations);
+        let adjusted_share = actual_share.and_then(|share| adjust_share(share, workers, &utilizations));
+        let share = adjusted_share.or(self.serving_share).or(actual_share).unwrap_or(initial_share);
+        let share = *self.serving_share.insert(share.clamp(MIN_ROLE_SHARE, 1.0 - MIN_ROLE_SHARE));
+        let serving_target = ((share * active_count as f64).round() as usize).clamp(1, active_count - 1);
+        let tolerance = if adjusted_share.is_some() { 0 } else { active_count / WORKERS_PER_TOLERATED_CHANGE };
+        for (role, other_role, target) in [
+            (WorkerRole::Serving, WorkerRole::Evaluating, serving_target),
+            (WorkerRole::Evaluating, WorkerRole::Serving, active_count - serving_target),
+        ] {
+            fill_role(workers, role, WorkerRole::Combined, target);
+            fill_role(workers, role, other_role, target - tolerance);
+        }
+    }
+
+    /// Records the active workers' last reports. Returns their means if an adjustment is due, and otherwise nothing.
+    fn sample_utilizations(&mut self, now: Duration, workers: &BTreeMap<WorkerId, Worker>) -> BTreeMap<WorkerId, f64> {
+        for (&id, worker) in workers.iter().filter(|(_, worker)| worker.is_active()) {
+            let (sum, count) = self.samples.entry(id).or_default();
+            (*sum, *count) = (*sum + f64::from(worker.load.utilization_percent) / 100.0, *count + 1);
+        }
+        if now < self.adjustment_time + ADJUSTMENT_INTERVAL {
+            return BTreeMap::new();
+        }
+        self.adjustment_time = now;
+        let samples = std::mem::take(&mut self.samples).into_iter();
+        let current = samples.filter(|(id, _)| workers.get(id).is_some_and(Worker::is_active));
+        current.map(|(id, (sum, count))| (id, sum / f64::from(count))).collect()
+    }
+}
+
+fn count_workers(workers: &BTreeMap<WorkerId, Worker>, role: WorkerRole) -> usize {
+    workers.values().filter(|worker| worker.is_active() && worker.role == role).count()
+}
+
+fn average_utilization(
+    workers: &BTreeMap<WorkerId, Worker>,
+    utilizations: &BTreeMap<WorkerId, f64>,
+    role: WorkerRole,
+) -> Option<f64> {
+    let values = Vec::from_iter(utilizations.iter().filter(|(id, _)| workers[id].role == role).map(|(_, value)| value));
+    (!values.is_empty()).then(|| values.iter().copied().sum::<f64>() / values.len() as f64)
+}
+
+/// Returns the serving share at which both roles would be equally busy, if they clearly are not at `share`.
+fn adjust_share(
+    share: f64,
+    workers: &BTreeMap<WorkerId, Worker>,
+    utilizations: &BTreeMap<WorkerId, f64>,
+) -> Option<f64> {
+    let serving = average_utilization(workers, utilizations, WorkerRole::Serving)?;
+    let evaluating = average_utilization(workers, utilizations, WorkerRole::Evaluating)?;
+    (serving.max(evaluating) >= MIN_ADJUSTED_UTILIZATION && (serving - evaluating).abs() > UTILIZATION_TOLERANCE)
+        .then(|| share * serving / (share * serving + (1.0 - share) * evaluating))
+}
+
+/// Sends more phones to the serving workers that are less busy than their mean, and fewer to the others.
+fn adjust_weights(workers: &mut BTreeMap<WorkerId, Worker>, utilizations: &BTreeMap<WorkerId, f64>) {
+    let Some(mean) = average_utilization(workers, utilizations, WorkerRole::Serving) else { return };
+    for (id, worker) in workers.iter_mut().filter(|(_, worker)| worker.role == WorkerRole::Serving) {
+        let deficit = utilizations.get(id).map_or(0.0, |utilization| mean - utilization);
+        if mean >= MIN_ADJUSTED_UTILIZATION && deficit.abs() > UTILIZATION_TOLERANCE {
+            let weight = f64::from(worker.serving_weight) * (1.0 + deficit);
+            worker.serving_weight = Member::clamp_weight(weight.round() as u32);
+        }
+    }
+}
+
+/// Gives `role` to workers that have `source_role` until `target` have it, each in the zone that has the fewest.
+fn fill_role(workers: &mut BTreeMap<WorkerId, Worker>, role: WorkerRole, source_role: WorkerRole, target: usize) {
+    for _ in count_workers(workers, role)..target {
+        let mut zone_counts = BTreeMap::<String, usize>::new();
+        for worker in workers.values().filter(|worker| worker.is_active() && worker.role == role) {
+            *zone_counts.entry(worker.info.zone.clone()).or_default() += 1;
+        }
+        // Gateways are the first evaluating workers, so the last ones change their role.
+        let sources = workers.values_mut().rev().filter(|worker| worker.is_active() && worker.role == source_role);
+        let Some(worker) = sources.min_by_key(|worker| zone_counts.get(&worker.info.zone)) else { return };
+        (worker.role, worker.serving_weight) = (role, Member::MEDIAN_WEIGHT);
+    }
+}

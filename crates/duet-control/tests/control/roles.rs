@@ -1,0 +1,108 @@
+//! The division of a large operator's workers into serving and evaluating ones.
+
+use std::collections::BTreeSet;
+
+use duet_control::{Member, Registration, WorkerRole};
+
+use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_assignments};
+
+/// The time between two adjustments of the roles.
+const ADJUSTMENT_MS: u64 = 15_500;
+
+fn start_workers(batch_count: u32, worker_count: u64, edit: impl Fn(u64, &mut Registration)) -> Harness {
+    let mut harness = Harness::new(batch_count);
+    for number in 0..worker_count {
+        let mut registration = create_registration(number);
+        edit(number, &mut registration);
+        harness.add_worker(number, registration);
+    }
+    harness
+}
+
+fn find_member(harness: &Harness, number: u64) -> &Member {
+    harness.scheduler.get_directory().get_member(harness.workers[&number].session.worker).unwrap()
+}
+
+fn list_workers(harness: &Harness, role: WorkerRole) -> BTreeSet<u64> {
+    harness.workers.keys().copied().filter(|number| find_member(harness, *number).role == role).collect()
+}
+
+fn stop_workers(harness: &mut Harness, numbers: impl IntoIterator<Item = u64>) {
+    numbers.into_iter().for_each(|number| _ = harness.workers.remove(&number));
+    harness.run_for(2 * SETTLING_MS);
+}
+
+#[test]
+fn roles_begin_at_the_threshold_and_end_well_below_it() {
+    let mut harness = start_workers(0, 31, |_, _| {});
+    harness.run_for(SETTLING_MS);
+    assert_eq!(list_workers(&harness, WorkerRole::Combined).len(), 31);
+    harness.add_worker(31, create_registration(31));
+    harness.run_for(SETTLING_MS);
+    assert_eq!(list_workers(&harness, WorkerRole::Combined).len(), 0);
+    stop_workers(&mut harness, 0..8);
+    assert_eq!(list_workers(&harness, WorkerRole::Combined).len(), 0);
+    stop_workers(&mut harness, [8]);
+    assert_eq!(list_workers(&harness, WorkerRole::Combined).len(), 23);
+}
+
+#[test]
+fn one_lost_worker_changes_no_role_and_a_lost_role_is_filled_again() {
+    let mut harness = start_workers(0, 200, |_, _| {});
+    harness.run_for(2 * SETTLING_MS);
+    let mut evaluating = list_workers(&harness, WorkerRole::Evaluating);
+    stop_workers(&mut harness, evaluating.pop_first());
+    assert_eq!(list_workers(&harness, WorkerRole::Evaluating), evaluating);
+    stop_workers(&mut harness, evaluating);
+    harness.run_for(SETTLING_MS);
+    assert!(list_workers(&harness, WorkerRole::Evaluating).len() >= harness.workers.len() / 8);
+}
+
+#[test]
+fn the_roles_converge_to_equal_utilization() {
+    // Serving takes 9 cores and evaluating 27, so 10 of the 40 workers should serve.
+    let mut harness = start_workers(0, 40, |_, _| {});
+    harness.run_for(SETTLING_MS);
+    for _ in 0..8 {
+        for (role, core_percent) in [(WorkerRole::Serving, 900), (WorkerRole::Evaluating, 2700)] {
+            let numbers = list_workers(&harness, role);
+            for number in &numbers {
+                harness.workers.get_mut(number).unwrap().load.utilization_percent =
+                    (core_percent / numbers.len()).min(100) as u8;
+            }
+        }
+        harness.run_for(ADJUSTMENT_MS);
+    }
+    assert_eq!(list_workers(&harness, WorkerRole::Serving).len(), 10);
+}
+
+#[test]
+fn a_serving_worker_that_is_busier_than_the_others_gets_fewer_phones() {
+    let mut harness = start_workers(0, 40, |_, registration| registration.load.utilization_percent = 70);
+    harness.run_for(SETTLING_MS);
+    let [busy, other, ..] = Vec::from_iter(list_workers(&harness, WorkerRole::Serving))[..] else { panic!() };
+    harness.workers.get_mut(&busy).unwrap().load.utilization_percent = 100;
+    harness.run_for(ADJUSTMENT_MS);
+    assert!(find_member(&harness, busy).weight < Member::MEDIAN_WEIGHT * 7 / 8);
+    assert_eq!(find_member(&harness, other).weight, Member::MEDIAN_WEIGHT);
+}
+
+#[test]
+fn every_zone_has_both_roles() {
+    let mut harness = start_workers(0, 36, |number, registration| registration.info.zone = (number % 6).to_string());
+    harness.run_for(SETTLING_MS);
+    for role in [WorkerRole::Serving, WorkerRole::Evaluating] {
+        assert_eq!(BTreeSet::from_iter(list_workers(&harness, role).iter().map(|number| number % 6)).len(), 6);
+    }
+}
+
+#[test]
+fn a_new_primary_keeps_the_roles_and_gives_unclaimed_batches_to_evaluating_workers() {
+    let mut harness = start_workers(12, 40, |number, registration| {
+        registration.role = if number < 25 { WorkerRole::Evaluating } else { WorkerRole::Serving };
+    });
+    let assignments = list_assignments(&harness.run_for(SETTLING_MS));
+    assert_eq!(list_workers(&harness, WorkerRole::Evaluating), (0..25).collect());
+    assert_eq!(assignments.len(), 12);
+    assert!(assignments.iter().all(|(number, _)| *number < 25));
+}

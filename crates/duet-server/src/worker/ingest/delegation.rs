@@ -1,0 +1,90 @@
+//! The leader's copies and evaluation of a segment. A serving worker has the holder of the second copy evaluate it, so roles
+//! add no transfer.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use duet_control::{Member, WorkerId, WorkerInfo};
+use duet_dpf::{CheckState, UpdateKey};
+use duet_ledger::BlobId;
+use duet_protocol::{Round, Version};
+use duet_transport::Side;
+
+use super::Ingest;
+use crate::api::EvaluateSegment;
+use crate::worker::aggregation::SegmentKeys;
+use crate::worker::compute::Priority;
+use crate::worker::storage::check_hash;
+use crate::{Failure, Segment};
+
+/// The start of each upload's sparsity check, and the worker that has computed it.
+pub(super) type StartedChecks = (WorkerId, Vec<CheckState>);
+
+impl Ingest {
+    /// Stores this operator's copies of `segment`, and starts the checks of its `keys` while evaluating them into `round`.
+    pub(super) async fn store_and_evaluate(
+        self: &Arc<Self>,
+        segment: &Segment,
+        (keys, base_versions): (Vec<UpdateKey>, Vec<Version>),
+        round: Option<Round>,
+    ) -> Result<StartedChecks, Failure> {
+        let (blob, evaluators) = (BlobId::Segment(segment.id), self.list_evaluators());
+        if evaluators.is_empty() {
+            let keys = SegmentKeys::new(keys.into_iter().map(Some).collect(), &self.faults);
+            let evaluate = self.claim_and_check(segment, keys, &base_versions, round);
+            let (checks, ()) = tokio::try_join!(evaluate, self.storage.store_copies(blob, segment.bytes.clone()))?;
+            return Ok((self.identity.id, checks));
+        }
+        let upload_count = keys.len();
+        drop(keys);
+        let delegate = async {
+            let request = EvaluateSegment { id: segment.id, bytes: segment.bytes.clone(), base_versions, round };
+            let (evaluator, checks) =
+                self.network.call_least_busy(Side::Own, evaluators, request, upload_count).await?;
+            self.storage.store_replicas(blob, segment.bytes.clone(), &[evaluator]).await?;
+            Ok((evaluator, checks))
+        };
+        Ok(tokio::try_join!(delegate, self.storage.store_locally(blob, segment.bytes.clone()))?.0)
+    }
+
+    pub(super) async fn handle_evaluate_segment(
+        self: Arc<Self>,
+        EvaluateSegment { id, bytes, base_versions, round }: EvaluateSegment,
+    ) -> Result<Result<Vec<CheckState>, Failure>> {
+        let _permit = match self.admission.admit_relay(base_versions.len()) {
+            Ok(permit) => permit,
+            Err(failure) => return Ok(Err(failure)),
+        };
+        let blob = BlobId::Segment(id);
+        let segment = Segment { id, bytes: self.compute.run(Priority::Check, move || check_hash(blob, bytes)).await? };
+        let keys = self.first_pass.open_segment(segment.clone(), base_versions.len()).await?;
+        let evaluate = self.claim_and_check(&segment, keys, &base_versions, round);
+        Ok(tokio::try_join!(evaluate, self.storage.store_locally(blob, segment.bytes.clone()))
+            .map(|(checks, ())| checks))
+    }
+
+    async fn claim_and_check(
+        self: &Arc<Self>,
+        segment: &Segment,
+        keys: SegmentKeys,
+        base_versions: &[Version],
+        round: Option<Round>,
+    ) -> Result<Vec<CheckState>, Failure> {
+        self.first_pass.claim_segment(segment.id, keys.clone());
+        let base_versions: Vec<_> = base_versions.iter().copied().map(Some).collect();
+        Ok(self.start_checks((segment.id, &keys), &base_versions, round).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the workers that can evaluate for this one. It evaluates by itself rather than put both copies in one zone.
+    fn list_evaluators(&self) -> Vec<WorkerInfo> {
+        if self.view.get_role().evaluates_uploads() {
+            return Vec::new();
+        }
+        let is_remote = |member: &Member| !member.info.shares_zone(&self.identity.info);
+        let has_remote_holder =
+            !self.network.list_neighbors(Side::Own, |member| member.has_space && is_remote(member)).is_empty();
+        self.network.list_neighbors(Side::Own, |member| {
+            member.role.evaluates_uploads() && member.has_space && (is_remote(member) || !has_remote_holder)
+        })
+    }
+}
