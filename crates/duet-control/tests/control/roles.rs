@@ -103,6 +103,6 @@ fn a_new_primary_keeps_the_roles_and_gives_unclaimed_batches_to_evaluating_worke
     });
     let assignments = list_assignments(&harness.run_for(SETTLING_MS));
     assert_eq!(list_workers(&harness, WorkerRole::Evaluating), (0..25).collect());
-    assert_eq!(assignments.len(), 12);
+    assert_eq!(assignments.len(), harness.pair.get_chain().get_batches().values().flatten().count());
     assert!(assignments.iter().all(|(number, _)| *number < 25));
 }
