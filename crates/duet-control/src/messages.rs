@@ -161,13 +161,19 @@ pub struct ModelLocations {
     pub holders: Vec<Vec<WorkerId>>,
 }
 
-/// The hashes of one shard of the version that the next is built on.
+/// The inputs of one shard of the next version: that shard of the preceding version, and what the round adds to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BaseShard {
     /// The hash of the exact rows.
     pub hash: Digest,
     /// The hash of the serving rows, if the version has them.
     pub serving_hash: Option<Digest>,
+    /// The number of uploads in the round. Without any, there are no totals.
+    pub upload_count: u32,
+    /// The hash of the shard's part of the preceding version's reversal.
+    pub reversal_hash: Option<Digest>,
+    /// The sequence number of the round's restore, and the hash of the shard's part of it.
+    pub restore: Option<(u64, Digest)>,
 }
 
 /// Work whose result is a blob on the worker's disk.

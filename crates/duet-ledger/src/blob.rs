@@ -1,7 +1,9 @@
 //! Names for the immutable files that workers store. Each name holds the hash of the file.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Digest, Round, Version, VersionRecord};
+use duet_protocol::{Digest, OperatorUpdate, Round, UpdateOrigin, Version, VersionRecord};
 
 /// Names a segment: uploads that were checked and stored together, with the same bytes on both operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -22,8 +24,11 @@ pub enum BlobId {
     Shard { version: Version, index: u32, hash: Digest },
     /// The IDs of the uploads in one round.
     List { round: Round, hash: Digest },
-    /// The rows of one shard, in the form in which phones fetch them.
-    ServingShard { version: Version, index: u32, hash: Digest },
+    /// The rows of one shard, in the form in which phones fetch them. `has_reversal` says that the shard's build
+    /// also produced a part of the version's reversal, so that a primary can tell a missing part from none.
+    ServingShard { version: Version, index: u32, hash: Digest, has_reversal: bool },
+    /// The rows of an operator update that lie in one shard.
+    UpdatePart { origin: UpdateOrigin, index: u32, hash: Digest },
 }
 
 /// The hashes of the blobs of one version.
@@ -33,6 +38,8 @@ pub struct Manifest {
     pub shards: Vec<Digest>,
     /// The hash of each [`BlobId::ServingShard`], or nothing if the version has no serving shards.
     pub serving_shards: Vec<Digest>,
+    /// The parts of the reversal that the next version applies. See [`OperatorUpdate::parts`].
+    pub reversal_parts: BTreeMap<u32, Digest>,
 }
 
 impl BlobId {
@@ -42,7 +49,8 @@ impl BlobId {
             Self::Segment(SegmentId { hash, .. })
             | Self::Shard { hash, .. }
             | Self::List { hash, .. }
-            | Self::ServingShard { hash, .. } => hash,
+            | Self::ServingShard { hash, .. }
+            | Self::UpdatePart { hash, .. } => hash,
         }
     }
 
@@ -51,16 +59,16 @@ impl BlobId {
         (0..).zip(hashes).map(move |(index, &hash)| Self::Shard { version, index, hash })
     }
 
-    /// Returns the serving shards of `version` that have the given `hashes`.
-    pub fn list_serving_shards(version: Version, hashes: &[Digest]) -> impl Iterator<Item = Self> {
-        (0..).zip(hashes).map(move |(index, &hash)| Self::ServingShard { version, index, hash })
+    /// Returns the parts of `update`.
+    pub fn list_update_parts(update: &OperatorUpdate) -> impl Iterator<Item = Self> {
+        update.parts.iter().map(|(&index, &hash)| Self::UpdatePart { origin: update.origin, index, hash })
     }
 }
 
 impl Manifest {
     /// Returns the manifest of a version without serving shards.
     pub fn from_shards(shards: Vec<Digest>) -> Self {
-        Self { shards, serving_shards: Vec::new() }
+        Self { shards, ..Self::default() }
     }
 
     /// Returns the version's [`VersionRecord::model_hash`].
@@ -73,17 +81,32 @@ impl Manifest {
         (!self.serving_shards.is_empty()).then(|| VersionRecord::compute_model_hash(&self.serving_shards))
     }
 
+    /// Returns the serving shards, if this is the manifest of `version`.
+    pub fn list_serving_shards(&self, version: Version) -> impl Iterator<Item = BlobId> {
+        (0..).zip(&self.serving_shards).map(move |(index, &hash)| {
+            let has_reversal = self.reversal_parts.contains_key(&index);
+            BlobId::ServingShard { version, index, hash, has_reversal }
+        })
+    }
+
+    /// Returns the reversal that the next version applies, if this is the manifest of `version` and there is one.
+    pub fn get_reversal(&self, version: Version) -> Option<OperatorUpdate> {
+        (!self.reversal_parts.is_empty())
+            .then(|| OperatorUpdate { origin: UpdateOrigin::Reversal(version), parts: self.reversal_parts.clone() })
+    }
+
     /// Returns the blobs that workers load `version` from: its serving shards, or its exact shards if it has none.
     pub fn list_serving_sources(&self, version: Version) -> Vec<BlobId> {
         if self.serving_shards.is_empty() {
             BlobId::list_shards(version, &self.shards).collect()
         } else {
-            BlobId::list_serving_shards(version, &self.serving_shards).collect()
+            self.list_serving_shards(version).collect()
         }
     }
 
     /// Returns whether `record` commits to exactly this manifest.
     pub fn matches(&self, record: &VersionRecord) -> bool {
         (self.compute_model_hash(), self.compute_serving_hash()) == (record.model_hash, record.serving_hash)
+            && self.get_reversal(record.version).map(|update| update.compute_hash()) == record.changes.next_reversal
     }
 }

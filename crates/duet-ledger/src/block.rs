@@ -8,7 +8,7 @@ use duet_protocol::{
 
 use crate::chain::Delta;
 use crate::format::v1;
-use crate::{Manifest, Rules, SegmentId};
+use crate::{Agreement, Manifest, Rules, SegmentId};
 
 /// The width of [`Batch::mask`].
 pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
@@ -77,11 +77,13 @@ pub struct BlockBody {
     pub rules: Rules,
     /// Publishes the next version.
     pub publication: Option<Publication>,
+    /// Schedules a co-signed change, unless an earlier one is still unpublished.
+    pub agreement: Option<Box<Agreement>>,
     /// A round is sealed when it reaches this size, clamped to the chain's minimum and the deployment's maximum.
     pub round_size: u32,
     /// Adds uploads to the open round.
     pub submissions: Vec<Submission>,
-    /// Seals this round if it is open and has the minimum size.
+    /// Seals this round if it is open, and has either the minimum size or nothing but a reversal.
     pub seal: Option<Round>,
     /// Starts the next epoch and closes the oldest one.
     pub advances_epoch: bool,

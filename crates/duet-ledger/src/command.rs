@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, SealingKeyId, Signature, Signed, SignedVersion};
 
-use crate::{BlockBody, Checkpoint};
+use crate::{Approval, BlockBody, Checkpoint};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -59,6 +59,8 @@ pub enum Change {
         /// Whether the worker is drained.
         is_draining: bool,
     },
+    /// Approves a co-signed change, or withdraws the approval.
+    SetApproval(Option<Arc<Approval>>),
 }
 
 /// The settings that an administrator changes at run time. The other operator does not sign them.
@@ -70,6 +72,8 @@ pub struct Settings {
     pub sealing_key_id: SealingKeyId,
     /// The addresses of the workers that are being drained.
     pub draining_addresses: BTreeSet<String>,
+    /// The latest approval, which may have been used. See [`Ledger::get_approval`](crate::Ledger::get_approval).
+    pub approval: Option<Arc<Approval>>,
 }
 
 impl Proposal {
@@ -82,6 +86,7 @@ impl Proposal {
 impl Settings {
     pub(crate) fn apply_change(&mut self, change: Change) {
         match change {
+            Change::SetApproval(approval) => self.approval = approval,
             Change::SetPaused(is_paused) => self.is_paused = is_paused,
             Change::RotateSealingKey(id) => self.sealing_key_id = id,
             Change::SetDraining { address, is_draining: true } => _ = self.draining_addresses.insert(address),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use duet_protocol::{Party, Round, Version};
 
-use crate::{EPOCH_DURATION, Rules};
+use crate::{CosignedChange, EPOCH_DURATION, Rules};
 
 /// Why a command had no effect. After [`LedgerError::Diverged`] the replica must stop.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +40,10 @@ pub enum LedgerError {
     OutdatedRules { height: u64, rules: Rules },
     #[error("block {height} ends an epoch after {duration:?} on the helper's clock, expected {EPOCH_DURATION:?}")]
     EarlyEpoch { height: u64, duration: Duration },
+    #[error("the approval has sequence_number={actual}, expected {expected}; run the command again")]
+    StaleApproval { expected: u64, actual: u64 },
+    #[error("this operator has already approved another change ({0}); withdraw that approval first")]
+    ApprovalPending(CosignedChange),
     #[error(transparent)]
     Protocol(#[from] duet_protocol::Error),
 }

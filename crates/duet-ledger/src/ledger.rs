@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 
 use crate::format::{Snapshot, Stored, v1};
 use crate::{
-    Block, BlockBody, Chain, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry, Policy, Proposal,
-    Settings,
+    Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
+    Policy, Proposal, Settings,
 };
 
 /// One replica of one operator's ledger.
@@ -67,6 +67,11 @@ impl Ledger {
         &self.settings
     }
 
+    /// Returns this operator's approval of the next change, if it has one.
+    pub fn get_approval(&self) -> Option<&Arc<Approval>> {
+        self.settings.approval.as_ref().filter(|approval| approval.sequence_number == self.chain.get_change_count())
+    }
+
     /// Helper: returns the answer to a proposal with `header`, or `None` if it must first be appended.
     pub fn get_cosign_reply(&self, header: &BlockHeader) -> Option<CosignReply> {
         match self.chain.get_head() {
@@ -92,6 +97,7 @@ impl Ledger {
             }
             Command::Commit(head) => self.match_pending(head).map(drop),
             Command::Adopt(checkpoint) => self.check_checkpoint(checkpoint),
+            Command::Configure(Change::SetApproval(Some(approval))) => self.check_approval(approval),
             Command::Configure(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
         }
@@ -217,6 +223,15 @@ impl Ledger {
     fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), LedgerError> {
         self.check_height(checkpoint.get_height())?;
         checkpoint.verify(self.chain.get_deployment())
+    }
+
+    /// A repeated approval succeeds, also if it has been used meanwhile.
+    fn check_approval(&self, approval: &Arc<Approval>) -> Result<(), LedgerError> {
+        match self.get_approval() {
+            _ if self.settings.approval.as_ref() == Some(approval) => Ok(()),
+            Some(pending) => Err(LedgerError::ApprovalPending(pending.change.clone())),
+            None => self.chain.check_approval(approval),
+        }
     }
 
     fn check_no_pending(&self) -> Result<(), LedgerError> {

@@ -4,6 +4,7 @@
 //! - [`Ledger`] is the state that an operator replicates with Raft: a chain, and the co-signing of its next block.
 //! - [`Proposer`] decides what the leader's next block holds.
 
+mod approval;
 mod blob;
 mod block;
 mod chain;
@@ -16,12 +17,13 @@ mod proposer;
 mod rules;
 mod time;
 
+pub use approval::{Agreement, Approval, CosignedChange, Endorsement};
 pub use blob::{BlobId, Manifest, SegmentId};
 pub use block::{
     Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Publication,
     Receipt, Submission, SubmissionResult, Verdict,
 };
-pub use chain::{Chain, Checkpoint, RetainedModel, SealedRound, compute_min_round_size};
+pub use chain::{Chain, Checkpoint, RetainedModel, ScheduledChange, SealedRound, compute_min_round_size};
 pub use command::{Change, Command, CosignReply, Proposal, Settings};
 pub use error::LedgerError;
 pub use format::{LedgerSnapshot, LogEntry};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use duet_protocol::Round;
 
-use crate::{BlockBody, Chain, EPOCH_DURATION, LedgerError, Policy, Publication, Submission};
+use crate::{Agreement, BlockBody, Chain, EPOCH_DURATION, LedgerError, Policy, Publication, Submission};
 
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
 const MAX_BLOCK_UPLOADS: usize = 16_384;
@@ -38,6 +38,7 @@ pub struct Proposer<T> {
     submission_time: Duration,
     are_disks_full: bool,
     requested_seal: Option<Round>,
+    agreement: Option<Box<Agreement>>,
     is_block_requested: bool,
 }
 
@@ -53,6 +54,7 @@ impl<T> Proposer<T> {
             submission_time: now,
             are_disks_full: false,
             requested_seal: None,
+            agreement: None,
             is_block_requested: true,
         }
     }
@@ -88,6 +90,11 @@ impl<T> Proposer<T> {
         self.are_disks_full = are_disks_full;
     }
 
+    /// Records the change that both operators approve now, for the next call of [`Self::poll_block`].
+    pub fn set_agreement(&mut self, agreement: Option<Agreement>) {
+        self.agreement = agreement.map(Box::new);
+    }
+
     /// Makes the next block due even if it is empty.
     pub fn request_block(&mut self) {
         self.is_block_requested = true;
@@ -108,6 +115,7 @@ impl<T> Proposer<T> {
         is_paused: bool,
     ) -> Option<NextBlock<T>> {
         let mut body = BlockBody { publication, round_size: self.policy.round_size, ..BlockBody::default() };
+        body.agreement = self.agreement.take().filter(|agreement| chain.accepts_agreement(agreement));
         let mut responders = Vec::new();
         if !is_paused {
             // Submissions beyond the ledger's capacity wait for a publication, which is cheaper than a retry.
@@ -121,19 +129,26 @@ impl<T> Proposer<T> {
                 responders.push(responder);
                 self.submission_time = now;
             }
-            body.seal = self.requested_seal.take().or_else(|| self.find_overdue_round(now, chain));
+            body.seal = self.requested_seal.take();
         }
+        body.seal = body.seal.or_else(|| self.find_due_round(now, chain, is_paused));
         body.advances_epoch = measure_age(&mut self.epoch, chain.get_epoch(), now) >= EPOCH_DURATION;
         let has_entries = body != BlockBody { round_size: body.round_size, ..BlockBody::default() };
         (std::mem::take(&mut self.is_block_requested) || has_entries).then_some(NextBlock { body, responders })
     }
 
-    fn find_overdue_round(&mut self, now: Duration, chain: &Chain) -> Option<Round> {
+    /// Returns the open round if it is to be sealed before it is full. A pause does not hold back the operators' changes.
+    fn find_due_round(&mut self, now: Duration, chain: &Chain, is_paused: bool) -> Option<Round> {
         let round = chain.get_open_round();
-        let age = measure_age(&mut self.open_round, round, now);
+        let is_overdue = measure_age(&mut self.open_round, round, now) >= self.policy.round_deadline;
         let has_minimum = chain.get_open_upload_count() >= chain.get_min_round_size();
         let cannot_grow = self.are_disks_full && now - self.submission_time >= FULL_DISK_TIMEOUT;
-        (has_minimum && (cannot_grow || age >= self.policy.round_deadline)).then_some(round)
+        let precedes_change = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
+        let is_due = match has_minimum {
+            true => precedes_change || !is_paused && (cannot_grow || is_overdue),
+            false => is_overdue && chain.has_reversal_only(),
+        };
+        is_due.then_some(round)
     }
 
     fn pop_submission(&mut self) -> Option<(Submission, T)> {

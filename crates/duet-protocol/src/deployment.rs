@@ -16,7 +16,8 @@ const MAX_SHARD_COUNT: u32 = 512;
 /// Bounds the ledger's deduplication state to this many lists.
 const MAX_STALENESS_LIMIT: u32 = 64;
 
-/// The settings that both operators must choose identically. They are fixed for the life of a deployment.
+/// The settings that both operators must choose identically. The deployment ID hashes their first values, and
+/// only the [`MutableParameters`](crate::MutableParameters) can change later.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {

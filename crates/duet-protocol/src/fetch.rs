@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, FetchDecoder, ServingRow};
 
-use crate::{Deployment, Digest, Domain, Error, Payload, Secret, SignedVersion, Version, VersionRecord};
+use crate::{
+    Deployment, Digest, Domain, Error, OperatorChanges, Payload, Secret, SignedVersion, Version, VersionRecord,
+};
 
 /// The bytes of the mask that are generated at once.
 const MASK_CHUNK_BYTES: usize = 4096;
@@ -80,7 +82,7 @@ impl FetchResponse {
 
     /// Returns a bound on the encoded length, for clients that limit what they read.
     pub fn get_max_length(catalog: &Catalog) -> usize {
-        catalog.fetch_answer_bytes() + 640
+        catalog.fetch_answer_bytes() + 640 + OperatorChanges::MAX_ENCODED_BYTES
     }
 
     /// Verifies the version and the answer, and returns the rows as [`FetchDecoder::decode`] does.

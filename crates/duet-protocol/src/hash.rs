@@ -40,6 +40,10 @@ pub enum Domain {
     VersionedBlockBody = 64,
     VersionedLedgerState = 65,
     LedgerHour = 66,
+    OperatorUpdate = 80,
+    Approval = 81,
+    EndorsementSignature = 82,
+    ChangedModel = 83,
 }
 
 /// Hashes the domain byte followed by the Borsh encoding of `value`.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::check_length;
 use crate::{
-    Deployment, Digest, Domain, Error, Party, Round, Signable, Signature, UploadId, UploadTree, Version, hash_bytes,
-    hash_value,
+    Deployment, Digest, Domain, Error, OperatorChanges, Party, Round, Signable, Signature, UploadId, UploadTree,
+    Version, hash_bytes, hash_value,
 };
 
 /// The header of one ledger block.
@@ -104,7 +104,7 @@ pub fn decode_list(bytes: &[u8]) -> Result<Vec<UploadId>, Error> {
 /// Defines one published version. The records form a hash chain of their own.
 ///
 /// One byte of flags follows `list` in the binary encoding, and tells which optional fields are present. A record
-/// without `serving_hash` thus has the encoding and the hash that it had before that field existed.
+/// without `serving_hash` and `changes` thus has the encoding and the hash that it had before those fields existed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VersionRecord {
     /// The version that this record defines.
@@ -120,31 +120,44 @@ pub struct VersionRecord {
     /// The same function of the serving shards' hashes, if the version has serving shards.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serving_hash: Option<Digest>,
+    /// The round's operator updates, and the parameters in force.
+    #[serde(default, skip_serializing_if = "OperatorChanges::is_empty")]
+    pub changes: OperatorChanges,
 }
 
 const NOISE_FLAG: u8 = 1;
 const SERVING_FLAG: u8 = 2;
+const CHANGES_FLAG: u8 = 4;
 
 impl BorshSerialize for VersionRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash } = self;
-        let flags = noise_contributions.map_or(0, |_| NOISE_FLAG) | serving_hash.map_or(0, |_| SERVING_FLAG);
+        let Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes } = self;
+        let changes = Some(changes).filter(|changes| !changes.is_empty());
+        let flags = noise_contributions.map_or(0, |_| NOISE_FLAG)
+            | serving_hash.map_or(0, |_| SERVING_FLAG)
+            | changes.map_or(0, |_| CHANGES_FLAG);
         BorshSerialize::serialize(&(version, previous_hash, list, flags), writer)?;
         let mut hashes = noise_contributions.iter().flatten().chain([model_hash]).chain(serving_hash);
-        hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))
+        hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))?;
+        changes.map_or(Ok(()), |changes| BorshSerialize::serialize(changes, writer))
     }
 }
 
 impl BorshDeserialize for VersionRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (version, previous_hash, list, flags): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !(NOISE_FLAG | SERVING_FLAG) != 0 {
+        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG) != 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a record has unknown flags={flags}")));
         }
         let noise_contributions = (flags & NOISE_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
         let model_hash = Digest::deserialize_reader(reader)?;
         let serving_hash = (flags & SERVING_FLAG != 0).then(|| Digest::deserialize_reader(reader)).transpose()?;
-        Ok(Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash })
+        let changes = (flags & CHANGES_FLAG != 0).then(|| OperatorChanges::deserialize_reader(reader)).transpose()?;
+        if changes.as_ref().is_some_and(OperatorChanges::is_empty) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a record must omit empty changes"));
+        }
+        let changes = changes.unwrap_or_default();
+        Ok(Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes })
     }
 }
 
@@ -154,10 +167,15 @@ impl VersionRecord {
         hash_value(Domain::VersionRecord, &self.fold_serving_hash())
     }
 
-    /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash`. Every release can verify it.
+    /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash` and `changes`. Every release
+    /// can verify it.
     pub fn fold_serving_hash(&self) -> Self {
         let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
-        Self { model_hash: self.serving_hash.map_or(self.model_hash, fold), serving_hash: None, ..self.clone() }
+        let mut model_hash = self.serving_hash.map_or(self.model_hash, fold);
+        if !self.changes.is_empty() {
+            model_hash = hash_value(Domain::ChangedModel, &(model_hash, &self.changes));
+        }
+        Self { model_hash, serving_hash: None, changes: OperatorChanges::default(), ..self.clone() }
     }
 
     /// Hashes a manifest: the BLAKE3 hash of each shard's rows, as little-endian `i32`.

@@ -114,7 +114,7 @@ impl Aggregation {
             return;
         }
         let unbuilt_shards = self.build.list_unbuilt_shards(chain, storage);
-        if round.is_none_or(|round| {
+        if round.filter(|round| chain.get_batches().contains_key(round)).is_none_or(|round| {
             self.advance_passes(now, (round, &unbuilt_shards), (chain, storage), membership, copy_count)
         }) {
             self.build.start_tasks(now, chain, (&unbuilt_shards, &self.passes.list_waiting_shards()), membership);

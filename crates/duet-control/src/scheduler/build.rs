@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain, Manifest};
-use duet_protocol::{Digest, Version};
+use duet_protocol::{Digest, UpdateOrigin, Version};
 
 use super::deadline::PeerDeadline;
 use super::membership::Membership;
@@ -74,7 +74,7 @@ impl Build {
 
     /// Returns the shards that lack a blob which could be published.
     pub(super) fn list_unbuilt_shards(&self, chain: &Chain, storage: &Storage) -> BTreeSet<u32> {
-        let [shards, serving_shards] = self.choose_blobs(storage, |_| true);
+        let [shards, serving_shards, _] = self.choose_blobs(storage, |_| true);
         let is_built = |index: &u32| {
             shards.contains_key(index) && (serving_shards.contains_key(index) || self.version == Version(0))
         };
@@ -99,10 +99,18 @@ impl Build {
         let retry_delay = if self.is_disputed() { DISAGREEMENT_RETRY_DELAY } else { RETRY_DELAY };
         let in_progress = membership.list_tasks();
         let base_manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
+        let sealed_round = self.version.get_source_round().and_then(|round| chain.get_sealed_round(round));
+        let updates = chain.list_next_updates();
         for &index in unbuilt_shards {
             let base = base_manifest.map(|manifest| BaseShard {
                 hash: manifest.shards[index as usize],
                 serving_hash: manifest.serving_shards.get(index as usize).copied(),
+                upload_count: sealed_round.map_or(0, |sealed| sealed.summary.upload_count),
+                reversal_hash: manifest.reversal_parts.get(&index).copied(),
+                restore: updates.iter().find_map(|update| match update.origin {
+                    UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),
+                    UpdateOrigin::Reversal(_) => None,
+                }),
             });
             let task = Task::Build { version: self.version, index, base };
             let (attempt, previous_time) =
@@ -140,30 +148,42 @@ impl Build {
             is_stored(&BlobId::List { round, hash: chain.get_sealed_round(round)?.summary.hash }).then_some(())?;
             serving_shard_count = shard_count;
         }
-        let [shards, serving_shards] =
-            self.choose_blobs(storage, is_stored).map(|hashes| Vec::from_iter(hashes.into_values()));
-        ((shards.len(), serving_shards.len()) == (shard_count, serving_shard_count))
-            .then_some(Manifest { shards, serving_shards })
+        let [shards, serving_shards, reversal_parts] = self.choose_blobs(storage, is_stored);
+        let [shards, serving_shards] = [shards, serving_shards].map(|hashes| Vec::from_iter(hashes.into_values()));
+        ((shards.len(), serving_shards.len()) == (shard_count, serving_shard_count)).then_some(Manifest {
+            shards,
+            serving_shards,
+            reversal_parts,
+        })
     }
 
-    /// Returns a hash for each index of a shard, and for each of a serving shard. Of several blobs that satisfy `filter`
-    /// it takes the last that the other operator may have too, so both choose the same.
-    fn choose_blobs(&self, storage: &Storage, filter: impl Fn(&BlobId) -> bool) -> [BTreeMap<u32, Digest>; 2] {
-        let mut hashes = [BTreeMap::new(), BTreeMap::new()];
+    /// Returns a hash for each index of a shard, of a serving shard and of a part of the reversal. Of several blobs that
+    /// satisfy `filter` it takes the last that the other operator may have too, so both choose the same. A serving shard
+    /// that has a reversal counts only together with its part.
+    fn choose_blobs(&self, storage: &Storage, filter: impl Fn(&BlobId) -> bool) -> [BTreeMap<u32, Digest>; 3] {
+        let (mut shards, mut serving_shards, mut parts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let is_common = |blob: &BlobId| !self.is_disputed() || self.peer_blobs.contains(blob);
         for blob in storage.list_version_blobs(self.version).filter(|blob| is_common(blob) && filter(blob)) {
-            if let Some((_, index)) = get_position(&blob) {
-                hashes[usize::from(matches!(blob, BlobId::ServingShard { .. }))].insert(index, blob.get_hash());
+            match blob {
+                BlobId::Shard { index, hash, .. } => _ = shards.insert(index, hash),
+                BlobId::ServingShard { index, hash, has_reversal, .. } => {
+                    _ = serving_shards.insert(index, (hash, has_reversal))
+                }
+                BlobId::UpdatePart { index, hash, .. } => _ = parts.insert(index, hash),
+                BlobId::Segment(_) | BlobId::List { .. } => {}
             }
         }
-        hashes
+        parts.retain(|index, _| matches!(serving_shards.get(index), Some((_, true))));
+        serving_shards.retain(|index, (_, has_reversal)| *has_reversal == parts.contains_key(index));
+        [shards, serving_shards.into_iter().map(|(index, (hash, _))| (index, hash)).collect(), parts]
     }
 }
 
-/// Returns the version and the index of a shard or a serving shard.
+/// Returns the version and the shard index of a blob that a build produces.
 fn get_position(blob: &BlobId) -> Option<(Version, u32)> {
     match *blob {
         BlobId::Shard { version, index, .. } | BlobId::ServingShard { version, index, .. } => Some((version, index)),
-        BlobId::Segment(_) | BlobId::List { .. } => None,
+        BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index, .. } => Some((version, index)),
+        BlobId::Segment(_) | BlobId::List { .. } | BlobId::UpdatePart { .. } => None,
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::{Digest, Round, Version};
+use duet_protocol::{Digest, Round, UpdateOrigin, Version};
 
 use super::archive::{ArchiveSweep, RepairProgress};
 use super::membership::Membership;
@@ -123,11 +123,19 @@ impl Storage {
         self.holders.range(get_first_shard(version)..get_first_shard(Version(version.0 + 1))).map(|(blob, _)| *blob)
     }
 
-    /// Returns the stored shards and serving shards of `version`.
+    /// Returns the stored shards, serving shards and parts of the reversal of `version`.
     pub(super) fn list_version_blobs(&self, version: Version) -> impl Iterator<Item = BlobId> {
-        let get_first_shard = |version| BlobId::ServingShard { version, index: 0, hash: Digest::default() };
+        let get_first_shard =
+            |version| BlobId::ServingShard { version, index: 0, hash: Digest::default(), has_reversal: false };
         let serving_shards = self.holders.range(get_first_shard(version)..get_first_shard(Version(version.0 + 1)));
-        self.list_shards(version).chain(serving_shards.map(|(blob, _)| *blob))
+        let reversal_parts = self.list_update_parts(UpdateOrigin::Reversal(version));
+        self.list_shards(version).chain(serving_shards.map(|(blob, _)| *blob)).chain(reversal_parts)
+    }
+
+    /// Returns the stored parts of operator updates that have `origin`.
+    fn list_update_parts(&self, origin: UpdateOrigin) -> impl Iterator<Item = BlobId> {
+        let get_first_part = |index| BlobId::UpdatePart { origin, index, hash: Digest::default() };
+        self.holders.range(get_first_part(0)..get_first_part(u32::MAX)).map(|(blob, _)| *blob)
     }
 
     pub(super) fn collect_garbage(&mut self, chain: &Chain, membership: &mut Membership) {

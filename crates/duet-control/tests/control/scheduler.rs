@@ -143,7 +143,7 @@ pub fn create_next_manifest() -> Manifest {
 
 /// Returns the shards of version 1, and then its serving shards.
 pub fn list_manifest_blobs(manifest: &Manifest) -> Vec<BlobId> {
-    let serving_shards = BlobId::list_serving_shards(Version(1), &manifest.serving_shards);
+    let serving_shards = manifest.list_serving_shards(Version(1));
     BlobId::list_shards(Version(1), &manifest.shards).chain(serving_shards).collect()
 }
 

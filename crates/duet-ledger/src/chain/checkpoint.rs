@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
-    CosignedHeader, Deployment, Digest, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes,
+    CosignedHeader, Deployment, Digest, OperatorUpdate, Round, SignedVersion, UploadId, Version, encode_list,
+    hash_bytes,
 };
 
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
@@ -28,6 +29,8 @@ pub struct Checkpoint {
     pub(crate) history: BTreeMap<Version, Arc<SignedVersion>>,
     /// The manifests of the retained models.
     pub(crate) manifests: BTreeMap<Version, Arc<Manifest>>,
+    /// The retained operator updates, by the version that they produced.
+    pub(crate) operator_updates: BTreeMap<Version, Arc<Vec<OperatorUpdate>>>,
 }
 
 impl Checkpoint {
@@ -67,6 +70,7 @@ impl Checkpoint {
             ("history", &|| self.has_valid_history(deployment)),
             ("lists", &|| self.has_valid_lists(deployment)),
             ("manifests", &|| self.has_valid_manifests()),
+            ("operator updates", &|| self.has_valid_operator_updates()),
         ];
         checks.iter().find(|(_, is_valid)| !is_valid()).map_or(Ok(()), |(name, _)| Err(LedgerError::Checkpoint(name)))
     }
@@ -95,6 +99,12 @@ impl Checkpoint {
                 let version = self.history.get(&round.get_output_version());
                 version.is_some_and(|version| version.record.list.hash == hash_bytes(&encode_list(list)))
             })
+    }
+
+    fn has_valid_operator_updates(&self) -> bool {
+        self.operator_updates.iter().all(|(version, updates)| {
+            self.history.get(version).is_some_and(|version| version.record.changes.lists_updates(updates))
+        })
     }
 
     fn has_valid_manifests(&self) -> bool {

@@ -8,11 +8,11 @@ use duet_protocol::{BlockHeader, DeviceId, Party, Round, UploadId, UploadTree, V
 use rayon::prelude::*;
 
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
-use super::{Chain, MAX_UNPUBLISHED_ROUNDS, OPEN_EPOCH_COUNT};
+use super::{Chain, OPEN_EPOCH_COUNT, ScheduledChange};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{
-    Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Manifest, Publication, Rules,
-    SegmentId, Submission, Verdict,
+    Agreement, Attestation, Batch, Block, BlockBody, CheckedUpload, CosignedChange, Decline, MAX_SEGMENT_UPLOADS,
+    Manifest, Publication, Rules, SegmentId, Submission, Verdict,
 };
 
 /// About 2 ms of work, so that a small block stays on the calling thread.
@@ -45,6 +45,10 @@ impl Chain {
         if let Some(publication) = &body.publication {
             execution.execute_publication(publication);
         }
+        if let Some(agreement) = &body.agreement {
+            execution.execute_agreement(agreement);
+        }
+        execution.seal_change_round();
         // Signatures take most of the time, and the helper starts on a block only when the leader has executed it.
         let submissions = body.submissions.par_iter().with_min_len(MIN_RECEIPTS_PER_THREAD);
         let validities: Vec<bool> = submissions.map(|submission| self.is_valid(submission)).collect();
@@ -54,7 +58,7 @@ impl Chain {
         };
         let verdicts = body.submissions.iter().zip(validities).map(get_verdicts).collect();
         if body.seal == Some(execution.delta.summary.counters.open_round) {
-            execution.seal_if_at_least(0);
+            execution.execute_seal();
         }
         if body.advances_epoch {
             execution.advance_epoch();
@@ -70,6 +74,17 @@ impl Chain {
             record_hash: delta.summary.counters.record_hash,
         };
         Block { header, verdicts, ack_tree, delta }
+    }
+
+    /// Returns whether `agreement` schedules its change if it is in the next block.
+    pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement) -> bool {
+        let key = &self.deployment.get_profile(Party::Helper).keys.identity;
+        self.get_latest_version().is_some()
+            && self.get_scheduled_change().is_none()
+            && approval.sequence_number == self.get_change_count()
+            && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
+            && endorsement.value.approval_hash == approval.compute_hash()
+            && endorsement.verify(key, self.deployment.get_id()).is_ok()
     }
 
     fn is_valid(&self, Submission { receipt, leader_shares }: &Submission) -> bool {
@@ -127,6 +142,7 @@ impl Execution<'_> {
         }
         let summary = &mut self.delta.summary.counters;
         if let Some(round) = record.version.get_source_round() {
+            self.delta.summary.extension.changes.scheduled.take_if(|scheduled| scheduled.round == Some(round));
             summary.round_hashes.remove(&round);
         }
         summary.next_version = Version(record.version.0 + 1);
@@ -141,6 +157,14 @@ impl Execution<'_> {
             let hash = &mut self.delta.summary.extension.hour_hash;
             *hash = extend_hour_hash(*hash, &mark);
             self.delta.hour_mark = Some(mark);
+        }
+    }
+
+    fn execute_agreement(&mut self, agreement: &Agreement) {
+        if self.has_rules(Rules::V2) && self.chain.accepts_agreement(agreement) {
+            let changes = &mut self.delta.summary.extension.changes;
+            changes.count += 1;
+            changes.scheduled = Some(ScheduledChange { approval: agreement.approval.clone(), round: None });
         }
     }
 
@@ -231,7 +255,7 @@ impl Execution<'_> {
             Some(Decline::VoidSegment)
         } else if upload.base_version >= summary.next_version {
             Some(Decline::UnknownVersion)
-        } else if summary.open_round.0 - summary.get_oldest_unpublished_round().0 >= MAX_UNPUBLISHED_ROUNDS {
+        } else if summary.are_rounds_full() {
             Some(Decline::RoundsFull)
         } else {
             is_device_busy.then_some(Decline::DeviceBusy)
@@ -247,8 +271,18 @@ impl Execution<'_> {
         round
     }
 
-    /// Seals the open round if it has `round_size` uploads, after clamping. This is the only path to a seal. A device has
-    /// at most one upload in a round, so the size also counts distinct devices.
+    fn execute_seal(&mut self) {
+        let counters = &mut self.delta.summary.counters;
+        let is_unchanged = (counters.open_round, counters.open_upload_count) == (self.chain.get_open_round(), 0);
+        if is_unchanged && self.chain.has_reversal_only() {
+            counters.open_next_round()
+        } else {
+            self.seal_if_at_least(0)
+        }
+    }
+
+    /// Seals the open round if it has `round_size` uploads, after clamping. This is the only path to the seal of a round
+    /// that has uploads. A device has at most one upload in a round, so the size also counts distinct devices.
     fn seal_if_at_least(&mut self, round_size: u32) {
         let upload_count = self.delta.summary.counters.open_upload_count;
         if upload_count < self.delta.summary.clamp_round_size(self.chain.deployment.get_parameters(), round_size) {
@@ -257,8 +291,23 @@ impl Execution<'_> {
         if self.has_rules(Rules::V2) {
             self.delta.summary.extension.round_sizes.record_round(upload_count);
         }
-        let counters = &mut self.delta.summary.counters;
-        (counters.open_round, counters.open_upload_count) = (Round(counters.open_round.0 + 1), 0);
+        self.delta.summary.counters.open_next_round();
+        self.seal_change_round();
+    }
+
+    /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
+    fn seal_change_round(&mut self) {
+        let Summary { counters, extension, .. } = &mut self.delta.summary;
+        if let Some(ScheduledChange { approval, round: round @ None }) = &mut extension.changes.scheduled
+            && counters.open_upload_count == 0
+            && !counters.are_rounds_full()
+        {
+            *round = Some(counters.open_round);
+            counters.open_next_round();
+            if let CosignedChange::SetParameters(parameters) = approval.change {
+                extension.changes.parameters = Some(parameters);
+            }
+        }
     }
 
     fn advance_epoch(&mut self) {

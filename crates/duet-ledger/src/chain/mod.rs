@@ -1,5 +1,6 @@
 //! The state that the co-signed blocks produce. It is the same on both operators, apart from what they retain.
 
+mod changes;
 mod checkpoint;
 mod execution;
 mod retention;
@@ -9,6 +10,7 @@ mod summary;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+pub use changes::ScheduledChange;
 pub use checkpoint::Checkpoint;
 use duet_protocol::{
     CosignedHeader, Deployment, DeviceId, Digest, Domain, ListSummary, Party, Round, SignedVersion, UploadId, Version,
@@ -171,6 +173,9 @@ impl Chain {
         if manifest.shards.len() != shard_count || ![0, shard_count].contains(&manifest.serving_shards.len()) {
             return None;
         }
+        if manifest.reversal_parts.keys().any(|&index| index as usize >= manifest.serving_shards.len()) {
+            return None;
+        }
         let version = self.get_next_version();
         let previous_hash = self.state.summary.counters.record_hash;
         let record = VersionRecord {
@@ -180,6 +185,7 @@ impl Chain {
             noise_contributions: None,
             model_hash,
             serving_hash: manifest.compute_serving_hash(),
+            changes: self.derive_next_changes(manifest),
         };
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);
@@ -187,9 +193,10 @@ impl Chain {
         let get_contribution = |party| {
             hash_value(Domain::NoiseContribution, &(self.deployment.get_profile(party).keys.noise_commitment, round))
         };
-        let noise_contributions =
-            parameters.learning.noise.is_some().then(|| [Party::Leader, Party::Helper].map(get_contribution));
-        Some(VersionRecord { list: self.get_sealed_round(round)?.summary, noise_contributions, ..record })
+        let list = self.get_sealed_round(round)?.summary;
+        let has_noise = parameters.learning.noise.is_some() && list.upload_count > 0;
+        let noise_contributions = has_noise.then(|| [Party::Leader, Party::Helper].map(get_contribution));
+        Some(VersionRecord { list, noise_contributions, ..record })
     }
 
     /// Applies `block`, which was executed on this very state and which both operators signed in `head`.
@@ -235,15 +242,20 @@ impl Chain {
         Self { deployment: self.deployment.clone(), retention, state, index }
     }
 
-    /// Continues from a later, verified `checkpoint`, and keeps the records and the manifests that it lacks.
+    /// Continues from a later, verified `checkpoint`, and keeps the history that it lacks.
     pub(crate) fn adopt_checkpoint(&mut self, mut checkpoint: Checkpoint) {
         checkpoint.history.append(&mut self.state.history);
         checkpoint.manifests.append(&mut self.state.manifests);
+        checkpoint.operator_updates.append(&mut self.state.operator_updates);
         *self = self.restore_checkpoint(checkpoint);
     }
 
     fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Manifest>) {
         let number = version.record.version;
+        let updates = self.list_next_updates();
+        if !updates.is_empty() {
+            self.state.operator_updates.insert(number, Arc::new(updates));
+        }
         if let Some(round) = number.get_source_round() {
             let sealed = self.index.sealed_rounds.remove(&round).expect("only a sealed round is published");
             self.state.batches.remove(&round);
@@ -275,9 +287,10 @@ impl Index {
                 self.open_devices.extend(batch.uploads.iter().map(|(_, device)| *device));
             }
         }
-        for (&round, batches) in state.batches.range(..open_round) {
+        for round in (state.summary.counters.get_oldest_unpublished_round().0..open_round.0).map(Round) {
             self.sealed_rounds.entry(round).or_insert_with(|| {
-                let list: Vec<UploadId> = batches.iter().flat_map(|batch| &batch.uploads).map(|(id, _)| *id).collect();
+                let batches = state.batches.get(&round).into_iter().flatten();
+                let list: Vec<UploadId> = batches.flat_map(|batch| &batch.uploads).map(|(id, _)| *id).collect();
                 let summary = ListSummary::new(round, &list);
                 SealedRound { list: Arc::new(list), summary }
             });

@@ -19,6 +19,9 @@ const SERVED_VERSION_COUNT: u64 = 2;
 /// The latest records in an exported checkpoint, and the records in a backfill. They take about 25 ms to verify, and are
 /// more than the largest `max_staleness`.
 const RECORDS_PER_MESSAGE: usize = 256;
+/// The number of latest rounds with operator updates whose parts are kept. Hostile phones can cause a part for each shard
+/// in every round, which would be too many files to keep for as long as the lists.
+const RETAINED_UPDATE_ROUND_COUNT: usize = 64;
 
 /// A published version whose model is retained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +70,9 @@ impl Retention {
             Version(next_version.0.saturating_sub(retained_lists)).min(self.find_first_unexpired_version(state));
 
         state.manifests.retain(|version, _| self.keeps_model(*version));
+        let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);
+        let first_updated_version = self.first_listed_version.max(oldest_updated.copied().unwrap_or_default());
+        state.operator_updates.retain(|version, _| *version >= first_updated_version.min(self.first_recent_version));
         let has_no_model = |version: &Version, _: &mut _| !state.manifests.contains_key(version);
         state.history.extract_if(..self.first_listed_version, has_no_model).for_each(drop);
     }
@@ -114,20 +120,23 @@ impl Chain {
         let served = self.state.manifests.range(self.get_first_served_version()..).rev();
         let shards = served.clone().flat_map(|(&version, manifest)| BlobId::list_shards(version, &manifest.shards));
         let segments = self.state.batches.values().flatten().map(|batch| BlobId::Segment(batch.segment));
-        let serving_shards =
-            served.flat_map(|(&version, manifest)| BlobId::list_serving_shards(version, &manifest.serving_shards));
-        sealed_lists.chain(shards).chain(segments).chain(serving_shards)
+        let serving_shards = served.flat_map(|(&version, manifest)| manifest.list_serving_shards(version));
+        let update_parts =
+            self.list_pending_updates().flat_map(|update| Vec::from_iter(BlobId::list_update_parts(&update)));
+        sealed_lists.chain(shards).chain(update_parts).chain(segments).chain(serving_shards)
     }
 
-    /// Returns the other required blobs of `versions`: their lists, and the shards of those that are no longer served.
-    /// Those of all versions can be hundreds of thousands.
+    /// Returns the other required blobs of `versions`: their lists and operator updates, and the shards of those that
+    /// are no longer served. Those of all versions can be hundreds of thousands.
     pub fn list_archived_blobs(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
-        self.state.history.range(versions).rev().flat_map(|(&version, signed)| {
+        let updates = self.state.operator_updates.range(versions.clone()).flat_map(|(_, updates)| updates.iter());
+        let lists_and_shards = self.state.history.range(versions).rev().flat_map(|(&version, signed)| {
             let round = version.get_source_round().filter(|_| version >= self.retention.first_listed_version);
             let manifest = self.get_manifest(version).filter(|_| version < self.get_first_served_version());
             let shards = manifest.into_iter().flat_map(move |manifest| BlobId::list_shards(version, &manifest.shards));
             round.map(|round| BlobId::List { round, hash: signed.record.list.hash }).into_iter().chain(shards)
-        })
+        });
+        lists_and_shards.chain(updates.flat_map(BlobId::list_update_parts))
     }
 
     /// Returns whether `blob` will never be needed. Once true, this stays true for every later state of the chain, so
@@ -144,6 +153,7 @@ impl Chain {
                 version < self.get_first_served_version()
                     || self.get_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.serving_shards, index))
             }
+            BlobId::UpdatePart { origin, index, hash } => self.is_update_part_garbage(origin, index, hash),
             BlobId::List { round, hash } => {
                 let version = round.get_output_version();
                 version < self.retention.first_listed_version
@@ -152,11 +162,13 @@ impl Chain {
         }
     }
 
-    /// Returns the state for the other operator to adopt. It has only the latest records and those of retained models,
-    /// so that its size does not depend on the retention of lists.
+    /// Returns the state for the other operator to adopt. It has only the latest records and those of retained models
+    /// and operator updates, so that its size does not depend on the retention of lists.
     pub fn export_checkpoint(&self) -> Checkpoint {
-        let Checkpoint { head, summary, batches, segments, lists, hour_marks, history, manifests } = &self.state;
-        let latest = history.keys().rev().take(RECORDS_PER_MESSAGE);
+        let Checkpoint { head, summary, batches, segments, lists, hour_marks, history, manifests, operator_updates } =
+            &self.state;
+        let versions =
+            history.keys().rev().take(RECORDS_PER_MESSAGE).chain(manifests.keys()).chain(operator_updates.keys());
         Checkpoint {
             head: head.clone(),
             summary: summary.clone(),
@@ -164,8 +176,9 @@ impl Chain {
             segments: segments.clone(),
             lists: lists.clone(),
             hour_marks: hour_marks.clone(),
-            history: latest.chain(manifests.keys()).map(|version| (*version, history[version].clone())).collect(),
+            history: versions.map(|version| (*version, history[version].clone())).collect(),
             manifests: manifests.clone(),
+            operator_updates: operator_updates.clone(),
         }
     }
 

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
 
+use super::MAX_UNPUBLISHED_ROUNDS;
+use super::changes::ChangeState;
 use super::round_size::{RoundSizes, compute_min_round_size};
 use crate::{Batch, EPOCHS_PER_HOUR, Rules};
 
@@ -38,6 +40,7 @@ pub(super) struct Extension {
     pub(super) round_sizes: RoundSizes,
     /// The running hash of the hour marks.
     pub(super) hour_hash: Digest,
+    pub(super) changes: ChangeState,
 }
 
 /// The first version that was published in one hour of the ledger's time.
@@ -69,18 +72,30 @@ impl Summary {
         hash_value(Domain::VersionedLedgerState, self)
     }
 
-    pub(super) fn get_min_round_size(&self, parameters: &Parameters) -> u32 {
-        compute_min_round_size(parameters, self.extension.round_sizes.get_recent_size())
+    pub(super) fn get_min_round_size(&self, first_parameters: &Parameters) -> u32 {
+        self.clamp_round_size(first_parameters, 0)
     }
 
-    pub(super) fn clamp_round_size(&self, parameters: &Parameters, round_size: u32) -> u32 {
-        round_size.clamp(self.get_min_round_size(parameters), parameters.max_round_size)
+    pub(super) fn clamp_round_size(&self, first_parameters: &Parameters, round_size: u32) -> u32 {
+        let parameters = first_parameters.apply_changes(self.extension.changes.parameters);
+        let min_round_size = compute_min_round_size(&parameters, self.extension.round_sizes.get_recent_size());
+        // A lowered maximum can be below the minimum that follows from the recent rounds.
+        round_size.max(min_round_size).min(parameters.max_round_size)
     }
 }
 
 impl Counters {
     pub(super) fn get_hour(&self) -> u64 {
         self.epoch / EPOCHS_PER_HOUR
+    }
+
+    /// Returns whether the open round must wait for a publication before it takes uploads or is sealed.
+    pub(super) fn are_rounds_full(&self) -> bool {
+        self.open_round.0 - self.get_oldest_unpublished_round().0 >= MAX_UNPUBLISHED_ROUNDS
+    }
+
+    pub(super) fn open_next_round(&mut self) {
+        (self.open_round, self.open_upload_count) = (Round(self.open_round.0 + 1), 0);
     }
 
     /// Returns the oldest round whose list the chain holds.

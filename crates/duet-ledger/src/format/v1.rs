@@ -1,13 +1,15 @@
 //! Format 1, which releases 0.1.0 to 0.2.2 wrote. All its blocks have [`Rules::V1`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, CosignedHeader, Digest, Round, Signature, Signed, SignedVersion, UploadId, Version};
+use duet_protocol::{
+    BlockHeader, CosignedHeader, Digest, Round, SealingKeyId, Signature, Signed, SignedVersion, UploadId, Version,
+};
 
 use crate::chain::Counters;
-use crate::{Attestation, Batch, Change, Manifest, Publication, Rules, Settings, Submission};
+use crate::{Attestation, Batch, Change, Manifest, Publication, Rules, Submission};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
@@ -45,11 +47,18 @@ pub(crate) struct Snapshot {
     settings: Settings,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct Settings {
+    is_paused: bool,
+    sealing_key_id: SealingKeyId,
+    draining_addresses: BTreeSet<String>,
+}
+
 impl From<BlockBody> for crate::BlockBody {
     fn from(BlockBody { publication, round_size, submissions, seal, advances_epoch }: BlockBody) -> Self {
         let publication = publication
             .map(|(shards, attestation)| Publication { manifest: Manifest::from_shards(shards), attestation });
-        Self { rules: Rules::V1, publication, round_size, submissions, seal, advances_epoch }
+        Self { rules: Rules::V1, publication, agreement: None, round_size, submissions, seal, advances_epoch }
     }
 }
 
@@ -66,12 +75,14 @@ impl From<Checkpoint> for crate::Checkpoint {
         let history = history.into_iter().map(|version| (version.record.version, version)).collect();
         let manifests =
             manifests.into_iter().map(|(version, shards)| (version, Arc::new(Manifest::from_shards(shards)))).collect();
-        Self { head, summary: counters.into(), batches, segments, lists, hour_marks: Vec::new(), history, manifests }
+        Self { head, summary: counters.into(), batches, segments, lists, history, manifests, ..Self::default() }
     }
 }
 
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
+        let Settings { is_paused, sealing_key_id, draining_addresses } = settings;
+        let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() };
         Self { checkpoint: checkpoint.into(), pending: pending.map(|body| (body.into(), None)), settings }
     }
 }

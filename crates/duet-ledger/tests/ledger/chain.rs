@@ -240,12 +240,14 @@ fn serving_shards_are_in_the_record_and_are_kept_for_two_versions() {
     let chain = pair.helper.get_chain();
     let get_serving_hash = |version| chain.get_version(Version(version)).unwrap().record.serving_hash;
     assert_eq!([0, 4].map(get_serving_hash), [None, Some(VersionRecord::compute_model_hash(&get_hashes(4)))]);
+    let create_blob =
+        |version, hash| BlobId::ServingShard { version: Version(version), index: 1, hash, has_reversal: false };
     for version in 1..=5 {
-        let blob = BlobId::list_serving_shards(Version(version), &get_hashes(version)).last().unwrap();
+        let blob = create_blob(version, get_hashes(version)[1]);
         assert_eq!(chain.list_required_blobs().any(|required| required == blob), (3..=4).contains(&version));
         assert_eq!(chain.is_garbage(&blob), version < 3);
     }
-    assert!(chain.is_garbage(&BlobId::ServingShard { version: Version(4), index: 0, hash: create_digest(0) }));
+    assert!(chain.is_garbage(&create_blob(4, create_digest(0))));
 }
 
 #[test]

@@ -3,12 +3,17 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Batch, Checkpoint, Command, LedgerError, Manifest, Rules};
-use duet_protocol::{CosignedHeader, Digest, Party, Round, SignedVersion, UploadId, Version, decode, encode};
+use duet_ledger::{Batch, Checkpoint, Command, LedgerError, Manifest, Rules, ScheduledChange};
+use duet_protocol::{
+    CosignedHeader, Digest, MutableParameters, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, decode,
+    encode,
+};
 use rayon::prelude::*;
 
 use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, create_populated_pair};
+
+type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -17,13 +22,14 @@ pub struct CheckpointFields {
     pub rules: Rules,
     pub counters: (u64, Round, u32, Version, Digest),
     pub running_hashes: [BTreeMap<u64, Digest>; 2],
-    pub extension: (Round, [u32; 2], Digest),
+    pub extension: (Round, [u32; 2], Digest, ChangeState),
     batches: BTreeMap<Round, Vec<Batch>>,
     pub segments: BTreeMap<u64, Vec<Digest>>,
     lists: BTreeMap<Round, Vec<UploadId>>,
     hour_marks: Vec<(u64, Version)>,
     pub history: BTreeMap<Version, SignedVersion>,
     pub manifests: BTreeMap<Version, Manifest>,
+    pub operator_updates: BTreeMap<Version, Vec<OperatorUpdate>>,
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub fn skip_epochs(pair: &mut LedgerPair, epoch_count: u64) {
     fields.counters.0 += epoch_count - 1;
     fields.segments.clear();
     fields.running_hashes[1].clear();
-    let summary = (fields.rules, fields.counters, &fields.running_hashes, fields.extension);
+    let summary = (fields.rules, fields.counters, &fields.running_hashes, &fields.extension);
     let head = fields.head.as_mut().unwrap();
     (head.header.height, head.header.state_hash) =
         (head.header.height + 1, hash_value(Domain::VersionedLedgerState, &summary));

@@ -82,6 +82,7 @@ impl Fixture {
             list: ListSummary::new(round, list),
             noise_contributions: None,
             model_hash: Digest([0xb2; 32]),
+            changes: Default::default(),
             serving_hash: None,
         };
         SignedVersion { header: self.sign_header(Digest::default(), record.compute_hash()), record }

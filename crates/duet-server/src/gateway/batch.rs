@@ -25,6 +25,7 @@ macro_rules! define_calls {
         /// The primary's answer to a [`Call`].
         #[derive(Debug, BorshSerialize, BorshDeserialize)]
         #[allow(missing_docs, reason = "each variant holds the output of the request of that name")]
+        #[allow(clippy::large_enum_variant, reason = "a reply lives only until it is encoded or returned")]
         pub enum Reply { $($name(<$name as PrimaryMethod>::Output)),+ }
 
         $(impl ForwardedMethod for $name {

@@ -166,7 +166,7 @@ impl StubWorker {
         match task {
             Task::Build { version, index, base } => {
                 let hash = hash_bytes(&encode(&(version, index)));
-                let serving_shard = base.map(|_| BlobId::ServingShard { version, index, hash });
+                let serving_shard = base.map(|_| BlobId::ServingShard { version, index, hash, has_reversal: false });
                 for blob in serving_shard.into_iter().chain([BlobId::Shard { version, index, hash }]) {
                     self.store_blob(blob);
                     replica.store_blob(blob);

@@ -37,6 +37,7 @@ impl History {
             list: ListSummary::default(),
             noise_contributions: None,
             model_hash: Digest::default(),
+            changes: Default::default(),
             serving_hash: None,
         };
         let mut versions = vec![history.sign_version(record.clone(), 1)];

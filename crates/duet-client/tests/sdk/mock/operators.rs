@@ -118,6 +118,7 @@ impl Operators {
             list: list.unwrap_or_default(),
             noise_contributions: None,
             model_hash: hash_bytes(&encode_rows(&self.next_rows)),
+            changes: Default::default(),
             serving_hash: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::{AggregationEvent, PassKind, RowWidths, ShardVerifier, TotalQuery, WidthHistory};
 use duet_control::{BaseShard, Event};
-use duet_dpf::{Row, ServingRow, Width};
+use duet_dpf::{LANE_COUNT, Row, ServingRow, Width};
 use duet_ledger::BlobId;
-use duet_protocol::{Party, Round, Version, hash_bytes};
+use duet_protocol::{Party, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use duet_transport::Side;
+use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,6 +33,13 @@ const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Exceeds the time in which the primary replaces a faulty worker in the plan.
 const SUM_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(400);
+
+/// One shard of the preceding version, and its parts of the round's operator updates.
+struct ShardInputs {
+    first_row: u32,
+    rows: Vec<Row>,
+    updates: Vec<(UpdateOrigin, UpdatePart)>,
+}
 
 pub(super) struct Builder {
     identity: Arc<Identity>,
@@ -75,14 +83,17 @@ impl Builder {
             return self.store_blob(self.compute.run_with(self, Priority::Publication, generate).await).await;
         };
         let histories = self.load_histories(round, index, base).await?;
-        let verifier = self.verify_totals(round, index, &histories).await?;
+        let verifier = match base.upload_count {
+            0 => None,
+            _ => Some(self.verify_totals(round, index, &histories).await?),
+        };
 
         let _slot = self.bulk_slots.acquire().await?;
-        let base_id = BlobId::Shard { version: round.get_input_version(), index, hash: base.hash };
-        let rows = Vec::from(self.storage.load_blob(base_id, &[]).await?.0);
-        let apply = move |builder: &Self| builder.apply_changes((version, index), rows, &histories, &verifier);
-        let [shard, serving_shard] = self.compute.run_with(self, Priority::Publication, apply).await;
-        tokio::try_join!(self.store_blob(shard), self.store_blob(serving_shard)).map(|_| ())
+        let inputs = self.load_inputs(round, index, base).await?;
+        let apply =
+            move |builder: &Self| builder.apply_changes((version, index), inputs, &histories, verifier.as_ref());
+        let blobs = self.compute.run_with(self, Priority::Publication, apply).await;
+        try_join_all(blobs.into_iter().map(|blob| self.store_blob(blob))).await.map(drop)
     }
 
     fn generate_shard(&self, index: u32) -> (BlobId, Vec<u8>) {
@@ -100,10 +111,26 @@ impl Builder {
             return Ok(vec![WidthHistory::decode([0; 3]); row_count]);
         };
         let _slot = self.bulk_slots.acquire().await?;
-        let id = BlobId::ServingShard { version: round.get_input_version(), index, hash };
+        let has_reversal = base.reversal_hash.is_some();
+        let id = BlobId::ServingShard { version: round.get_input_version(), index, hash, has_reversal };
         let bytes = self.storage.load_blob(id, &[]).await?;
         let rows: &[ServingRow] = bytemuck::cast_slice(&bytes);
         Ok(rows.iter().map(|row| WidthHistory::decode(row.get_annotations())).collect())
+    }
+
+    async fn load_inputs(&self, round: Round, index: u32, base: BaseShard) -> Result<ShardInputs> {
+        let (version, range) =
+            (round.get_input_version(), self.identity.deployment.get_parameters().get_shard_rows(index));
+        let bytes = self.storage.load_blob(BlobId::Shard { version, index, hash: base.hash }, &[]).await?;
+        let mut inputs =
+            ShardInputs { first_row: range.start, rows: bytemuck::pod_collect_to_vec(&bytes), updates: Vec::new() };
+        let reversal = base.reversal_hash.map(|hash| (UpdateOrigin::Reversal(version), hash));
+        let restore = base.restore.map(|(sequence_number, hash)| (UpdateOrigin::Restore(sequence_number), hash));
+        for (origin, hash) in reversal.into_iter().chain(restore) {
+            let bytes = self.storage.load_blob(BlobId::UpdatePart { origin, index, hash }, &[]).await?;
+            inputs.updates.push((origin, UpdatePart::decode(&bytes, range.clone())?));
+        }
+        Ok(inputs)
     }
 
     /// Exchanges the totals of one pass after another, until every row's change is verified.
@@ -138,28 +165,38 @@ impl Builder {
         Ok(verifier)
     }
 
-    /// Returns the new shard and the new serving shard, given the preceding version's `rows`.
+    /// Returns the blobs of the new shard. A round without uploads has no `verifier`.
     fn apply_changes(
         &self,
         (version, index): (Version, u32),
-        mut rows: Vec<u8>,
+        ShardInputs { first_row, mut rows, updates }: ShardInputs,
         histories: &[WidthHistory],
-        verifier: &ShardVerifier,
-    ) -> [(BlobId, Vec<u8>); 2] {
-        let mut serving_rows = Vec::with_capacity(histories.len());
-        let changes = verifier.list_changes().zip(histories);
-        for (bytes, (change, history)) in rows.chunks_exact_mut(size_of::<Row>()).zip(changes) {
-            let base: Row = bytemuck::pod_read_unaligned(bytes);
-            let row: Row = std::array::from_fn(|lane| base[lane].wrapping_add(change[lane]));
-            bytes.copy_from_slice(bytemuck::bytes_of(&row));
-            serving_rows.push(ServingRow::new(&row, history.advance(&change).encode()));
+        verifier: Option<&ShardVerifier>,
+    ) -> Vec<(BlobId, Vec<u8>)> {
+        for (origin, part) in updates {
+            part.apply_to(origin, first_row, &mut rows);
         }
-        self.faults.corrupt_bytes(MemoryRegion::Shard, &mut rows);
+        let next_reversal = UpdatePart::default();
+        let mut serving_rows = Vec::with_capacity(histories.len());
+        let changes =
+            verifier.into_iter().flat_map(ShardVerifier::list_changes).chain(std::iter::repeat([0; LANE_COUNT]));
+        for (row, (change, history)) in rows.iter_mut().zip(changes.zip(histories)) {
+            *row = std::array::from_fn(|lane| row[lane].wrapping_add(change[lane]));
+            serving_rows.push(ServingRow::new(row, history.advance(&change).encode()));
+        }
+        self.faults.corrupt_bytes(MemoryRegion::Shard, bytemuck::cast_slice_mut(&mut rows));
+        let rows = bytemuck::cast_slice(&rows).to_vec();
         let serving_rows: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
-        [
+        let has_reversal = !next_reversal.0.is_empty();
+        let mut blobs = vec![
             (BlobId::Shard { version, index, hash: hash_bytes(&rows) }, rows),
-            (BlobId::ServingShard { version, index, hash: hash_bytes(&serving_rows) }, serving_rows),
-        ]
+            (BlobId::ServingShard { version, index, hash: hash_bytes(&serving_rows), has_reversal }, serving_rows),
+        ];
+        if has_reversal {
+            let (origin, bytes) = (UpdateOrigin::Reversal(version), next_reversal.encode());
+            blobs.push((BlobId::UpdatePart { origin, index, hash: hash_bytes(&bytes) }, bytes));
+        }
+        blobs
     }
 
     async fn store_blob(&self, (id, bytes): (BlobId, Vec<u8>)) -> Result<()> {

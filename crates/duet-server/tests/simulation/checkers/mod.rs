@@ -82,8 +82,8 @@ impl Checkers {
             let signed = chain.get_latest_version().expect("P2: a published version was withdrawn");
             let (version, list) = self.chain.check_record(signed);
             let shards = self.models.observe_publication(&signed.record, list.iter().map(|id| &self.uploads[id]));
-            let serving_hashes = &chain.get_manifest(version).expect("the latest model is retained").serving_shards;
-            self.storage.observe_publication(&signed.record, &shards, serving_hashes);
+            let manifest = chain.get_manifest(version).expect("the latest model is retained");
+            self.storage.observe_publication(&signed.record, &shards, manifest);
             version.get_source_round().into_iter().for_each(|round| self.progress.end_wait(Wait::Publication(round)));
             print_line(format_args!("version {version} is published, with {} uploads", list.len()));
             count_occurrence("publication");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use duet_ledger::BlobId;
+use duet_ledger::{BlobId, Manifest};
 use duet_protocol::{Digest, Round, Version, VersionRecord};
 use duet_server::embedded::format_blob_name;
 
@@ -48,10 +48,10 @@ impl StorageChecker {
         self.require_blob(segment, round.get_output_version());
     }
 
-    pub fn observe_publication(&mut self, record: &VersionRecord, shards: &[Digest], serving_shards: &[Digest]) {
+    pub fn observe_publication(&mut self, record: &VersionRecord, shards: &[Digest], manifest: &Manifest) {
         let version = record.version;
         self.needed_files.retain(|_, end_version| *end_version > version);
-        for shard in BlobId::list_shards(version, shards).chain(BlobId::list_serving_shards(version, serving_shards)) {
+        for shard in BlobId::list_shards(version, shards).chain(manifest.list_serving_shards(version)) {
             self.require_blob(shard, Version(version.0 + RETAINED_MODEL_COUNT));
         }
         if let Some(round) = version.get_source_round() {

@@ -66,8 +66,15 @@ fn publish_lists(evidence: &mut Evidence, lists: Vec<Vec<UploadId>>) {
     for (version, source) in (0..).map(Version).zip(std::iter::once(None).chain(sources)) {
         let list = source.as_ref().map(|source| ListSummary::new(source.round, &source.list)).unwrap_or_default();
         let model_hash = Digest([version.0 as u8; 32]);
-        let record =
-            VersionRecord { version, previous_hash, list, noise_contributions: None, model_hash, serving_hash: None };
+        let record = VersionRecord {
+            version,
+            previous_hash,
+            list,
+            noise_contributions: None,
+            model_hash,
+            serving_hash: None,
+            changes: Default::default(),
+        };
         previous_hash = record.compute_hash();
         evidence.leader_versions.insert(version, Download { record, model_hash, source });
     }

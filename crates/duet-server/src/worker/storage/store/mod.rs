@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use duet_control::{Event, Fault, WorkerId};
 use duet_ledger::{BlobId, SegmentId};
-use duet_protocol::{Payload, Round, Version, hash_bytes};
+use duet_protocol::{Payload, Round, UpdateOrigin, Version, hash_bytes};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
@@ -261,7 +261,13 @@ pub fn format_name(id: BlobId) -> String {
         BlobId::Segment(SegmentId { epoch, hash }) => format!("segment-{epoch}-{hash}"),
         BlobId::Shard { version, index, hash } => format!("shard-{version}-{index}-{hash}"),
         BlobId::List { round, hash } => format!("list-{round}-{hash}"),
-        BlobId::ServingShard { version, index, hash } => format!("serving-{version}-{index}-{hash}"),
+        BlobId::ServingShard { version, index, hash, has_reversal } => {
+            format!("{}-{version}-{index}-{hash}", if has_reversal { "marked" } else { "serving" })
+        }
+        BlobId::UpdatePart { origin, index, hash } => match origin {
+            UpdateOrigin::Reversal(version) => format!("reversal-{version}-{index}-{hash}"),
+            UpdateOrigin::Restore(sequence_number) => format!("restore-{sequence_number}-{index}-{hash}"),
+        },
     }
 }
 
@@ -270,12 +276,17 @@ fn parse_name(name: &str) -> Option<BlobId> {
     let hash = hash.parse().ok()?;
     let id = match coordinates.split('-').collect::<Vec<_>>()[..] {
         ["segment", epoch] => BlobId::Segment(SegmentId { epoch: epoch.parse().ok()?, hash }),
-        ["shard", version, index] => {
-            BlobId::Shard { version: Version(version.parse().ok()?), index: index.parse().ok()?, hash }
-        }
         ["list", round] => BlobId::List { round: Round(round.parse().ok()?), hash },
-        ["serving", version, index] => {
-            BlobId::ServingShard { version: Version(version.parse().ok()?), index: index.parse().ok()?, hash }
+        [kind, number, index] => {
+            let (number, index) = (number.parse().ok()?, index.parse().ok()?);
+            let version = Version(number);
+            match kind {
+                "shard" => BlobId::Shard { version, index, hash },
+                "serving" | "marked" => BlobId::ServingShard { version, index, hash, has_reversal: kind == "marked" },
+                "reversal" => BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index, hash },
+                "restore" => BlobId::UpdatePart { origin: UpdateOrigin::Restore(number), index, hash },
+                _ => return None,
+            }
         }
         _ => return None,
     };

@@ -28,7 +28,7 @@ async fn write_blobs(store: &Arc<BlobStore>) -> [BlobId; 4] {
         BlobId::Segment(SegmentId { epoch: u64::MAX, hash }),
         BlobId::Shard { version: Version(2), index: 3, hash },
         BlobId::List { round: Round(4), hash },
-        BlobId::ServingShard { version: Version(2), index: 3, hash },
+        BlobId::ServingShard { version: Version(2), index: 3, hash, has_reversal: false },
     ];
     for id in ids {
         store.write(id, CONTENTS.to_vec().into()).await.unwrap();
@@ -133,4 +133,16 @@ async fn a_failed_write_is_reported_as_a_fault_and_a_probe_leaves_no_blob() {
     fs::remove_dir_all(get_blob_directory(directory.path())).unwrap();
     assert!(!store.probe_disk(1).await && !store.has_written_within(Duration::from_secs(3600)));
     assert_eq!(store.events.take(), [Event::Fault(WorkerId(1), Fault::DiskFailed)]);
+}
+
+#[test]
+fn the_blobs_of_operator_updates_are_identified_by_their_names() {
+    let (version, index, hash) = (Version(2), 3, hash_bytes(CONTENTS));
+    for id in [
+        BlobId::ServingShard { version, index, hash, has_reversal: true },
+        BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index, hash },
+        BlobId::UpdatePart { origin: UpdateOrigin::Restore(2), index, hash },
+    ] {
+        assert_eq!(parse_name(&format_name(id)), Some(id));
+    }
 }

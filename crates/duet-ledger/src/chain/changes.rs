@@ -1,0 +1,132 @@
+//! The chain's co-signed changes and operator updates: which are due, and which of their blobs are needed.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{
+    Digest, MutableParameters, OperatorChanges, OperatorUpdate, Parameters, Round, UpdateOrigin, Version,
+};
+
+use super::Chain;
+use crate::{Approval, CosignedChange, LedgerError, Manifest};
+
+/// The part of the hashed state that co-signed changes produce.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct ChangeState {
+    /// The number of agreed changes, `scheduled` included.
+    pub(super) count: u64,
+    /// The parameters of the open round, if they have ever been changed.
+    pub(super) parameters: Option<MutableParameters>,
+    pub(super) scheduled: Option<ScheduledChange>,
+}
+
+/// A change that both operators have agreed on, and whose round is not yet published.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ScheduledChange {
+    /// The change.
+    pub approval: Arc<Approval>,
+    /// Its round, once that is sealed.
+    pub round: Option<Round>,
+}
+
+impl Chain {
+    /// Returns the parameters of the open round.
+    pub fn get_parameters(&self) -> Parameters {
+        self.deployment.get_parameters().apply_changes(self.state.summary.extension.changes.parameters)
+    }
+
+    /// Returns the number of agreed changes, which is the sequence number of the next.
+    pub fn get_change_count(&self) -> u64 {
+        self.state.summary.extension.changes.count
+    }
+
+    /// Returns the agreed change that is not yet published.
+    pub fn get_scheduled_change(&self) -> Option<&ScheduledChange> {
+        self.state.summary.extension.changes.scheduled.as_ref()
+    }
+
+    /// Returns the operator updates that produced the published `version`, if it has any and they are retained.
+    pub fn get_operator_updates(&self, version: Version) -> Option<&Arc<Vec<OperatorUpdate>>> {
+        self.state.operator_updates.get(&version)
+    }
+
+    /// Returns the operator updates of the next version, in the order in which they are applied. They are final once its
+    /// round is sealed.
+    pub fn list_next_updates(&self) -> Vec<OperatorUpdate> {
+        self.get_due_reversal().into_iter().chain(self.get_next_change().and_then(Approval::get_update)).collect()
+    }
+
+    /// Returns whether the open round has no upload and follows a version with a reversal. It may then be sealed.
+    pub fn has_reversal_only(&self) -> bool {
+        let input_version = self.get_version(self.get_open_round().get_input_version());
+        self.get_open_upload_count() == 0
+            && input_version.is_some_and(|version| version.record.changes.next_reversal.is_some())
+    }
+
+    /// Returns the error that an administrator gets for `approval`.
+    pub(crate) fn check_approval(&self, approval: &Approval) -> Result<(), LedgerError> {
+        let (expected, actual) = (self.get_change_count(), approval.sequence_number);
+        if actual != expected {
+            return Err(LedgerError::StaleApproval { expected, actual });
+        }
+        if let CosignedChange::SetParameters(parameters) = approval.change {
+            self.deployment.get_parameters().apply_changes(Some(parameters)).validate()?;
+        }
+        Ok(())
+    }
+
+    /// Returns what the record of the next version says about the operators' changes, if it has `manifest`.
+    pub(super) fn derive_next_changes(&self, manifest: &Manifest) -> OperatorChanges {
+        let previous = self.get_latest_version().map(|version| version.record.changes.clone()).unwrap_or_default();
+        let approval = self.get_next_change();
+        let compute_hash = |update: OperatorUpdate| update.compute_hash();
+        OperatorChanges {
+            change_count: previous.change_count + u64::from(approval.is_some()),
+            parameters: match approval.map(|approval| &approval.change) {
+                Some(CosignedChange::SetParameters(parameters)) => Some(*parameters),
+                _ => previous.parameters,
+            },
+            reversal: previous.next_reversal,
+            restore: approval.and_then(Approval::get_update).map(compute_hash),
+            next_reversal: manifest.get_reversal(self.get_next_version()).map(compute_hash),
+        }
+    }
+
+    /// Returns the operator updates that are certain to be applied and not yet published.
+    pub(super) fn list_pending_updates(&self) -> impl Iterator<Item = OperatorUpdate> + use<> {
+        let restore = self.get_scheduled_change().and_then(|scheduled| scheduled.approval.get_update());
+        self.get_due_reversal().into_iter().chain(restore)
+    }
+
+    /// See [`Chain::is_garbage`].
+    pub(super) fn is_update_part_garbage(&self, origin: UpdateOrigin, index: u32, hash: Digest) -> bool {
+        let pending_parts = match origin {
+            UpdateOrigin::Reversal(version) if version >= self.get_next_version() => return false,
+            UpdateOrigin::Restore(number) if number >= self.get_change_count() => return false,
+            UpdateOrigin::Reversal(version) => {
+                let is_latest = version.0 + 1 == self.get_next_version().0;
+                self.get_manifest(version).filter(|_| is_latest).map(|manifest| &manifest.reversal_parts)
+            }
+            UpdateOrigin::Restore(number) => match self.get_scheduled_change().map(|scheduled| &*scheduled.approval) {
+                Some(Approval { sequence_number, change: CosignedChange::Restore { parts, .. } }) => {
+                    (*sequence_number == number).then_some(parts)
+                }
+                _ => None,
+            },
+        };
+        let mut applied = self.state.operator_updates.values().rev().flat_map(|updates| updates.iter());
+        let parts = pending_parts.or_else(|| Some(&applied.find(|update| update.origin == origin)?.parts));
+        parts.is_none_or(|parts| parts.get(&index) != Some(&hash))
+    }
+
+    fn get_due_reversal(&self) -> Option<OperatorUpdate> {
+        let (&version, manifest) = self.state.manifests.last_key_value()?;
+        manifest.get_reversal(version)
+    }
+
+    /// Returns the change whose round produces the next version.
+    fn get_next_change(&self) -> Option<&Approval> {
+        let scheduled = self.get_scheduled_change()?;
+        (scheduled.round?.get_output_version() == self.get_next_version()).then_some(&scheduled.approval)
+    }
+}

@@ -1,0 +1,161 @@
+//! What the two operators change together: rows, through operator updates, and parameters.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_dpf::Row;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Domain, Error, Parameters, UploadId, Version, hash_value};
+
+/// The first byte of an encoded [`UpdatePart`].
+const PART_FORMAT_VERSION: u8 = 1;
+
+/// What a version's record says about the operators' own changes. It has the default value until they make one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct OperatorChanges {
+    /// The number of restores and parameter changes up to this version. Each has a round of its own, without uploads.
+    pub change_count: u64,
+    /// The parameters in force from this version on, if they have ever been changed.
+    pub parameters: Option<MutableParameters>,
+    /// The hash of the reversal that this version's round applied. It is the preceding record's `next_reversal`.
+    pub reversal: Option<Digest>,
+    /// The hash of the restore that this version's round applied, after any reversal.
+    pub restore: Option<Digest>,
+    /// The hash of the reversal that the next round must apply.
+    pub next_reversal: Option<Digest>,
+}
+
+impl OperatorChanges {
+    /// Bounds the length of the binary encoding.
+    pub const MAX_ENCODED_BYTES: usize = size_of::<Self>();
+
+    /// Returns whether this is the default value, which a record's encodings omit.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns the hashes of the round's operator updates, in the order in which they were applied.
+    pub fn list_update_hashes(&self) -> impl Iterator<Item = Digest> + use<> {
+        self.reversal.into_iter().chain(self.restore)
+    }
+
+    /// Returns whether the round applied exactly `updates`.
+    pub fn lists_updates(&self, updates: &[OperatorUpdate]) -> bool {
+        self.list_update_hashes().eq(updates.iter().map(OperatorUpdate::compute_hash))
+    }
+}
+
+/// The [`Parameters`] that the operators can change together while a deployment runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct MutableParameters {
+    /// See [`Parameters::min_round_size`].
+    pub min_round_size: u32,
+    /// See [`Parameters::max_round_size`].
+    pub max_round_size: u32,
+}
+
+impl From<&Parameters> for MutableParameters {
+    fn from(&Parameters { min_round_size, max_round_size, .. }: &Parameters) -> Self {
+        Self { min_round_size, max_round_size }
+    }
+}
+
+impl std::fmt::Display for MutableParameters {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { min_round_size, max_round_size } = self;
+        write!(formatter, "min_round_size={min_round_size}, max_round_size={max_round_size}")
+    }
+}
+
+impl Parameters {
+    /// Returns these parameters with the values in `changed`, if there are any.
+    pub fn apply_changes(&self, changed: Option<MutableParameters>) -> Self {
+        let MutableParameters { min_round_size, max_round_size } = changed.unwrap_or_else(|| self.into());
+        Self { min_round_size, max_round_size, ..self.clone() }
+    }
+}
+
+/// Why an operator update exists. No two updates of a deployment have the same origin.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateOrigin {
+    /// The plausibility guard marked rows in this version. The update's values are added to the rows.
+    Reversal(Version),
+    /// The administrators approved a restore, after this many co-signed changes. The update's values replace the rows.
+    Restore(u64),
+}
+
+impl UpdateOrigin {
+    /// Returns what an update with `values` adds to `row`.
+    fn compute_change(self, row: &Row, values: &Row) -> Row {
+        match self {
+            Self::Reversal(_) => *values,
+            Self::Restore(_) => std::array::from_fn(|lane| values[lane].wrapping_sub(row[lane])),
+        }
+    }
+}
+
+/// A public change to some rows, which both operators apply in one round.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct OperatorUpdate {
+    /// Decides how the parts are applied.
+    pub origin: UpdateOrigin,
+    /// The BLAKE3 hash of the encoded [`UpdatePart`] of each shard that has one, by the shard's index.
+    pub parts: BTreeMap<u32, Digest>,
+}
+
+impl OperatorUpdate {
+    /// Returns the hash under which a record lists the update.
+    pub fn compute_hash(&self) -> Digest {
+        hash_value(Domain::OperatorUpdate, self)
+    }
+
+    /// Returns the first half of the hash, which names the update among uploads.
+    pub fn compute_id(&self) -> UploadId {
+        UploadId(self.compute_hash().truncate())
+    }
+}
+
+/// The rows of an operator update that lie in one shard: each row's index in the catalog, and its values.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UpdatePart(pub Vec<(u32, Row)>);
+
+impl UpdatePart {
+    /// Returns the length of an encoded part with `row_count` rows.
+    pub fn get_length(row_count: usize) -> usize {
+        size_of::<u8>() + size_of::<u32>() + row_count * size_of::<(u32, Row)>()
+    }
+
+    /// Returns the bytes that workers store. The indices must be ascending.
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(PART_FORMAT_VERSION, &self.0)).expect("a part has a Borsh encoding")
+    }
+
+    /// Decodes the part of the shard that holds `shard_rows`.
+    pub fn decode(bytes: &[u8], shard_rows: Range<u32>) -> Result<Self, Error> {
+        let fail = |message| Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
+        let Some((&PART_FORMAT_VERSION, bytes)) = bytes.split_first() else {
+            return fail(format!("an operator update does not have the format version {PART_FORMAT_VERSION}"));
+        };
+        let rows: Vec<(u32, Row)> = borsh::from_slice(bytes)?;
+        if !rows.is_sorted_by(|left, right| left.0 < right.0) || !rows.iter().all(|row| shard_rows.contains(&row.0)) {
+            return fail(format!("the rows of an operator update must be ascending and in {shard_rows:?}"));
+        }
+        Ok(Self(rows))
+    }
+
+    /// Applies the part to `rows`, of which the first has the index `first_index`. Returns what was added to each row.
+    pub fn apply_to(mut self, origin: UpdateOrigin, first_index: u32, rows: &mut [Row]) -> Vec<(u32, Row)> {
+        for (index, values) in &mut self.0 {
+            let row = &mut rows[(*index - first_index) as usize];
+            *values = origin.compute_change(row, values);
+            *row = std::array::from_fn(|lane| row[lane].wrapping_add(values[lane]));
+        }
+        self.0
+    }
+}
