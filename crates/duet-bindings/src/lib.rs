@@ -61,7 +61,12 @@ impl Phone {
         self.public_key.clone()
     }
 
-    /// Sets or replaces the device token for later calls. It is not stored.
+    /// Sets or replaces the device tokens for later calls, one from each operator's issuer. They are not stored.
+    pub fn set_tokens(&self, leader_token: String, helper_token: String) {
+        self.set_token(duet_client::join_tokens(&leader_token, &helper_token));
+    }
+
+    /// Does the same as `set_tokens` with one token, of an issuer that both operators trust.
     pub fn set_token(&self, token: String) {
         *self.device.next_token.lock() = Some(token);
     }

@@ -28,7 +28,7 @@ pub enum Error {
     Deferred(Window),
     #[error("{0} within timeout={1:?}")]
     Timeout(String, Duration),
-    #[error("the phone has no device token: call set_token")]
+    #[error("the phone has no device token: call set_tokens")]
     MissingToken,
     #[error("the outbox already holds an upload: call flush_outbox")]
     OutboxFull,

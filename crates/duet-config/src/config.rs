@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use duet_model::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, MAX_UNIT};
-use duet_protocol::{Parameters, Party, PublicKey};
+use duet_protocol::{IssuerKey, Parameters, Party, PublicKey};
 use http::Uri;
 use http::uri::Authority;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::party::PartyName;
+use crate::token_issuer::parse_issuer_key;
 use crate::{PolicySettings, files};
 
 /// The format version of a new [`Config`]. An omitted `parameters.learning.unit` is [`DEFAULT_UNIT`] in it.
@@ -41,8 +42,9 @@ pub struct Config {
     pub endpoints: Vec<String>,
     /// The keys whose device tokens this operator accepts.
     #[serde(deserialize_with = "deserialize_token_issuers")]
-    pub token_issuers: Vec<PublicKey>,
-    /// Accepts rounds below the safe minimum size, a single copy of each file and fewer than 3 coordinators.
+    pub token_issuers: Vec<IssuerKey>,
+    /// Accepts rounds below the safe minimum size, a single copy of each file, fewer than 3 coordinators and a token
+    /// issuer that both operators share.
     ///
     /// This lets a cluster run with a few phones and processes. It is off because small rounds expose single
     /// listeners and single nodes do not survive a failure. Turn it on for development only. See
@@ -181,9 +183,9 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey> {
     })
 }
 
-fn deserialize_token_issuers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<PublicKey>, D::Error> {
+fn deserialize_token_issuers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IssuerKey>, D::Error> {
     let parse = |(index, text): (usize, &String)| {
-        parse_public_key(text).map_err(|error| de::Error::custom(format!("token_issuers[{index}]: {error}")))
+        parse_issuer_key(text).map_err(|error| de::Error::custom(format!("token_issuers[{index}]: {error}")))
     };
     Vec::deserialize(deserializer)?.iter().enumerate().map(parse).collect()
 }

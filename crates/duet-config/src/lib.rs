@@ -20,4 +20,4 @@ pub use difference::find_difference;
 pub use operator::{DEFAULT_CREDENTIAL_DAYS, Operator};
 pub use party::{PARTIES, PartyName, get_party_name};
 pub use policy::PolicySettings;
-pub use token_issuer::TokenIssuer;
+pub use token_issuer::{IssuerPair, TokenIssuer};

@@ -80,6 +80,12 @@ impl Operator {
             Party::Leader => Deployment::new(own_profile, peer_profile),
             Party::Helper => Deployment::new(peer_profile, own_profile),
         }?;
+        if let Some(issuer) = deployment.find_shared_issuer().filter(|_| !self.config.allow_unsafe_settings) {
+            bail!(
+                "both operators list {issuer} in token_issuers, so its owner could invent devices; give each operator \
+                 its own issuer, or for development, set allow_unsafe_settings = true"
+            );
+        }
         let path = self.get_deployment_path();
         if path.exists() {
             let (expected, actual) = (files::read_json::<Deployment>(&path)?.get_id(), deployment.get_id());
@@ -210,7 +216,8 @@ mod tests {
 
     fn initialize_operator(directory: &TempDir, name: &str, text: &str) -> Operator {
         let path = directory.path().join(name).join("duet.toml");
-        files::write_public(&path, text).unwrap();
+        // Each name gets its own token issuer.
+        files::write_public(&path, &text.replace("d75a", &hex::encode(&name[..2]))).unwrap();
         let operator = Operator::open(&path).unwrap();
         operator.initialize().unwrap();
         operator
@@ -241,6 +248,17 @@ mod tests {
         let [text, peer_text] = [leader, helper].map(|side| files::read_text(&side.get_deployment_path()).unwrap());
         assert_eq!(text, peer_text);
         assert!(!text.contains("PRIVATE"));
+    }
+
+    #[test]
+    fn a_shared_issuer_needs_the_development_switch() {
+        let directory = TempDir::new().unwrap();
+        let text = LEADER.replace("token_issuers = [", &format!("token_issuers = [\"{}\", ", "11".repeat(32)));
+        let leader = initialize_operator(&directory, "leader", &format!("allow_unsafe_settings = true{text}"));
+        let helper = initialize_operator(&directory, "helper", &text.replace("leader", "helper"));
+        leader.join(read_profile(&helper)).unwrap();
+        assert_error(helper.join(read_profile(&leader)), "both operators list 1111");
+        assert!(!helper.get_deployment_path().exists());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
-    BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Round, Signable, Signed, UploadId,
+    BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Request, Round, Signable, Signed, UploadId,
     UploadTree, Version, hash_value,
 };
 
@@ -27,6 +27,14 @@ pub struct CheckedUpload {
     pub base_version: Version,
     /// The helper's output of the sparsity check.
     pub helper_share: CheckShare,
+}
+
+impl CheckedUpload {
+    /// Returns whether this names `request` and its `device`. The ledger counts the devices in the helper's receipts, so
+    /// the leader submits no receipt that differs from what its own issuer certified.
+    pub fn describes_request(&self, request: &Request, device: DeviceId) -> bool {
+        (self.id, self.device, self.base_version) == (request.get_upload_id(), device, request.get_header().version)
+    }
 }
 
 /// A helper worker's statement that it has checked a segment and stored it durably.

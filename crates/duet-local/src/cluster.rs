@@ -8,7 +8,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use duet_config::Operator;
+use duet_config::{IssuerPair, Operator};
 use duet_protocol::{Deployment, Party, PublicKey};
 use duet_server::Admin;
 use duet_transport::{Client, Role};
@@ -56,9 +56,14 @@ impl LocalCluster {
         self.options.directory.join(setup::DEPLOYMENT_FILE)
     }
 
-    /// Returns the path of the key that signs device tokens.
-    pub fn get_token_issuer_path(&self) -> PathBuf {
-        self.options.directory.join(setup::TOKEN_ISSUER_FILE)
+    /// Returns the path of the key that signs the device tokens for `party`.
+    pub fn get_token_issuer_path(&self, party: Party) -> PathBuf {
+        setup::get_token_issuer_path(&self.options, party)
+    }
+
+    /// Returns both operators' token issuers.
+    pub fn get_token_issuers(&self) -> &IssuerPair {
+        &self.setup.token_issuers
     }
 
     /// Returns the path of the configuration file of `party`.
@@ -71,9 +76,9 @@ impl LocalCluster {
         &self.setup.operators[party as usize]
     }
 
-    /// Returns a device token, valid for 30 days, that both operators accept.
+    /// Returns a bearer token, valid for 30 days, that both operators accept.
     pub fn issue_token(&self, subject: &str, device_key: &PublicKey) -> String {
-        self.setup.token_issuer.issue_token(subject, device_key, TOKEN_VALIDITY)
+        self.setup.token_issuers.issue_token(subject, device_key, TOKEN_VALIDITY)
     }
 
     /// Returns a new client with the credential of `role` at `party`.

@@ -47,6 +47,8 @@ pub struct LocalOptions {
     /// Gives each node advertised addresses that differ from its listen addresses, and its own source address. The
     /// caller runs the TCP proxies in between, which lets it partition and delay nodes without privileges.
     pub is_proxied: bool,
+    /// Both operators trust one token issuer, so that an app under development needs a single token.
+    pub shares_token_issuer: bool,
 }
 
 impl LocalOptions {
@@ -70,6 +72,7 @@ impl LocalOptions {
             worker_thread_count: 0,
             max_disk_bytes: None,
             is_proxied: false,
+            shares_token_issuer: false,
         }
     }
 

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use duet_config::{CONFIG_VERSION, Config, Operator, Paths, TokenIssuer, files, find_difference, get_party_name};
+use duet_config::{
+    CONFIG_VERSION, Config, IssuerPair, Operator, PARTIES, Paths, TokenIssuer, files, find_difference, get_party_name,
+};
 use duet_protocol::{Deployment, Party};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +16,6 @@ use crate::{LocalOptions, Node, NodeRole};
 
 const LAYOUT_VERSION: u32 = 1;
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.json";
-pub(crate) const TOKEN_ISSUER_FILE: &str = "token-issuer.key";
 /// The nodes of a launcher that was just killed hold the lock until the kernel has freed their memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -24,7 +25,7 @@ pub(crate) struct Setup {
     /// An exclusive lock on the directory.
     pub lock: File,
     pub nodes: Vec<Node>,
-    pub token_issuer: TokenIssuer,
+    pub token_issuers: IssuerPair,
     /// Indexed by party.
     pub operators: [Operator; 2],
     pub deployment: Deployment,
@@ -44,21 +45,24 @@ impl Setup {
         let lock = lock_directory(directory).with_context(|| format!("cannot use {}", directory.display()))?;
         check_fixed_options(options)?;
         let nodes = load_nodes(options)?;
-        let issuer_path = directory.join(TOKEN_ISSUER_FILE);
-        let token_issuer =
-            if issuer_path.exists() { TokenIssuer::load(&issuer_path) } else { TokenIssuer::generate(&issuer_path) }?;
-
-        let initialize = |party| initialize_operator(party, options, &nodes, &token_issuer);
+        let initialize = |party| initialize_operator(party, options, &nodes);
         let (leader, helper) = (initialize(Party::Leader)?, initialize(Party::Helper)?);
         helper.join(files::read_json(&leader.get_profile_path())?)?;
         let deployment = leader.join(files::read_json(&helper.get_profile_path())?)?;
         files::write_json(&directory.join(DEPLOYMENT_FILE), &deployment)?;
-        Ok(Self { lock, nodes, token_issuer, operators: [leader, helper], deployment })
+        let [leader_path, helper_path] = PARTIES.map(|party| get_token_issuer_path(options, party));
+        let token_issuers = IssuerPair::load(&leader_path, &helper_path)?;
+        Ok(Self { lock, nodes, token_issuers, operators: [leader, helper], deployment })
     }
 }
 
 pub(crate) fn get_config_path(directory: &Path, party: Party) -> PathBuf {
     directory.join(get_party_name(party)).join("duet.toml")
+}
+
+pub(crate) fn get_token_issuer_path(options: &LocalOptions, party: Party) -> PathBuf {
+    let is_separate = party == Party::Helper && !options.shares_token_issuer;
+    options.directory.join(if is_separate { "helper-token-issuer.key" } else { "token-issuer.key" })
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {
@@ -116,13 +120,15 @@ fn list_coordinator_addresses(party: Party, nodes: &[Node]) -> Vec<String> {
     coordinators.map(|node| node.rpc.advertised.to_string()).collect()
 }
 
-fn initialize_operator(party: Party, options: &LocalOptions, nodes: &[Node], issuer: &TokenIssuer) -> Result<Operator> {
+fn initialize_operator(party: Party, options: &LocalOptions, nodes: &[Node]) -> Result<Operator> {
+    let key_path = get_token_issuer_path(options, party);
+    let issuer = if key_path.exists() { TokenIssuer::load(&key_path) } else { TokenIssuer::generate(&key_path) }?;
     let config = Config {
         format_version: CONFIG_VERSION,
         party,
         coordinators: list_coordinator_addresses(party, nodes),
         endpoints: nodes.iter().filter(|node| node.id.party == party).filter_map(Node::get_url).collect(),
-        token_issuers: vec![issuer.get_public_key()],
+        token_issuers: vec![issuer.get_public_key().into()],
         allow_unsafe_settings: true,
         parameters: options.parameters.clone(),
         policy: options.get_policy(),

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, TILE_ROWS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Error, Party, PublicKey, hash_value};
+use crate::{Digest, Domain, Error, IssuerKey, Party, PublicKey, hash_value};
 
 /// The format version of a [`Profile`].
 pub const PROFILE_VERSION: u32 = 1;
@@ -125,8 +125,8 @@ pub struct Profile {
     pub coordinators: Vec<String>,
     /// The base URLs at which phones and auditors first reach the operator's workers.
     pub endpoints: Vec<String>,
-    /// The Ed25519 keys of the account service whose device tokens this operator accepts.
-    pub token_issuers: Vec<PublicKey>,
+    /// The keys of the issuers whose device tokens this operator accepts.
+    pub token_issuers: Vec<IssuerKey>,
     /// The root certificate of the operator's TLS authority.
     pub authority_pem: String,
     /// The operator's public keys.
@@ -203,6 +203,11 @@ impl Deployment {
     /// Returns the geometry of the keys.
     pub fn get_catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// Returns a token issuer that both operators trust. Whoever holds its key can invent devices.
+    pub fn find_shared_issuer(&self) -> Option<&IssuerKey> {
+        self.profiles.leader.token_issuers.iter().find(|key| self.profiles.helper.token_issuers.contains(key))
     }
 
     /// Returns the profile of `party`.

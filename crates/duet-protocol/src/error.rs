@@ -30,6 +30,8 @@ pub enum Error {
     Answer(duet_dpf::Error),
     #[error("invalid key: {0}")]
     Key(#[from] duet_dpf::Error),
+    #[error("invalid token issuer key, expected {expected}")]
+    IssuerKey { expected: &'static str },
     #[error("invalid deployment: {0}")]
     Deployment(String),
 }

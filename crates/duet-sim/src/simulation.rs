@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
-use duet_config::{PARTIES, TokenIssuer};
+use duet_config::PARTIES;
 use duet_local::{LocalCluster, LocalOptions, NodeUsage, TemporaryDirectory};
 use duet_protocol::{Parameters, Round, Version};
 use tokio::time::{Instant, sleep};
@@ -127,7 +127,7 @@ async fn run_scenario(
     let operators = Operators::connect(leader, helper)?;
     let target = LoadTarget {
         deployment: cluster.get_deployment().clone(),
-        token_issuer: TokenIssuer::load(&cluster.get_token_issuer_path())?,
+        token_issuer: cluster.get_token_issuers().clone(),
         one_sided_sender: Some(OneSidedSender::connect(leader, helper, Shard::WHOLE)?),
         first_round: Round(0),
     };

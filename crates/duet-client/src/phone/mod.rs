@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_protocol::{PublicKey, SealingKeys, SigningKey, Version};
+use duet_protocol::{PublicKey, SealingKeys, SigningKey, Version, join_tokens};
 use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
@@ -77,12 +77,17 @@ impl Phone {
         self.device_key.get_public_key()
     }
 
-    /// Sets or replaces the device token. It is not stored.
+    /// Sets or replaces the device tokens, one from each operator's issuer. They are not stored.
+    pub fn set_tokens(&mut self, leader_token: &str, helper_token: &str) {
+        self.set_token(join_tokens(leader_token, helper_token));
+    }
+
+    /// Sets or replaces the bearer token: the result of [`join_tokens`], or one token of an issuer that both operators trust.
     pub fn set_token(&mut self, token: impl Into<String>) {
         self.token = Some(token.into());
     }
 
-    /// Returns the device token.
+    /// Returns the bearer token.
     pub fn get_token(&self) -> Result<&str, Error> {
         self.token.as_deref().ok_or(Error::MissingToken)
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use duet_protocol::token::{MAX_TOKEN_BYTES, TokenError, issue_token, verify_token};
-use duet_protocol::{DeviceId, PublicKey, Secret, SigningKey};
+use duet_protocol::token::{MAX_TOKEN_BYTES, MAX_VALIDITY_DAYS, TokenError, issue_token, verify_token};
+use duet_protocol::{DeviceId, PublicKey, Secret, SigningKey, join_tokens};
 use ed25519_dalek::Signer;
 use serde_json::{Value, json};
 
@@ -23,7 +23,7 @@ fn issue(subject: &str, expires_at_seconds: u64) -> String {
 
 /// The issuer is second in the list, as it is during a key rotation.
 fn verify(token: &str) -> Result<DeviceId, TokenError> {
-    let issuers = [Secret([7; 32]), ISSUER_SEED].map(|seed| SigningKey::from_seed(&seed).get_public_key());
+    let issuers = [Secret([7; 32]), ISSUER_SEED].map(|seed| SigningKey::from_seed(&seed).get_public_key().into());
     verify_token(&issuers, token, Duration::from_secs(NOW_SECONDS))?.authorize_key(&DEVICE_KEY)
 }
 
@@ -43,6 +43,7 @@ fn subject_determines_the_device() {
     assert_eq!(verify(&issue("a", NOW_SECONDS + 1)), Ok(device_id));
     assert_ne!(verify(&issue("b", NOW_SECONDS)).unwrap(), device_id);
     assert_eq!(verify(&sign_claims("EdDSA", |_| {})), Ok(device_id));
+    assert_eq!(verify(&sign_claims("Ed25519", |_| {})), Ok(device_id));
     assert_eq!(verify(&sign_claims("EdDSA", |claims| claims["aud"] = json!(["other", "duet"]))), Ok(device_id));
     assert_eq!(verify(&sign_claims("EdDSA", |claims| claims["iss"] = json!("accounts"))), Ok(device_id));
 }
@@ -53,6 +54,21 @@ fn validity_tolerates_clocks_an_hour_apart() {
     assert_eq!(verify(&issue("a", NOW_SECONDS - 3 * HOUR_SECONDS)), Err(TokenError::Expired));
     let early_token = sign_claims("EdDSA", |claims| claims["nbf"] = json!(NOW_SECONDS + 3 * HOUR_SECONDS));
     assert_eq!(verify(&early_token), Err(TokenError::Expired));
+}
+
+#[test]
+fn an_expiry_in_milliseconds_is_refused() {
+    assert!(verify(&issue("a", NOW_SECONDS + u64::from(MAX_VALIDITY_DAYS) * 24 * HOUR_SECONDS)).is_ok());
+    assert_eq!(verify(&issue("a", NOW_SECONDS * 1000)), Err(TokenError::DistantExpiry));
+}
+
+#[test]
+fn the_peer_token_must_be_one_token_with_the_same_subject() {
+    let (issuer, token) = (SigningKey::from_seed(&ISSUER_SEED).get_public_key(), issue("a", NOW_SECONDS));
+    let claims = verify_token(&[issuer.into()], &token, Duration::from_secs(NOW_SECONDS)).unwrap();
+    assert_eq!(claims.check_peer_subject(&sign_claims("ES256", |_| {})), Ok(()));
+    assert_eq!(claims.check_peer_subject(&issue("b", NOW_SECONDS)), Err(TokenError::SubjectMismatch));
+    assert_eq!(claims.check_peer_subject(&join_tokens(&token, &issue("b", NOW_SECONDS))), Err(TokenError::Malformed));
 }
 
 #[test]
@@ -68,6 +84,7 @@ fn invalid_tokens_are_refused() {
         issue(&"a".repeat(MAX_TOKEN_BYTES), NOW_SECONDS),
         sign_claims("none", |_| {}),
         sign_claims("HS256", |_| {}),
+        sign_claims("EdDSA", |claims| claims["cnf"] = json!({})),
         sign_claims("EdDSA", |claims| claims["aud"] = json!("other")),
     ];
     for (index, token) in tokens.into_iter().chain(["sub", "aud", "exp", "cnf"].map(remove_claim)).enumerate() {
@@ -77,7 +94,7 @@ fn invalid_tokens_are_refused() {
 
 #[test]
 fn no_mutated_token_is_accepted() {
-    let valid = issue("a", u32::MAX.into());
+    let valid = issue("a", NOW_SECONDS);
     fuzz_decoder(valid.as_bytes(), 2000, |bytes, seed| {
         let is_accepted = verify(&String::from_utf8_lossy(bytes)).is_ok();
         assert_eq!(is_accepted, bytes == valid.as_bytes(), "seed {seed}");

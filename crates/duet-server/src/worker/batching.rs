@@ -150,7 +150,7 @@ mod tests {
     fn create_token() -> Token {
         let key = SigningKey::from_seed(&Secret([1; 32]));
         let text = issue_token(&key, "device", &key.get_public_key(), 0);
-        Token { claims: verify_token(&[key.get_public_key()], &text, Duration::ZERO).unwrap(), text }
+        Token { claims: verify_token(&[key.get_public_key().into()], &text, Duration::ZERO).unwrap(), text }
     }
 
     async fn queue_requests(request_count: usize) -> (Arc<Queue>, Batches, Vec<Response>) {

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::{VerifiedToken, verify_token};
-use duet_protocol::{DeviceId, OpeningKey, Party, Request, RequestKind, SealingKeyId, SealingKeys, WorkerSecrets};
+use duet_protocol::{
+    DeviceId, OpeningKey, Party, Request, RequestKind, SealingKeyId, SealingKeys, WorkerSecrets, select_token,
+};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -31,7 +33,7 @@ const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(1024).unwrap();
 /// A device token that this worker has verified.
 #[derive(Clone)]
 pub(crate) struct Token {
-    /// The leader passes this on to the helper, which verifies it again.
+    /// The device's token for the helper, which the leader passes on without verifying it.
     pub(crate) text: String,
     pub(crate) claims: VerifiedToken,
 }
@@ -84,9 +86,20 @@ impl Keyring {
         self.secrets.get().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))
     }
 
-    pub(crate) fn verify_token(&self, text: String) -> Result<Token, Failure> {
-        let issuers = &self.identity.deployment.get_profile(self.identity.party).token_issuers;
-        Ok(Token { claims: verify_token(issuers, &text, self.clock.get_unix_time())?, text })
+    /// Verifies this operator's part of `bearer_token`.
+    pub(crate) fn verify_token(&self, bearer_token: String) -> Result<Token, Failure> {
+        let party = self.identity.party;
+        let issuers = &self.identity.deployment.get_profile(party).token_issuers;
+        let claims = verify_token(issuers, select_token(&bearer_token, party), self.clock.get_unix_time());
+        let claims = claims.map_err(|error| {
+            let Failure { code, detail } = error.into();
+            Failure::new(code, format!("at the {}, {detail}", format!("{party:?}").to_lowercase()))
+        })?;
+        let text = select_token(&bearer_token, Party::Helper).to_owned();
+        if party == Party::Leader {
+            claims.check_peer_subject(&text)?;
+        }
+        Ok(Token { claims, text })
     }
 
     /// Helper: decodes the requests that the leader has relayed, and verifies their tokens.

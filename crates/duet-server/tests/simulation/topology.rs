@@ -107,7 +107,7 @@ impl Topology {
             coordinators: (0..coordinator_count)
                 .map(|index| NodeId::new(party, Role::Coordinator, index).get_address())
                 .collect(),
-            token_issuers: vec![token_issuer.get_public_key()],
+            token_issuers: vec![token_issuer.get_public_key().into()],
             ..Profile::new(secrets[party as usize].derive_public_keys(), parameters.clone())
         });
         let deployment = Deployment::new(leader, helper).unwrap();

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use duet_client::{Connection, ConnectionOptions};
-use duet_config::TokenIssuer;
+use duet_config::IssuerPair;
 use duet_protocol::{Deployment, Round};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -48,7 +48,7 @@ pub struct LoadTarget {
     /// The cluster's public file.
     pub deployment: Deployment,
     /// Signs the phones' tokens.
-    pub token_issuer: TokenIssuer,
+    pub token_issuer: IssuerPair,
     /// Required if the scenario has one-sided uploads.
     pub one_sided_sender: Option<OneSidedSender>,
     /// The round that is open when the run starts.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_config::files::read_json;
-use duet_config::{Operator, TokenIssuer};
+use duet_config::{IssuerPair, Operator};
 use duet_protocol::Round;
 use duet_sim::{LoadOptions, LoadTarget, OneSidedSender, Scenario, Shard};
 
@@ -26,9 +26,12 @@ pub struct Arguments {
     /// The cluster's deployment file
     #[arg(long, value_name = "FILE")]
     deployment: PathBuf,
-    /// The private key of a token issuer that both operators trust
+    /// The private key of the leader's token issuer
     #[arg(long, value_name = "FILE")]
     token_issuer: PathBuf,
+    /// The private key of the helper's token issuer [default: that of --token-issuer]
+    #[arg(long, value_name = "FILE")]
+    helper_token_issuer: Option<PathBuf>,
     /// Receives the record
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -57,9 +60,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let connect = |(leader, helper): (PathBuf, PathBuf)| {
         OneSidedSender::connect(&Operator::open(&leader)?, &Operator::open(&helper)?, arguments.shard)
     };
+    let helper_issuer_path = arguments.helper_token_issuer.as_ref().unwrap_or(&arguments.token_issuer);
     let target = LoadTarget {
         deployment: read_json(&arguments.deployment)?,
-        token_issuer: TokenIssuer::load(&arguments.token_issuer)?,
+        token_issuer: IssuerPair::load(&arguments.token_issuer, helper_issuer_path)?,
         one_sided_sender: arguments.leader_config.zip(arguments.helper_config).map(connect).transpose()?,
         first_round: Round(arguments.first_round.into()),
     };

@@ -67,6 +67,7 @@ impl Arguments {
             round_size: DEFAULT_MIN_ROUND_SIZE.max(self.min_round_size.unwrap_or_default()),
             round_deadline: DEFAULT_ROUND_DEADLINE,
             worker_thread_count: self.threads.map_or(0, usize::from),
+            shares_token_issuer: true,
             ..LocalOptions::new(std::env::current_exe()?, directory, parameters)
         };
         options.load_existing()?;
@@ -112,7 +113,7 @@ fn print_summary(cluster: &LocalCluster, targets_path: &Path) -> Result<()> {
     let coordinator = cluster.get_node(NodeId { party: Party::Leader, role: NodeRole::Coordinator, index: 0 })?;
     println!("endpoint:      {}", cluster.get_deployment().get_profile(Party::Leader).endpoints[0]);
     println!("deployment:    {}", cluster.get_deployment_path().display());
-    println!("token issuer:  {}", cluster.get_token_issuer_path().display());
+    println!("token issuer:  {}", cluster.get_token_issuer_path(Party::Leader).display());
     println!("leader config: {}", cluster.get_config_path(Party::Leader).display());
     println!("helper config: {}", cluster.get_config_path(Party::Helper).display());
     println!("metrics:       {}", targets_path.display());

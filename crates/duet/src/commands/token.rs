@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use duet_config::{TokenIssuer, parse_public_key};
-use duet_protocol::{PublicKey, token};
+use duet_protocol::{PublicKey, select_token, token};
 
 use crate::operator::ConfigArgument;
 
@@ -28,14 +28,14 @@ enum Action {
     Issue {
         #[command(flatten)]
         issuer: KeyArgument,
-        /// The name of the device. A round holds at most one upload for each subject
+        /// The name of the device, the same in its tokens for both operators. A round holds at most one upload for each subject
         #[arg(long)]
         subject: String,
         /// The device's Ed25519 public key
         #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
         device_key: PublicKey,
         /// The validity of the token
-        #[arg(long, default_value_t = 30)]
+        #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(..=i64::from(token::MAX_VALIDITY_DAYS)))]
         days: u32,
     },
     /// Check the token on standard input as this operator's workers would
@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let (operator, text) = (config.open()?, std::io::read_to_string(std::io::stdin())?);
             let device_id = token::verify_token(
                 &operator.get_config().token_issuers,
-                text.trim(),
+                select_token(text.trim(), operator.get_config().party),
                 SystemTime::UNIX_EPOCH.elapsed()?,
             )
             .and_then(|token| token.authorize_key(&device_key))?;

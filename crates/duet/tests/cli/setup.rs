@@ -87,6 +87,7 @@ async fn separate_operators_publish_a_round() {
     let issuer_key = run_duet(root, "token generate-key").await;
     assert_failure(root, "token generate-key", "already exists").await;
     let leader = Site::initialize(root, "leader", &read_sample("complete.toml", &issuer_key)).await;
+    let issuer_key = run_duet(root, "token generate-key --key helper-token-issuer.key").await;
     let helper = Site::initialize(root, "helper", &read_sample("minimal.toml", &issuer_key)).await;
     assert_failure(&leader.directory, "status", "`duet join` writes it").await;
     assert_failure(&leader.directory, "join profile.json", "the same identity key").await;

@@ -164,7 +164,7 @@ async fn wrong_tokens_and_cloned_uploads_are_rejected() {
     let keys = cluster.connection.get_sealing_keys().await.unwrap();
     let (fetch, _) = Request::seal_fetch(deployment, &keys, &device.key, Version(0), shares, &mut rand::rng()).unwrap();
 
-    let issuer_key = SigningKey::from_seed(&read_secret(&cluster.nodes.get_token_issuer_path()).unwrap());
+    let issuer_key = SigningKey::from_seed(&read_secret(&cluster.nodes.get_token_issuer_path(Party::Leader)).unwrap());
     let wrong_tokens = [
         ("not.a.token".into(), ErrorCode::Unauthorized, "JWT"),
         ("a".repeat(3000), ErrorCode::Unauthorized, "2048"),

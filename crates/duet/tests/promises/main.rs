@@ -6,6 +6,7 @@ mod bad_input;
 mod damaged_copies;
 mod damaged_table;
 mod deviating_leader;
+mod forged_devices;
 mod isolated_worker;
 mod late_retry;
 mod phone_restart;

@@ -55,7 +55,8 @@ impl Fixture {
         let start = |(index, record)| {
             let mut command = self.build_command("load");
             command.arg("--deployment").arg(self.cluster.get_deployment_path());
-            command.arg("--token-issuer").arg(self.cluster.get_token_issuer_path());
+            command.arg("--token-issuer").arg(self.cluster.get_token_issuer_path(Party::Leader));
+            command.arg("--helper-token-issuer").arg(self.cluster.get_token_issuer_path(Party::Helper));
             command.args([format!("--shard={index}/{shard_count}"), format!("--first-round={first_round}")]);
             command.arg("--output").arg(record).spawn().unwrap()
         };

@@ -7,7 +7,7 @@ use anyhow::Result;
 use duet_control::TIMING;
 use duet_control::WorkerId;
 use duet_dpf::{CheckState, UpdateKey};
-use duet_ledger::{SegmentId, Submission, SubmissionResult};
+use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult};
 use duet_protocol::Request;
 use duet_protocol::http::ErrorCode;
 use duet_transport::{RpcError, Side};
@@ -147,6 +147,12 @@ impl Ingest {
         let receipt = receipt.await.map_err(|error| Failure::from_outage("a worker is unreachable", error))??;
         if receipt.value.segment != segment || [openings.len(), receipt.value.uploads.len()] != [jobs.len(); 2] {
             return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another segment"));
+        }
+        let is_truthful = |(job, upload): (&Job, &Option<CheckedUpload>)| {
+            upload.as_ref().is_none_or(|upload| upload.describes_request(&job.request, job.token.claims.get_subject()))
+        };
+        if !jobs.iter().zip(&receipt.value.uploads).all(is_truthful) {
+            return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt names another upload or device"));
         }
         let get_failed_check = |index: usize| {
             let has_failed = receipt.value.uploads[index].as_ref()?.helper_share != leader_shares[index];

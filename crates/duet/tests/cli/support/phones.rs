@@ -6,7 +6,7 @@ use duet_client::{
     Connection, ConnectionOptions, Deployment, Error, MemoryStorage, Phone, PhoneOptions, RetryPolicy, Storage,
     VerifiedAck, Version,
 };
-use duet_config::{TokenIssuer, files};
+use duet_config::{IssuerPair, files};
 use duet_dpf::LANE_COUNT;
 
 use super::TEST_TIMEOUT;
@@ -19,16 +19,19 @@ const COUNTER_LANE: usize = 66;
 /// Creates phones for one deployment.
 pub struct Phones {
     pub connection: Connection,
-    issuer: TokenIssuer,
+    issuer: IssuerPair,
 }
 
 impl Phones {
-    /// Reads `deployment.json` and `token-issuer.key` in `directory`.
+    /// Reads `deployment.json` and the token issuers' keys in `directory`.
     pub fn open(directory: &Path) -> Self {
+        let [leader_path, helper_path] =
+            ["token-issuer.key", "helper-token-issuer.key"].map(|name| directory.join(name));
         let deployment: Deployment = files::read_json(&directory.join("deployment.json")).unwrap();
         Self {
             connection: Connection::new(deployment, ConnectionOptions::default()).unwrap(),
-            issuer: TokenIssuer::load(&directory.join("token-issuer.key")).unwrap(),
+            issuer: IssuerPair::load(&leader_path, if helper_path.exists() { &helper_path } else { &leader_path })
+                .unwrap(),
         }
     }
 
