@@ -65,7 +65,7 @@ fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
     assert_eq!(sizes, [2000, 1750, 1532, 1340, 1173, 1026, 1000, 1000]);
     assert_eq!(
         pair.get_chain().get_head().unwrap().header.state_hash.to_string(),
-        "ebdb76f702d8fd8335b501fbaedda3ad16cbddc6f6d1a5566195d215d5bc2111"
+        "e783be28d8abe85e4c174314c84789173c9799ae45e4c8818c3f6980cc7b61d5"
     );
 }
 
