@@ -1,11 +1,12 @@
 //! The public parameters of a deployment, and the message sizes that follow from them.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
-use crate::fetch::{Answer, SELECTION_BYTES, count_packed_bytes};
+use crate::fetch::{Answer, SELECTION_BYTES};
 use crate::positions::LeafOrder;
-use crate::prg::Seed;
+use crate::prg::{Nonce, Seed};
 use crate::proof::PROOF_BYTES;
 use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
@@ -16,6 +17,10 @@ use crate::{Error, Party};
 
 /// The largest catalog. Its model takes 18 GB, and the error of the sparsity check is about 2^26 / 2^63.
 pub const MAX_CATALOG_ROWS: u32 = 1 << 26;
+/// The levels of an update key below the leaves of a fetch key, from the bottom up.
+const LOWER_ARITIES: [Arity; 3] = [Arity::Four, Arity::Four, Arity::Two];
+const _: () =
+    assert!(LOWER_ARITIES[0] as usize * LOWER_ARITIES[1] as usize * LOWER_ARITIES[2] as usize == ROWS_PER_LEAF);
 
 /// The row count and the slot hash, which phones and both operators must agree on. Cheap to clone.
 #[derive(Clone)]
@@ -38,9 +43,9 @@ impl Catalog {
         Ok(Self(Arc::new(Parameters {
             row_count,
             slot_hash: SlotHash::new(&slot_seed),
-            update_shape: Shape::with_bottom_arities(row_count as usize, &[Arity::Four; 2]),
+            update_shape: Shape::new(row_count as usize, &LOWER_ARITIES),
             leaf_order: LeafOrder::new(row_count, &slot_seed),
-            fetch_shape: Shape::new((row_count as usize).div_ceil(ROWS_PER_LEAF), Arity::Two),
+            fetch_shape: Shape::new((row_count as usize).div_ceil(ROWS_PER_LEAF), &[]),
         })))
     }
 
@@ -51,7 +56,7 @@ impl Catalog {
 
     /// Returns the size of an update key's public share.
     pub fn update_public_bytes(&self) -> usize {
-        HEADER_BYTES + self.update_shape().encoded_bytes() + SLOT_COUNT * PAYLOAD_BYTES
+        HEADER_BYTES + self.update_shape().count_packed_bytes() + size_of::<Nonce>() + SLOT_COUNT * PAYLOAD_BYTES
     }
 
     /// Returns the size of the secret share of an update key for `party`.
@@ -64,7 +69,13 @@ impl Catalog {
 
     /// Returns the size of a fetch key's public share.
     pub fn fetch_public_bytes(&self) -> usize {
-        HEADER_BYTES + count_packed_bytes(self.fetch_shape()) + SLOT_COUNT * SELECTION_BYTES
+        self.locate_shared_levels().end + SLOT_COUNT * SELECTION_BYTES
+    }
+
+    /// Returns the bytes of a public share that hold the levels of a [`SessionTree`](crate::SessionTree). They are
+    /// the same in its fetch key and its update key, and follow the 16-byte nonce that identifies the tree.
+    pub fn locate_shared_levels(&self) -> Range<usize> {
+        HEADER_BYTES..HEADER_BYTES + self.fetch_shape().count_packed_bytes()
     }
 
     /// Returns the size of either secret share of a fetch key.

@@ -21,6 +21,9 @@ pub enum Error {
     /// An update names one row twice.
     #[error("an update contains the same row index twice")]
     DuplicateRow,
+    /// An update extends the tree of a fetch, but names a row that the fetch did not request.
+    #[error("an update contains a row that its session did not fetch")]
+    RowNotFetched,
     /// A share or an answer has the wrong size for the catalog.
     #[error("the {field} has {actual_bytes} bytes, expected {expected_bytes}")]
     InvalidLength {

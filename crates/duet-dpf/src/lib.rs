@@ -53,12 +53,15 @@ mod update;
 pub use catalog::{Catalog, MAX_CATALOG_ROWS};
 pub use check::{Challenge, CheckState};
 pub use error::Error;
-pub use fetch::{FETCH_RANGE_ROWS, FetchDecoder, FetchEvaluator, FetchKey, add_answer, generate_fetch};
+pub use fetch::{
+    FETCH_RANGE_ROWS, FetchDecoder, FetchEvaluator, FetchKey, add_answer, generate_fetch, generate_session,
+};
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};
 pub use shares::{KeyShares, Party};
 pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};
+pub use tree::SessionTree;
 pub use update::{
     Accumulator, Evaluator, Layout, LegacyUpdateKey, UpdateKey, corrupt_update, generate_update,
     generate_update_from_totals,

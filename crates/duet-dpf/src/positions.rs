@@ -5,6 +5,7 @@
 //! permutation sends any set of rows to random leaves, so their slots are still uniform. `docs/keys.md` derives the
 //! failure bound.
 
+use crate::TILE_ROWS;
 use crate::prg::{Block, Cipher, context};
 use crate::slots::{Candidates, SlotHash, TABLE_COUNT, TABLE_SIZE};
 
@@ -18,7 +19,7 @@ const HASH_BITS: usize = 24;
 /// As in FF1 (NIST SP 800-38G).
 const FEISTEL_ROUND_COUNT: usize = 10;
 
-/// Maps each row to the position of its leaf, and each node of the update tree to its slots.
+/// Maps each row to the position of its leaf, and each node of the tree to its slots.
 pub(crate) struct LeafOrder {
     row_count: u32,
     cipher: Cipher,
@@ -42,6 +43,13 @@ impl LeafOrder {
                 self.apply_feistel_network(std::slice::from_mut(row));
             }
         }
+    }
+
+    /// Returns the position of every row.
+    pub(crate) fn list_all_positions(&self) -> Vec<u32> {
+        let mut positions = Vec::from_iter(0..self.row_count);
+        positions.chunks_mut(TILE_ROWS).for_each(|rows| self.permute_rows(rows));
+        positions
     }
 
     /// Returns the slots of `nodes`, on the level at which a node has `leaves_per_node` leaves.

@@ -28,6 +28,7 @@ pub(crate) mod context {
     pub(crate) const TOP_STATES: &str = "duet-dpf v1 top states";
     pub(crate) const PROOF_SHARE: &str = "duet-dpf v1 proof share";
     pub(crate) const CHALLENGE: &str = "duet-dpf v1 challenge";
+    pub(crate) const SELECTION_KEY: &str = "duet-dpf v2 selection key";
     pub(crate) const MERKLE_KEY: &str = "duet-dpf v2 Merkle key";
     pub(crate) const PERMUTATION_KEY: &str = "duet-dpf v2 permutation key";
     pub(crate) const CHECKSUM_WEIGHTS: &str = "duet-dpf v2 checksum weights";

@@ -5,7 +5,9 @@ use std::fmt;
 use crate::error::{Error, check_length};
 use crate::prg::{Nonce, Seed};
 
-/// The format version and the nonce.
+/// The first byte of the public share of both kinds of key.
+pub(crate) const FORMAT_VERSION: u8 = 2;
+/// The format version and the nonce of the tree.
 pub(crate) const HEADER_BYTES: usize = 1 + size_of::<Nonce>();
 
 /// One of the two operators. An update is the leader's sum minus the helper's.
@@ -45,9 +47,9 @@ impl fmt::Debug for KeyShares {
 }
 
 /// Starts a public share that will have `total_bytes` bytes.
-pub(crate) fn encode_header(version: u8, nonce: &Nonce, total_bytes: usize) -> Vec<u8> {
+pub(crate) fn encode_header(nonce: &Nonce, total_bytes: usize) -> Vec<u8> {
     let mut public_share = Vec::with_capacity(total_bytes);
-    public_share.push(version);
+    public_share.push(FORMAT_VERSION);
     public_share.extend_from_slice(nonce);
     public_share
 }

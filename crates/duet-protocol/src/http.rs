@@ -22,6 +22,9 @@ pub const LISTS_PATH: &str = "/v2/lists";
 /// A request header of an upload that was refused with [`ErrorCode::DeviceBusy`]: the problem's `open_round`. While
 /// that round is open, the worker refuses the upload again without reading it.
 pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";
+/// A request header of an upload whose body omits the levels that its session's fetch has sent: their
+/// [`TreeId`](crate::TreeId).
+pub const TREE_HEADER: &str = "duet-tree";
 /// The name for which every worker's certificate is valid, whatever its address.
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
 
@@ -139,6 +142,8 @@ pub enum ErrorCode {
     Unauthenticated,
     /// The request has a wire version that this worker does not accept. An earlier attempt may still have been committed.
     UnsupportedVersion,
+    /// The worker does not have the tree that [`TREE_HEADER`] names. Send the whole upload.
+    UnknownTree,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -152,7 +157,7 @@ impl ErrorCode {
             Self::Unauthorized | Self::TokenExpired => 401,
             Self::NotFound => 404,
             Self::SlowRequest => 408,
-            Self::DeviceBusy | Self::UnknownVersion => 409,
+            Self::DeviceBusy | Self::UnknownVersion | Self::UnknownTree => 409,
             Self::Expired | Self::ListsDeleted => 410,
             Self::TooLarge => 413,
             Self::WrongDeployment => 421,

@@ -19,6 +19,7 @@ mod outcome;
 mod record;
 mod request;
 mod sealing;
+mod shared_tree;
 mod signing;
 #[cfg(feature = "tokens")]
 pub mod token;
@@ -38,4 +39,5 @@ pub use outcome::OutcomeQuery;
 pub use record::{BlockHeader, CosignedHeader, ListSummary, SignedVersion, VersionRecord, decode_list, encode_list};
 pub use request::{LegacyUpload, Request, RequestHeader, RequestKind};
 pub use sealing::{OpeningKey, SealingKey, SealingKeys};
+pub use shared_tree::TreeId;
 pub use signing::{PublicKey, Signable, Signature, Signed, SigningKey};

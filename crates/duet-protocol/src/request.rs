@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The version byte and the encoded [`RequestHeader`].
-const PREFIX_BYTES: usize = 1 + 1 + 32 + 32 + 8 + 16 + 16;
+pub(crate) const PREFIX_BYTES: usize = 1 + 1 + 32 + 32 + 8 + 16 + 16;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
 /// Which key a request carries.

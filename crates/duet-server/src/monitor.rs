@@ -203,7 +203,7 @@ impl WorkerMetrics {
             has_space: monitor.register_gauge("has_space", "1 while the disk has room for uploads"),
             damaged_serving_shards: monitor.register_metric(
                 "damaged_serving_shards",
-                "The shards of serving tables that were found damaged in memory",
+                "The times that a serving table was found damaged in memory",
                 Counter::default(),
             ),
             disk_time_seconds: monitor.register_metric(

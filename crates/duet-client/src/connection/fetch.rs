@@ -3,7 +3,7 @@
 use duet_dpf::FetchDecoder;
 use duet_protocol::{FetchResponse, MaskSecret, Request, Version};
 
-use super::{Connection, Worker};
+use super::{AttemptOptions, Connection, Worker};
 use crate::{Error, Row};
 
 /// A fetch request, with the secrets that open its response.
@@ -38,6 +38,6 @@ impl Connection {
             self.record_version(version);
             Ok((FetchedRows { version, rows: rows.iter().map(|row| row.map(|row| row.decode())).collect() }, None))
         };
-        self.make_attempt(worker, token, request, None, verify).await
+        self.make_attempt(worker, token, request, AttemptOptions::default(), verify).await
     }
 }

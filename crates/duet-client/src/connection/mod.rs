@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, OUTCOME_PATH, Outcome, UPLOAD_PATH};
+use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, OUTCOME_PATH, Outcome, TREE_HEADER, UPLOAD_PATH};
 use duet_protocol::{
     ACK_BYTES, Ack, Deployment, FetchResponse, OutcomeQuery, Party, Request, RequestKind, Round, UploadId, Version,
 };
@@ -92,6 +92,15 @@ struct Shared {
     poll_lock: tokio::sync::Mutex<()>,
 }
 
+/// What a phone knows from its earlier requests.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AttemptOptions {
+    /// The upload is refused before its body while this round is open.
+    pub busy_round: Option<Round>,
+    /// Whether the body omits the levels that the session's fetch has sent to the same worker.
+    pub omits_shared_levels: bool,
+}
+
 /// An ack that both operators signed.
 #[derive(Clone, Debug)]
 pub struct VerifiedAck {
@@ -161,33 +170,42 @@ impl Connection {
 
     /// Chooses one of the leader's workers. It avoids recently failed workers and `excluded`, if there are others.
     pub async fn choose_worker(&self, excluded: Option<&Worker>) -> Result<Worker, Error> {
+        self.choose_worker_preferring(None, excluded).await
+    }
+
+    /// Does the same as [`Self::choose_worker`], and returns `preferred` if that is among the choices.
+    pub(crate) async fn choose_worker_preferring(
+        &self,
+        preferred: Option<&Worker>,
+        excluded: Option<&Worker>,
+    ) -> Result<Worker, Error> {
         self.update_service().await;
         self.check_diagnosis()?;
         let directory = self.get_directory(Party::Leader);
-        let connected_url = self.own_pool.as_ref().and_then(|pool| pool.get_last_url());
-        let connected_worker = connected_url.and_then(|url| directory.find_candidate(&url, excluded));
-        connected_worker.map_or_else(|| directory.choose_worker(excluded), Ok)
+        let url = preferred.map(|worker| worker.get_url().into()).or_else(|| self.own_pool.as_ref()?.get_last_url());
+        let worker = url.and_then(|url| directory.find_candidate(&url, excluded));
+        worker.map_or_else(|| directory.choose_worker(excluded), Ok)
     }
 
     /// Sends an upload once. [`Error::get_outcome`] says what a failure means for the attempt.
     pub async fn send_upload(&self, worker: &Worker, token: &str, request: &Request) -> Result<VerifiedAck, Error> {
-        self.send_upload_after(worker, token, request, None).await
+        self.send_upload_with(worker, token, request, AttemptOptions::default()).await
     }
 
-    /// Does the same as [`Self::send_upload`], but is refused before the body while `busy_round` is open.
-    pub(crate) async fn send_upload_after(
+    /// Does the same as [`Self::send_upload`], with `options` that save bytes.
+    pub(crate) async fn send_upload_with(
         &self,
         worker: &Worker,
         token: &str,
         request: &Request,
-        busy_round: Option<Round>,
+        options: AttemptOptions,
     ) -> Result<VerifiedAck, Error> {
         let verify = |body: &[u8]| {
             let ack = self.verify_ack(body, request.get_upload_id())?;
             let round = ack.round;
             Ok((ack, Some(round)))
         };
-        self.make_attempt(worker, token, request, busy_round, verify).await
+        self.make_attempt(worker, token, request, options, verify).await
     }
 
     /// Asks once for the ack of an upload that can no longer be sent. [`ErrorCode::Expired`](crate::ErrorCode::Expired)
@@ -214,14 +232,14 @@ impl Connection {
         worker: &Worker,
         token: &str,
         request: &Request,
-        busy_round: Option<Round>,
+        options: AttemptOptions,
         verify: impl FnOnce(&[u8]) -> Result<(T, Option<Round>), duet_protocol::Error>,
     ) -> Result<T, Error> {
         let mut guard = AttemptGuard { connection: self, worker, request, started_at: Instant::now(), is_open: true };
         let mut traffic = Traffic::default();
         let result = tokio::select! {
             biased;
-            result = self.post_request(worker, token, request, busy_round, &mut traffic) => result,
+            result = self.post_request(worker, token, request, options, &mut traffic) => result,
             error = self.wait_for_withdrawal(worker) => Err(error),
         };
         let result = result.and_then(|body| verify(&body).map_err(|cause| worker.reject_response(cause)));
@@ -234,16 +252,26 @@ impl Connection {
         worker: &Worker,
         token: &str,
         request: &Request,
-        busy_round: Option<Round>,
+        options: AttemptOptions,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
+        let catalog = self.get_deployment().get_catalog();
         let (path, max_body_bytes) = match request.get_header().kind {
-            RequestKind::Fetch => (FETCH_PATH, FetchResponse::get_max_length(self.get_deployment().get_catalog())),
+            RequestKind::Fetch => (FETCH_PATH, FetchResponse::get_max_length(catalog)),
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
-        let chunks = self.interceptor.wrap_body(request, stream::iter([Ok(request.as_bytes().clone())]).boxed());
-        let mut message = create_post(path, token, request.as_bytes().len(), chunks)?;
-        if let Some(round) = busy_round {
+        let parts = match request.split_at_shared_levels(catalog) {
+            [head, _, tail] if options.omits_shared_levels => vec![head, tail],
+            _ => vec![request.as_bytes().clone()],
+        };
+        let length = parts.iter().map(Bytes::len).sum();
+        let chunks = self.interceptor.wrap_body(request, stream::iter(parts).map(Ok).boxed());
+        let mut message = create_post(path, token, length, chunks)?;
+        if options.omits_shared_levels {
+            let id = request.get_tree_id(catalog).to_string();
+            message.headers_mut().insert(TREE_HEADER, id.try_into().expect("hex digits are a valid value"));
+        }
+        if let Some(round) = options.busy_round {
             message.headers_mut().insert(BUSY_ROUND_HEADER, round.0.into());
         }
         let body = worker.send(self.get_pool(), message, max_body_bytes, traffic).await?;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use duet_dpf::SessionTree;
 use duet_protocol::Request;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Phone, create_secret_rng, wait_for_deadline};
+use super::{FetchedTree, Phone, create_secret_rng, wait_for_deadline};
 use crate::{Error, FetchedRows, SealedFetch};
 
 /// Key generation is faster for rows that are close together, and loading the state is slower with more ratings. A fetch
@@ -19,31 +20,42 @@ impl Phone {
     /// The rows are verified, and their version is stored before they are returned. After a response that fails
     /// verification, the phone fetches again from another worker with a new key.
     pub async fn fetch_rows(&mut self, row_indices: &[u32]) -> Result<FetchedRows, Error> {
+        Ok(self.fetch_rows_and_tree(row_indices).await?.0)
+    }
+
+    /// The tree of a response that fails verification is dropped with its key.
+    pub(super) async fn fetch_rows_and_tree(
+        &mut self,
+        row_indices: &[u32],
+    ) -> Result<(FetchedRows, FetchedTree), Error> {
         let (phone, token) = (&*self, self.get_token()?);
-        let fetch = self.seal_fetch(row_indices).await?;
+        let (fetch, tree) = self.seal_fetch(row_indices).await?;
         let min_version = fetch.request.get_header().version;
-        let reusable_fetch = &Mutex::new(Some(fetch));
+        let reusable_fetch = &Mutex::new(Some((fetch, tree)));
         let send = |worker| async move {
             let fetch = reusable_fetch.lock().take();
-            let fetch = match fetch {
+            let (fetch, tree) = match fetch {
                 Some(fetch) => fetch,
                 None => phone.seal_fetch(row_indices).await?,
             };
-            let result = phone.connection.send_fetch(&worker, token, &fetch).await;
-            if !matches!(result, Err(Error::InvalidResponse { .. })) {
-                *reusable_fetch.lock() = Some(fetch);
+            match phone.connection.send_fetch(&worker, token, &fetch).await {
+                Ok(fetched) => Ok((fetched, FetchedTree::new(tree, worker))),
+                Err(error @ Error::InvalidResponse { .. }) => Err(error),
+                Err(error) => {
+                    *reusable_fetch.lock() = Some((fetch, tree));
+                    Err(error)
+                }
             }
-            result
         };
-        let fetched = self.retry_attempt(send).await?;
+        let (fetched, tree) = self.retry_attempt(None, send).await?;
         if fetched.version > min_version {
             self.raise_min_version(fetched.version).await?;
         }
-        Ok(fetched)
+        Ok((fetched, tree))
     }
 
     /// Generates and seals a new key, in a time that does not depend on `row_indices`.
-    async fn seal_fetch(&self, row_indices: &[u32]) -> Result<SealedFetch, Error> {
+    async fn seal_fetch(&self, row_indices: &[u32]) -> Result<(SealedFetch, SessionTree), Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         let min_delay = FETCH_DELAY.min(*self.options.upload_delay.start());
         let send_at = Instant::now() + rand::random_range(min_delay..=2 * min_delay);
@@ -51,10 +63,10 @@ impl Phone {
         let row_indices = row_indices.to_vec();
         let sealing = self.store.read(move |state| {
             let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
-            let (shares, decoder) = duet_dpf::generate_fetch(deployment.get_catalog(), &row_indices, rng)?;
+            let (shares, decoder, tree) = duet_dpf::generate_session(deployment.get_catalog(), &row_indices, rng)?;
             let (request, mask_secret) =
                 Request::seal_fetch(deployment, &sealing_keys, &device_key, state.min_version, shares, rng)?;
-            Ok(SealedFetch { request, mask_secret, decoder })
+            Ok((SealedFetch { request, mask_secret, decoder }, tree))
         });
         let fetch = sealing.await?;
         wait_for_deadline(send_at).await;

@@ -4,6 +4,7 @@ mod fetch;
 mod outbox;
 mod session;
 mod state;
+mod tree;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 pub use self::outbox::PreparedUpload;
 pub use self::session::{MAX_CANDIDATE_COUNT, SessionReport, TrainingInput};
 use self::state::StateStore;
+pub use self::tree::FetchedTree;
 use crate::connection::may_succeed_elsewhere;
 use crate::retry::Backoff;
 use crate::{Connection, Error, RetryPolicy, Storage, Worker};
@@ -50,6 +52,8 @@ pub struct Phone {
     /// The time before which a session sends nothing. It hides the work that depends on the ratings.
     resume_at: Instant,
     next_session_delay: Duration,
+    /// The worker that has the shared levels of the upload in the outbox, from that session's fetch.
+    tree_holder: Option<Worker>,
 }
 
 impl Phone {
@@ -69,6 +73,7 @@ impl Phone {
             token: None,
             resume_at: Instant::now(),
             next_session_delay: Duration::ZERO,
+            tree_holder: None,
         })
     }
 
@@ -122,14 +127,14 @@ impl Phone {
     }
 
     /// Repeats `attempt`, with another worker where that may help, until it succeeds or the retry policy ends it.
-    async fn retry_attempt<T, F>(&self, attempt: impl Fn(Worker) -> F) -> Result<T, Error>
+    async fn retry_attempt<T, F>(&self, preferred: Option<&Worker>, attempt: impl Fn(Worker) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let mut backoff = Backoff::new(self.options.retry);
         let mut previous_worker = None;
         loop {
-            let worker = self.connection.choose_worker(previous_worker.as_ref()).await?;
+            let worker = self.connection.choose_worker_preferring(preferred, previous_worker.as_ref()).await?;
             // Boxing keeps the future of a waiting phone small.
             match Box::pin(attempt(worker.clone())).await {
                 Ok(value) => return Ok(value),

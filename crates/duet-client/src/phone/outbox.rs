@@ -1,15 +1,16 @@
 //! The durable outbox. An upload is sealed once, stored before it is first sent, and resent until it has a verdict.
 
-use duet_dpf::KeyShares;
+use duet_dpf::{KeyShares, SessionTree};
 use duet_model::{Participation, PendingUpdate};
-use duet_protocol::http::Outcome;
+use duet_protocol::http::{ErrorCode, Outcome};
 use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::state::Outbox;
-use super::{Phone, create_secret_rng, wait_for_deadline};
-use crate::{Error, Row, VerifiedAck};
+use super::{FetchedTree, Phone, TrainingInput, create_secret_rng, wait_for_deadline};
+use crate::connection::AttemptOptions;
+use crate::{Connection, Error, Row, VerifiedAck, Worker};
 
 /// An upload that is in the outbox. It names rated rows, so it has no `Debug` output.
 #[derive(Clone)]
@@ -33,10 +34,15 @@ pub(super) struct Draft {
 impl Draft {
     pub(super) fn new(
         catalog: &duet_dpf::Catalog,
+        tree: Option<SessionTree>,
         mut rows: Vec<(u32, Row)>,
         pending: PendingUpdate,
     ) -> Result<Self, Error> {
-        let (shares, dropped_rows) = duet_dpf::generate_update(catalog, &rows, &mut create_secret_rng())?;
+        let rng = &mut create_secret_rng();
+        let (shares, dropped_rows) = match tree {
+            Some(tree) => tree.generate_update(&rows, rng)?,
+            None => duet_dpf::generate_update(catalog, &rows, rng)?,
+        };
         rows.retain(|(row, _)| !dropped_rows.contains(row));
         Ok(Self { shares, rows, dropped_rows, pending })
     }
@@ -51,8 +57,16 @@ impl Phone {
         base_version: Version,
         rows: Vec<(u32, Row)>,
     ) -> Result<PreparedUpload, Error> {
-        let catalog = self.connection.get_deployment().get_catalog().clone();
-        self.prepare_supplied_update(base_version, move || Draft::new(&catalog, rows, PendingUpdate::default())).await
+        self.prepare_supplied_rows(base_version, FetchedTree::default(), rows).await
+    }
+
+    /// Does the same as [`Phone::prepare_rows`] in fewer bytes. It fails unless the fetch of `input` requested all `rows`.
+    pub async fn prepare_fetched_rows(
+        &mut self,
+        input: &TrainingInput,
+        rows: Vec<(u32, Row)>,
+    ) -> Result<PreparedUpload, Error> {
+        self.prepare_supplied_rows(input.version, input.tree.clone(), rows).await
     }
 
     /// Puts an upload into the outbox, for a caller that generates its own update key.
@@ -60,7 +74,7 @@ impl Phone {
     /// It fails in the differential-privacy mode, like [`Phone::prepare_rows`].
     pub async fn prepare_shares(&mut self, base_version: Version, shares: KeyShares) -> Result<UploadId, Error> {
         let draft = Draft { shares, rows: Vec::new(), dropped_rows: Vec::new(), pending: PendingUpdate::default() };
-        Ok(self.prepare_supplied_update(base_version, || Ok(draft)).await?.upload_id)
+        Ok(self.prepare_supplied_update(base_version, FetchedTree::default(), |_| Ok(draft)).await?.upload_id)
     }
 
     /// Returns the upload in the outbox. It fails for an upload of an earlier wire version, which cannot be sent.
@@ -85,17 +99,14 @@ impl Phone {
         };
         wait_for_deadline(self.resume_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
-        let busy_round = &Mutex::new(None);
+        let delivery = &Delivery { busy_round: Mutex::default(), tree_holder: Mutex::new(self.tree_holder.clone()) };
         let send = |worker| async move {
-            let Some(request) = request else { return connection.query_outcome(&worker, token, query).await };
-            let known_round = *busy_round.lock();
-            let result = connection.send_upload_after(&worker, token, request, known_round).await;
-            if let Err(Error::Server { problem, .. }) = &result {
-                *busy_round.lock() = known_round.max(problem.open_round);
+            match request {
+                Some(request) => delivery.send_upload(connection, &worker, token, request).await,
+                None => connection.query_outcome(&worker, token, query).await,
             }
-            result
         };
-        let error = match self.retry_attempt(send).await {
+        let error = match self.retry_attempt(self.tree_holder.as_ref(), send).await {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),
             Err(error) => error,
         };
@@ -119,32 +130,46 @@ impl Phone {
         self.clear_outbox(ack.get_upload_id(), Some(ack.get_round())).await
     }
 
+    async fn prepare_supplied_rows(
+        &mut self,
+        base_version: Version,
+        tree: FetchedTree,
+        rows: Vec<(u32, Row)>,
+    ) -> Result<PreparedUpload, Error> {
+        let catalog = self.connection.get_deployment().get_catalog().clone();
+        let create_draft = move |tree| Draft::new(&catalog, tree, rows, PendingUpdate::default());
+        self.prepare_supplied_update(base_version, tree, create_draft).await
+    }
+
     /// The only way into the outbox for an update that the training rule has neither clipped nor counted as a session.
     async fn prepare_supplied_update(
         &mut self,
         base_version: Version,
-        create_draft: impl FnOnce() -> Result<Draft, Error> + Send + 'static,
+        tree: FetchedTree,
+        create_draft: impl FnOnce(Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
     ) -> Result<PreparedUpload, Error> {
         if self.connection.get_deployment().get_parameters().learning.noise.is_some() {
             let message = "an app-supplied update is not allowed in the differential-privacy mode: call run_session";
             return Err(Error::InvalidArgument(message.into()));
         }
-        self.fill_outbox(base_version, |_| create_draft()).await
+        self.fill_outbox(base_version, tree, |_, tree| create_draft(tree)).await
     }
 
     pub(super) async fn fill_outbox(
         &mut self,
         base_version: Version,
-        create_draft: impl FnOnce(&Participation) -> Result<Draft, Error> + Send + 'static,
+        tree: FetchedTree,
+        create_draft: impl FnOnce(&Participation, Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
     ) -> Result<PreparedUpload, Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         self.draw_resume_time();
         let (connection, device_key) = (self.connection.clone(), self.device_key.clone());
+        let (tree, tree_holder) = tree.take_tree().unzip();
         let change = self.store.update(move |state| {
             if state.outbox.is_some() {
                 return Err(Error::OutboxFull);
             }
-            let Draft { shares, rows, dropped_rows, pending } = create_draft(&state.participation)?;
+            let Draft { shares, rows, dropped_rows, pending } = create_draft(&state.participation, tree)?;
             let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
             let request = Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &shares, rng)?;
             let upload_id = request.get_upload_id();
@@ -152,7 +177,7 @@ impl Phone {
                 Some(Outbox { upload_id, request: duet_protocol::Payload(request.as_bytes().clone()), pending });
             Ok(PreparedUpload { upload_id, rows, dropped_rows })
         });
-        change.await
+        change.await.inspect(|_| self.tree_holder = tree_holder)
     }
 
     fn draw_resume_time(&mut self) {
@@ -160,6 +185,7 @@ impl Phone {
     }
 
     async fn clear_outbox(&mut self, upload_id: UploadId, applied_round: Option<Round>) -> Result<(), Error> {
+        self.tree_holder = None;
         let next_worker_url = self.connection.draw_worker_url();
         let change = self.store.update(move |state| {
             state.next_worker_url = next_worker_url;
@@ -170,6 +196,42 @@ impl Phone {
             Ok(())
         });
         change.await
+    }
+}
+
+/// What the attempts of one upload have learned.
+struct Delivery {
+    /// The round in which the device has another upload.
+    busy_round: Mutex<Option<Round>>,
+    /// The worker that is believed to have the upload's shared levels.
+    tree_holder: Mutex<Option<Worker>>,
+}
+
+impl Delivery {
+    /// Sends `request` to `worker`, and at once again in full if the worker does not have the levels that it omitted.
+    async fn send_upload(
+        &self,
+        connection: &Connection,
+        worker: &Worker,
+        token: &str,
+        request: &Request,
+    ) -> Result<VerifiedAck, Error> {
+        loop {
+            let tree_holder = self.tree_holder.lock().take_if(|holder| holder == worker);
+            let options =
+                AttemptOptions { busy_round: *self.busy_round.lock(), omits_shared_levels: tree_holder.is_some() };
+            let result = connection.send_upload_with(worker, token, request, options).await;
+            let Err(Error::Server { problem, .. }) = &result else { return result };
+            if problem.code == ErrorCode::UnknownTree && options.omits_shared_levels {
+                continue;
+            }
+            *self.busy_round.lock() = options.busy_round.max(problem.open_round);
+            // Most refusals precede the body, and then the worker keeps the levels.
+            if problem.outcome == Outcome::Refused && options.omits_shared_levels {
+                *self.tree_holder.lock() = tree_holder;
+            }
+            return result;
+        }
     }
 }
 

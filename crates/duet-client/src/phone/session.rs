@@ -9,7 +9,7 @@ use rand::rngs::ChaCha12Rng;
 use tokio::time::timeout;
 
 use super::outbox::Draft;
-use super::{Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
+use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::{Error, PacingLimits, Rating, Row, VerifiedAck};
 
 /// The most candidates in one call of [`Phone::recommend`]: 100 fetches, or about 15 MB of traffic.
@@ -31,6 +31,8 @@ pub struct TrainingInput {
     pub cover_rows: Vec<(u32, Row)>,
     /// The number of selected rows that had no slot in the fetch key.
     pub dropped_row_count: usize,
+    /// The tree of the fetch. A caller that adds rows from elsewhere must replace it with the default value.
+    pub tree: FetchedTree,
 }
 
 /// The result of [`Phone::run_session`].
@@ -162,10 +164,10 @@ impl Phone {
         mut rng: ChaCha12Rng,
     ) -> Result<PreparedUpload, Error> {
         let connection = self.connection.clone();
-        let TrainingInput { version, ratings, rows, cover_rows, .. } = input;
+        let TrainingInput { version, ratings, rows, cover_rows, tree, .. } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         self.validate_ratings(&ratings)?;
-        let upload = self.fill_outbox(version, move |participation| {
+        let upload = self.fill_outbox(version, tree, move |participation, tree| {
             let min_version = participation.get_min_version();
             if version.0 < min_version {
                 let message = format!("the input is from version {version}, expected at least {min_version}");
@@ -175,7 +177,7 @@ impl Phone {
             let input =
                 SessionInput { version: version.0, ratings: &ratings, rated_rows: &rows, cover_rows: &cover_rows };
             let update = train(&deployment.get_parameters().learning, participation, input, &mut rng);
-            Draft::new(deployment.get_catalog(), update.rows, update.pending)
+            Draft::new(deployment.get_catalog(), tree, update.rows, update.pending)
         });
         upload.await
     }
@@ -214,12 +216,12 @@ impl Phone {
         cover_indices: Vec<u32>,
     ) -> Result<TrainingInput, Error> {
         let row_indices: Vec<u32> = ratings.iter().map(|rating| rating.row).chain(cover_indices.clone()).collect();
-        let fetched = self.fetch_rows(&row_indices).await?;
+        let (fetched, tree) = self.fetch_rows_and_tree(&row_indices).await?;
         let dropped_row_count = fetched.rows.iter().filter(|row| row.is_none()).count();
         let mut fetched_rows = fetched.rows.into_iter();
         let (ratings, rows) = ratings.into_iter().filter_map(|rating| Some((rating, fetched_rows.next()??))).unzip();
         let cover_rows = cover_indices.into_iter().filter_map(|index| Some((index, fetched_rows.next()??))).collect();
-        Ok(TrainingInput { version: fetched.version, ratings, rows, cover_rows, dropped_row_count })
+        Ok(TrainingInput { version: fetched.version, ratings, rows, cover_rows, dropped_row_count, tree })
     }
 
     /// Returns the rated rows.

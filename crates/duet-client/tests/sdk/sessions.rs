@@ -171,6 +171,7 @@ async fn invalid_arguments_are_refused_before_any_request() {
     let rate = |row, value| Rating { row, value };
     let create_rng = || ChaCha12Rng::seed_from_u64(1);
     let create_input = |ratings: Vec<Rating>| TrainingInput {
+        tree: Default::default(),
         version: Version(0),
         rows: vec![[0; 68]; ratings.len()],
         ratings,

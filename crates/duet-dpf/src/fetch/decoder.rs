@@ -8,6 +8,7 @@ use crate::field::multiply;
 use crate::prg::Block;
 use crate::serving::{QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, TreeHasher};
 use crate::slots::{Placement, SLOT_COUNT};
+use crate::tree::find_placement;
 use crate::{Error, ServingRow};
 
 /// The parts of an answer's encoding.
@@ -25,13 +26,13 @@ impl Answer {
 pub struct FetchDecoder {
     /// For each requested row, its slot.
     requested_slots: Vec<Option<usize>>,
-    /// The requested rows and the padding, sorted by index.
+    /// The requested rows and the padding, sorted by position.
     active_rows: Vec<ActiveRow>,
 }
 
 #[derive(Clone)]
 struct ActiveRow {
-    index: usize,
+    position: usize,
     row_slot: usize,
     quad_slot: usize,
     /// The XOR of the parties' states at the row's leaf.
@@ -41,24 +42,23 @@ struct ActiveRow {
 impl FetchDecoder {
     /// Each list of placements is sorted by index, and `leaf_states` has both parties' states at each of `leaves`.
     pub(super) fn new(
-        requested_rows: &[u32],
+        requested_positions: &[u32],
         rows: &[Placement],
         quads: &[Placement],
         leaves: &[Placement],
         leaf_states: &[[Block; 2]],
     ) -> Self {
-        let find_position =
+        let find_offset =
             |nodes: &[Placement], index: usize| nodes.partition_point(|node| (node.index as usize) < index);
         let describe_row = |row: &Placement| {
-            let index = row.index as usize;
-            let [leader_state, helper_state] = leaf_states[find_position(leaves, index / ROWS_PER_LEAF)];
-            let quad_slot = quads[find_position(quads, index / QUAD_ROWS)].slot();
-            ActiveRow { index, row_slot: row.slot(), quad_slot, tag_key: leader_state ^ helper_state }
+            let position = row.index as usize;
+            let [leader_state, helper_state] = leaf_states[find_offset(leaves, position / ROWS_PER_LEAF)];
+            let quad_slot = quads[find_offset(quads, position / QUAD_ROWS)].slot();
+            ActiveRow { position, row_slot: row.slot(), quad_slot, tag_key: leader_state ^ helper_state }
         };
-        let find_slot =
-            |index: &u32| rows.binary_search_by_key(index, |row| row.index).ok().map(|position| rows[position].slot());
+        let find_slot = |&position: &u32| find_placement(rows, position).map(Placement::slot);
         Self {
-            requested_slots: requested_rows.iter().map(find_slot).collect(),
+            requested_slots: requested_positions.iter().map(find_slot).collect(),
             active_rows: rows.iter().map(describe_row).collect(),
         }
     }
@@ -78,8 +78,8 @@ impl FetchDecoder {
         let (mut previous_leaf, mut previous_root) = (usize::MAX, 0);
         for row in &self.active_rows {
             let (leaf, root) = (
-                row.index / ROWS_PER_LEAF,
-                hasher.compute_root(row.index, &records[row.row_slot], &quads[row.quad_slot]),
+                row.position / ROWS_PER_LEAF,
+                hasher.compute_root(row.position, &records[row.row_slot], &quads[row.quad_slot]),
             );
             // The first row of a leaf adds its root to the tag, and the others must imply the same root.
             let is_repeated_leaf = black_box(Block::from(leaf == previous_leaf).wrapping_neg());

@@ -2,27 +2,22 @@
 
 mod decoder;
 mod evaluator;
-mod packing;
 
 use std::fmt;
 
-use rand::{CryptoRng, RngExt};
+use rand::CryptoRng;
 
 pub(crate) use self::decoder::Answer;
 pub use self::decoder::FetchDecoder;
 pub use self::evaluator::{FETCH_RANGE_ROWS, FetchEvaluator};
-pub(crate) use self::packing::count_packed_bytes;
-use self::packing::{pack_tree, unpack_tree};
 use crate::blocks::AlignedBlocks;
-use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context};
+use crate::prg::{BLOCK_BYTES, Block, Cipher, RoundKeys, context, derive_round_keys};
 use crate::serving::{QUAD_ROWS, ROWS_PER_LEAF};
-use crate::shares::{decode_header, decode_root, encode_header};
+use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
 use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
-use crate::tree::{Tree, TreePlan, assign_levels, check_rows, generate_tree};
-use crate::{Catalog, Error, KeyShares, Party};
+use crate::tree::{Tree, list_positions};
+use crate::{Catalog, Error, KeyShares, Party, SessionTree};
 
-/// The first byte of the public share.
-const FORMAT_VERSION: u8 = 2;
 /// A leaf expands to a block with the bits of its rows, and a block that starts with those of its quads.
 pub(crate) const SELECTION_BLOCKS: usize = 2;
 /// The bytes of those blocks that are used.
@@ -35,28 +30,24 @@ pub fn generate_fetch(
     rows: &[u32],
     rng: &mut impl CryptoRng,
 ) -> Result<(KeyShares, FetchDecoder), Error> {
-    build_fetch(catalog, rows, rng)
+    generate_session(catalog, rows, rng).map(|(shares, decoder, _)| (shares, decoder))
 }
 
-/// Not generic, so that it is compiled once and with this crate's optimization level.
-fn build_fetch(catalog: &Catalog, rows: &[u32], rng: &mut dyn CryptoRng) -> Result<(KeyShares, FetchDecoder), Error> {
-    check_rows(catalog, rows)?;
-    let shape = catalog.fetch_shape();
-    let level_rows = (0..shape.level_count()).map(|level| ROWS_PER_LEAF * shape.count_leaves_per_node(level));
-    let node_rows: Vec<usize> = [1, QUAD_ROWS].into_iter().chain(level_rows).collect();
-    let hash_nodes = |_, nodes: &[u32]| catalog.slot_hash().hash_indices(nodes.iter().copied());
-    let mut levels = assign_levels(catalog.row_count(), &node_rows, rows, &hash_nodes, rng);
-    let (active_rows, quads) = (levels.remove(0), &levels.remove(0));
-    let plan = TreePlan { rows: active_rows, levels };
-    let (active_rows, leaves) = (&plan.rows, plan.levels.last().expect("a tree has a top level"));
+/// Like [`generate_fetch`], and also returns the key's tree, from which one update of the same rows can be generated.
+///
+/// The tree must be dropped if the answer fails verification.
+pub fn generate_session(
+    catalog: &Catalog,
+    rows: &[u32],
+    rng: &mut dyn CryptoRng,
+) -> Result<(KeyShares, FetchDecoder, SessionTree), Error> {
+    let tree = SessionTree::generate(catalog, list_positions(catalog, rows.iter().copied())?, rng);
+    let SessionTree { requested_positions, plan, nonce, roots, states, .. } = &tree;
+    // Rows and quads have the same slots in the answer as their nodes have in the update key.
+    let [leaves, _, quads, active_rows] = plan.levels.last_chunk().expect("an update key adds three levels");
 
-    let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
-    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.fetch_public_bytes());
-    let mut tree = Vec::with_capacity(shape.encoded_bytes());
-    let states = generate_tree(shape, &plan, &nonce, &roots, rng, &mut tree);
-    pack_tree(shape, &tree, &mut public_share);
-
-    let expansions = Cipher::derive(context::LEAF_KEY, &nonce).expand_states(states.as_flattened(), SELECTION_BLOCKS);
+    let cipher = Cipher::derive(context::SELECTION_KEY, nonce);
+    let expansions = cipher.expand_states(states.as_flattened(), SELECTION_BLOCKS);
     let mut words = [[0; SELECTION_BYTES]; SLOT_COUNT];
     rng.fill_bytes(words.as_flattened_mut());
     let selections = list_selections(active_rows, ROWS_PER_LEAF).zip(list_selections(quads, ROWS_PER_LEAF / QUAD_ROWS));
@@ -66,11 +57,11 @@ fn build_fetch(catalog: &Catalog, rows: &[u32], rng: &mut dyn CryptoRng) -> Resu
         let blocks = [leader_rows ^ helper_rows ^ row_bits, leader_quads ^ helper_quads ^ quad_bits];
         words[leaf.slot()].copy_from_slice(&bytemuck::bytes_of(&blocks)[..SELECTION_BYTES]);
     }
-    public_share.extend_from_slice(words.as_flattened());
+    let public_share = [&tree.public_share, words.as_flattened()].concat();
 
-    let decoder = FetchDecoder::new(rows, active_rows, quads, leaves, &states);
+    let decoder = FetchDecoder::new(requested_positions, active_rows, quads, leaves, states);
     let [leader_share, helper_share] = roots.map(Vec::from);
-    Ok((KeyShares { public_share, leader_share, helper_share }, decoder))
+    Ok((KeyShares { public_share, leader_share, helper_share }, decoder, tree))
 }
 
 /// Returns the selection bits of each active leaf, for the sorted `placements` of its rows or of its quads.
@@ -90,6 +81,7 @@ pub fn add_answer(sum: &mut [u8], term: &[u8]) {
 /// One operator's decoded fetch key.
 pub struct FetchKey {
     pub(crate) tree: Tree,
+    pub(crate) selection_keys: RoundKeys,
     /// For each slot, the corrections of a leaf's [`SELECTION_BLOCKS`].
     pub(crate) selection_words: AlignedBlocks,
 }
@@ -100,22 +92,24 @@ impl FetchKey {
         let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.fetch_public_bytes())?;
         let (root, _) = decode_root(secret_share, catalog.fetch_secret_bytes())?;
         let shape = catalog.fetch_shape();
-        let (packed_tree, word_bytes) = body.split_at(count_packed_bytes(shape));
-        let (tree, _) = Tree::decode(shape, party, nonce, root, &unpack_tree(shape, packed_tree))?;
+        let (packed_tree, word_bytes) = body.split_at(shape.count_packed_bytes());
+        let mut tree_bytes = Vec::with_capacity(shape.encoded_bytes());
+        shape.unpack_tree(packed_tree, &mut tree_bytes);
+        let (tree, _) = Tree::decode(shape, party, nonce, root, &tree_bytes)?;
         let mut selection_words = AlignedBlocks::new_zeroed(SLOT_COUNT * SELECTION_BLOCKS);
         for (word, bytes) in
             selection_words.chunks_exact_mut(SELECTION_BLOCKS).zip(word_bytes.chunks_exact(SELECTION_BYTES))
         {
             bytemuck::cast_slice_mut(word)[..SELECTION_BYTES].copy_from_slice(bytes);
         }
-        Ok(Self { tree, selection_words })
+        Ok(Self { tree, selection_keys: derive_round_keys(context::SELECTION_KEY, nonce), selection_words })
     }
 
     /// Returns the key's states and correction words. For fault injection.
     pub fn get_word_bytes(&mut self) -> Vec<&mut [u8]> {
-        let Tree { top_states, levels, node_keys, leaf_keys } = &mut self.tree;
+        let Tree { top_states, levels, node_keys } = &mut self.tree;
         let level_words = levels.iter_mut().map(|words| &mut words.blocks[..]);
-        let other_words = [&mut top_states[..], node_keys, leaf_keys, &mut self.selection_words];
+        let other_words = [&mut top_states[..], node_keys, &mut self.selection_keys, &mut self.selection_words];
         level_words.chain(other_words).map(bytemuck::cast_slice_mut).collect()
     }
 }

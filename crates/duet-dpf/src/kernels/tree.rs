@@ -29,11 +29,11 @@ pub(crate) struct TreeExpander {
 }
 
 impl TreeExpander {
-    /// Returns the leaves `range` of `tree`, whose levels are all binary.
+    /// Returns the leaves `range` of `tree`, whose levels are all binary. `candidates` has those of each level.
     #[inline(always)]
     pub(super) fn expand_range<'a, V: Vector>(
         &'a mut self,
-        candidates: &'a [Candidates],
+        candidates: &'a [Vec<Candidates>],
         tree: &Tree,
         range: Range<usize>,
     ) -> Nodes<'a> {
@@ -45,13 +45,13 @@ impl TreeExpander {
         current[..ancestors.len()].copy_from_slice(&tree.top_states[ancestors.clone()]);
         let mut offset = 0;
         for parent_level in 0..level {
-            let parents = Nodes::new(&current[offset..], candidates, ancestors);
+            let parents = Nodes::new(&current[offset..], &candidates[parent_level], ancestors);
             expand_nodes::<V, 2>(parents, &tree.node_keys, &tree.levels[parent_level].blocks, next);
             std::mem::swap(&mut current, &mut next);
             ancestors = get_ancestors(level - parent_level - 1);
             offset = ancestors.start % 2;
         }
-        Nodes::new(&current[offset..], candidates, ancestors)
+        Nodes::new(&current[offset..], &candidates[level], ancestors)
     }
 }
 

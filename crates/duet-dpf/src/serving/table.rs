@@ -5,6 +5,7 @@ use std::{fmt, io};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
+use rayon::prelude::*;
 
 use super::{QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, ServingRow, TreeHasher};
 use crate::{Catalog, TILE_ROWS, map_huge_pages};
@@ -17,15 +18,18 @@ const SECTION_TILES: usize = SECTION_ROWS / TILE_ROWS;
 const TILE_QUADS: usize = TILE_ROWS / QUAD_ROWS;
 const TILE_LEAVES: usize = TILE_ROWS / ROWS_PER_LEAF;
 
-/// The rows of one version and the hashes that authenticate them, in 113 bytes a row.
+/// The rows of one version and the hashes that authenticate them, in 117 bytes a row.
 ///
-/// A table can be reused for another version by writing all its rows again.
+/// Each row is stored at its **position**, which is the index of its leaf in an update key. A table can be reused for
+/// another version by writing and hashing all its rows again.
 pub struct ServingTable {
     memory: MmapMut,
     row_count: usize,
+    /// By row.
+    positions: Vec<u32>,
 }
 
-/// [`SECTION_ROWS`] consecutive rows. Rows beyond the catalog are zero.
+/// [`SECTION_ROWS`] consecutive positions. Rows beyond the catalog are zero.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Section {
@@ -37,52 +41,73 @@ pub(crate) struct Section {
 }
 
 impl ServingTable {
-    /// Allocates a table for `catalog`. Its rows must be written before it answers fetches.
+    /// Allocates a table for `catalog`. Its rows must be written and hashed before it answers fetches.
     pub fn allocate(catalog: &Catalog) -> io::Result<Self> {
         let row_count = catalog.row_count() as usize;
-        Ok(Self { memory: map_huge_pages(row_count.div_ceil(SECTION_ROWS) * size_of::<Section>())?, row_count })
+        let memory = map_huge_pages(row_count.div_ceil(SECTION_ROWS) * size_of::<Section>())?;
+        Ok(Self { memory, row_count, positions: catalog.get_leaf_order().list_all_positions() })
     }
 
     /// Returns a table that holds all `rows` of the version whose record has the hash `record_hash`.
     pub fn from_rows(catalog: &Catalog, record_hash: &[u8; 32], rows: &[ServingRow]) -> io::Result<Self> {
         let mut table = Self::allocate(catalog)?;
         assert_eq!(rows.len(), table.row_count, "rows does not have the catalog's row_count");
-        table.write_rows(record_hash, 0, rows);
+        table.write_rows(0, rows);
+        table.hash_rows(record_hash, 0..catalog.row_count());
         Ok(table)
     }
 
-    /// Stores and hashes `rows` from `first_row`, for the version whose record has the hash `record_hash`.
+    /// Stores `rows` from `first_row`. Their positions are spread over the table, so all of it must be hashed afterwards.
+    pub fn write_rows(&mut self, first_row: u32, rows: &[ServingRow]) {
+        let byte_count = self.count_bytes();
+        let sections: &mut [Section] = bytemuck::cast_slice_mut(&mut self.memory[..byte_count]);
+        for (&position, row) in self.positions[first_row as usize..][..rows.len()].iter().zip(rows) {
+            sections[position as usize / SECTION_ROWS].records[position as usize % SECTION_ROWS].row = *row;
+        }
+    }
+
+    /// Hashes the rows at `positions` for the version whose record has the hash `record_hash`. Each
+    /// [`FETCH_RANGE_ROWS`](crate::FETCH_RANGE_ROWS) of them are a task of the current `rayon` thread pool.
     ///
     /// # Panics
-    /// Unless the rows are whole tiles of [`TILE_ROWS`]. The catalog's last tile may be shorter.
-    pub fn write_rows(&mut self, record_hash: &[u8; 32], first_row: u32, rows: &[ServingRow]) {
-        let hasher = TreeHasher::new(record_hash);
-        let tiles = self.list_tiles(first_row..first_row + rows.len() as u32);
-        for (tile, rows) in tiles.zip(rows.chunks(TILE_ROWS)) {
-            self.get_sections_mut()[tile / SECTION_TILES].write_tile(&hasher, tile, rows);
-        }
+    /// Unless `positions` are whole tiles of [`TILE_ROWS`]. The catalog's last tile may be shorter.
+    pub fn hash_rows(&mut self, record_hash: &[u8; 32], positions: Range<u32>) {
+        let (hasher, tiles, row_count) = (TreeHasher::new(record_hash), self.list_tiles(positions), self.row_count);
+        let indices = tiles.start / SECTION_TILES..tiles.end.div_ceil(SECTION_TILES);
+        self.get_sections_mut()[indices.clone()].par_iter_mut().zip(indices).for_each(|(section, index)| {
+            for tile in tiles.start.max(index * SECTION_TILES)..tiles.end.min((index + 1) * SECTION_TILES) {
+                section.hash_tile(&hasher, tile, TILE_ROWS.min(row_count - tile * TILE_ROWS));
+            }
+        });
     }
 
     /// Returns the rows `rows`, in order.
     pub fn read_rows(&self, rows: Range<u32>) -> impl ExactSizeIterator<Item = ServingRow> {
-        let sections = self.get_sections();
-        rows.map(|row| sections[row as usize / SECTION_ROWS].records[row as usize % SECTION_ROWS].row)
+        let (sections, positions) = (self.get_sections(), &self.positions[rows.start as usize..rows.end as usize]);
+        let read_row = |position: usize| sections[position / SECTION_ROWS].records[position % SECTION_ROWS].row;
+        positions.iter().map(move |&position| read_row(position as usize))
     }
 
-    /// Returns whether the hashes and checksums of `rows`, which are whole tiles, are those of the stored rows.
-    pub fn verify_hashes(&self, record_hash: &[u8; 32], rows: Range<u32>) -> bool {
+    /// Computes the position of each row again, in case a memory error has changed one.
+    pub fn restore_positions(&mut self, catalog: &Catalog) {
+        assert_eq!(catalog.row_count(), self.row_count(), "catalog has another row_count");
+        self.positions = catalog.get_leaf_order().list_all_positions();
+    }
+
+    /// Returns whether the hashes and checksums at `positions`, which are whole tiles, are those of the stored rows.
+    pub fn verify_hashes(&self, record_hash: &[u8; 32], positions: Range<u32>) -> bool {
         let hasher = TreeHasher::new(record_hash);
-        self.list_tiles(rows).all(|tile| {
+        self.list_tiles(positions).all(|tile| {
             let row_count = TILE_ROWS.min(self.row_count - tile * TILE_ROWS);
             self.get_sections()[tile / SECTION_TILES].verify_tile(&hasher, tile, row_count)
         })
     }
 
-    /// Returns the bytes of the tile that holds `row`: its records, quads, roots and checksum. For fault injection.
-    pub fn get_tile_bytes(&mut self, row: u32) -> [&mut [u8]; 5] {
-        let (row, sections) = (row as usize, self.get_sections_mut());
+    /// Returns the bytes of the tile of `position`: its records, quads, roots and checksum. For fault injection.
+    pub fn get_tile_bytes(&mut self, position: u32) -> [&mut [u8]; 5] {
+        let (position, sections) = (position as usize, self.get_sections_mut());
         let (Section { records, quads, root_halves: [low, high], checksums }, tile) =
-            (&mut sections[row / SECTION_ROWS], row % SECTION_ROWS / TILE_ROWS);
+            (&mut sections[position / SECTION_ROWS], position % SECTION_ROWS / TILE_ROWS);
         [
             bytemuck::cast_slice_mut(&mut records[tile * TILE_ROWS..][..TILE_ROWS]),
             bytemuck::cast_slice_mut(&mut quads[tile * TILE_QUADS..][..TILE_QUADS]),
@@ -110,11 +135,11 @@ impl ServingTable {
         self.row_count.div_ceil(SECTION_ROWS) * size_of::<Section>()
     }
 
-    fn list_tiles(&self, rows: Range<u32>) -> Range<usize> {
-        let (start, end, row_count) = (rows.start as usize, rows.end as usize, self.row_count);
+    fn list_tiles(&self, positions: Range<u32>) -> Range<usize> {
+        let (start, end, row_count) = (positions.start as usize, positions.end as usize, self.row_count);
         assert!(
             start.is_multiple_of(TILE_ROWS) && (end == row_count || end < row_count && end.is_multiple_of(TILE_ROWS)),
-            "rows={rows:?} are not whole tiles of a catalog with row_count={row_count}"
+            "positions={positions:?} are not whole tiles of a catalog with row_count={row_count}"
         );
         start / TILE_ROWS..end.div_ceil(TILE_ROWS)
     }
@@ -134,15 +159,14 @@ impl Section {
         self.compute_checksum(tile) == self.checksums[tile % SECTION_TILES]
     }
 
-    fn write_tile(&mut self, hasher: &TreeHasher, tile: usize, rows: &[ServingRow]) {
+    fn hash_tile(&mut self, hasher: &TreeHasher, tile: usize, row_count: usize) {
         let index = tile % SECTION_TILES;
         let records = &mut self.records[index * TILE_ROWS..][..TILE_ROWS];
-        records[rows.len()..].fill(RowRecord::zeroed());
-        records.iter_mut().zip(rows).for_each(|(record, row)| record.row = *row);
+        records[row_count..].fill(RowRecord::zeroed());
         let mut roots =
             hasher.build_paths(tile * TILE_ROWS, records, &mut self.quads[index * TILE_QUADS..][..TILE_QUADS]);
         // A leaf without rows has no part in the tag.
-        roots[rows.len().div_ceil(ROWS_PER_LEAF)..].fill(0);
+        roots[row_count.div_ceil(ROWS_PER_LEAF)..].fill(0);
         for (leaf, root) in (index * TILE_LEAVES..).zip(&roots) {
             [self.root_halves[0][leaf], self.root_halves[1][leaf]] = bytemuck::cast::<_, [u64; 2]>(*root);
         }

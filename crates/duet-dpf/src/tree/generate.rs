@@ -1,40 +1,84 @@
-//! Generates the correction words of a tree.
+//! Generates the correction words of a tree: the upper levels, which a session's two keys share, and the lower ones.
 
-use rand::{CryptoRng, RngExt};
+use std::fmt;
+use std::ops::Range;
 
-use super::{Arity, LevelWords, Shape, TreePlan, expand_root};
+use rand::rngs::ChaCha12Rng;
+use rand::{CryptoRng, RngExt, SeedableRng};
+
+use super::{Arity, LevelWords, TreePlan, expand_root};
+use crate::Catalog;
 use crate::prg::{Block, CONTROL_MASK, Cipher, Nonce, Seed, context, get_control_bit};
+use crate::shares::encode_header;
 use crate::slots::{Placement, TABLE_COUNT};
 
 /// The leader's and the helper's state at one node.
 pub(crate) type StatePair = [Block; 2];
 
-/// Appends the encoded tree to `output`, and returns the parties' states at the leaves of `plan`.
-pub(crate) fn generate_tree(
-    shape: &Shape,
-    plan: &TreePlan,
-    nonce: &Nonce,
-    roots: &[Seed; 2],
-    rng: &mut dyn CryptoRng,
-    output: &mut Vec<u8>,
-) -> Vec<StatePair> {
-    let [leader_states, helper_states] = roots.each_ref().map(|root| expand_root(shape, nonce, root));
-    let mut top_words: Vec<Block> = leader_states.iter().zip(&helper_states).map(|(a, b)| a ^ b).collect();
-    let mut states = Vec::with_capacity(plan.levels[0].len());
-    for node in &plan.levels[0] {
-        let index = node.index as usize;
-        top_words[index] ^= rng.random::<Block>() & !CONTROL_MASK | get_control_bit(node.table);
-        states.push([leader_states[index], helper_states[index] ^ top_words[index]]);
-    }
-    output.extend_from_slice(bytemuck::cast_slice(&top_words));
+/// The phone's secrets for the tree of a fetch key, which [`generate_update`](Self::generate_update) extends to an
+/// update key.
+///
+/// Two sets of lower levels under one tree would reveal its rows. It therefore cannot be cloned or encoded, and
+/// `generate_update` consumes it.
+pub struct SessionTree {
+    pub(crate) catalog: Catalog,
+    pub(crate) requested_positions: Vec<u32>,
+    pub(crate) plan: TreePlan,
+    pub(crate) nonce: Nonce,
+    pub(crate) roots: [Seed; 2],
+    /// The header, and the levels that have been generated.
+    pub(crate) public_share: Vec<u8>,
+    /// The parties' states at the active nodes of the last of those levels.
+    pub(crate) states: Vec<StatePair>,
+    /// Fixes the lower levels, so that even the copy of a tree in a forked process gets the same ones.
+    lower_levels_seed: [u8; 32],
+}
 
-    let cipher = Cipher::derive(context::NODE_KEY, nonce);
-    for (&arity, [parents, children]) in shape.arities.iter().zip(plan.levels.array_windows()) {
-        let (words, child_states) = generate_level(&cipher, arity, parents, &states, children, rng);
-        words.encode(output);
-        states = child_states;
+impl SessionTree {
+    /// Generates the levels down to the leaves of a fetch key.
+    pub(crate) fn generate(catalog: &Catalog, requested_positions: Vec<u32>, rng: &mut dyn CryptoRng) -> Self {
+        let (shape, plan) = (catalog.fetch_shape(), TreePlan::new(catalog, &requested_positions, rng));
+        let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
+        let [leader_states, helper_states] = roots.each_ref().map(|root| expand_root(shape, &nonce, root));
+        let mut top_words: Vec<Block> = leader_states.iter().zip(&helper_states).map(|(a, b)| a ^ b).collect();
+        let mut states = Vec::with_capacity(plan.levels[0].len());
+        for node in &plan.levels[0] {
+            let index = node.index as usize;
+            top_words[index] ^= rng.random::<Block>() & !CONTROL_MASK | get_control_bit(node.table);
+            states.push([leader_states[index], helper_states[index] ^ top_words[index]]);
+        }
+        let mut public_share = encode_header(&nonce, catalog.locate_shared_levels().end);
+        public_share.extend_from_slice(bytemuck::cast_slice(&top_words));
+        let (catalog, lower_levels_seed) = (catalog.clone(), rng.random());
+        let mut tree =
+            Self { catalog, requested_positions, plan, nonce, roots, public_share, states, lower_levels_seed };
+        tree.append_levels(0..shape.get_arities().len(), rng);
+        tree
     }
-    states
+
+    /// Appends the levels that an update key has below the leaves of a fetch key.
+    pub(crate) fn append_lower_levels(&mut self) {
+        let [start, end] =
+            [self.catalog.fetch_shape(), self.catalog.update_shape()].map(|shape| shape.get_arities().len());
+        self.append_levels(start..end, &mut ChaCha12Rng::from_seed(self.lower_levels_seed));
+    }
+
+    /// Appends the words that correct the children of each of `parent_levels`.
+    fn append_levels(&mut self, parent_levels: Range<usize>, rng: &mut dyn CryptoRng) {
+        let cipher = Cipher::derive(context::NODE_KEY, &self.nonce);
+        for level in parent_levels {
+            let (arity, levels) = (self.catalog.update_shape().get_arities()[level], &self.plan.levels);
+            let (words, states) = generate_level(&cipher, arity, &levels[level], &self.states, &levels[level + 1], rng);
+            words.pack_words(&mut self.public_share);
+            self.states = states;
+        }
+    }
+}
+
+impl fmt::Debug for SessionTree {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("SessionTree").finish_non_exhaustive()
+    }
 }
 
 /// Returns the words that correct the children of `parents`, and the states of `children`.

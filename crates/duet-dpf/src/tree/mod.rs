@@ -7,12 +7,14 @@
 //! independent, and their control bits differ in exactly the table of the node's slot.
 
 mod generate;
+mod packing;
 mod plan;
 
 use std::ops::Range;
 
-pub(crate) use generate::{StatePair, generate_tree};
-pub(crate) use plan::{TreePlan, assign_levels, check_rows, plan_tree};
+pub use generate::SessionTree;
+pub(crate) use generate::StatePair;
+pub(crate) use plan::{TreePlan, find_placement, list_positions};
 
 use crate::blocks::AlignedBlocks;
 use crate::prg::{
@@ -52,15 +54,10 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    /// The parents of the leaves have `bottom_arity` children, and all other nodes have two.
-    pub(crate) fn new(leaf_count: usize, bottom_arity: Arity) -> Self {
-        Self::with_bottom_arities(leaf_count, &[bottom_arity])
-    }
-
     /// The lowest levels have `bottom_arities`, from the parents of the leaves up, and all other nodes have two children.
-    pub(crate) fn with_bottom_arities(leaf_count: usize, bottom_arities: &[Arity]) -> Self {
+    pub(crate) fn new(leaf_count: usize, bottom_arities: &[Arity]) -> Self {
         let mut shape = Self { top_count: leaf_count, arities: Vec::new() };
-        while shape.arities.is_empty() || shape.top_count > MAX_TOP_NODES {
+        while shape.arities.len() < bottom_arities.len() || shape.top_count > MAX_TOP_NODES {
             let arity = bottom_arities.get(shape.arities.len()).copied().unwrap_or(Arity::Two);
             shape.top_count = shape.top_count.div_ceil(arity.child_count());
             shape.arities.insert(0, arity);
@@ -117,7 +114,6 @@ pub(crate) struct Tree {
     /// For each level but the last, the words that correct its children.
     pub(crate) levels: Vec<LevelWords>,
     pub(crate) node_keys: RoundKeys,
-    pub(crate) leaf_keys: RoundKeys,
 }
 
 /// [`SLOT_COUNT`] correction words, each with one block for each child.
@@ -139,8 +135,8 @@ impl Tree {
         let top_states = decode_top_states(shape, party, nonce, root, bytes);
         let decode_level = |(level, &arity)| LevelWords::decode(arity, &bytes[shape.locate_words(level)]);
         let levels = (1..).zip(&shape.arities).map(decode_level).collect();
-        let [node_keys, leaf_keys] = [context::NODE_KEY, context::LEAF_KEY].map(|name| derive_round_keys(name, nonce));
-        Ok((Self { top_states, levels, node_keys, leaf_keys }, &bytes[shape.encoded_bytes()..]))
+        let node_keys = derive_round_keys(context::NODE_KEY, nonce);
+        Ok((Self { top_states, levels, node_keys }, &bytes[shape.encoded_bytes()..]))
     }
 }
 
@@ -160,14 +156,6 @@ impl LevelWords {
 
     fn new_zeroed(arity: Arity) -> Self {
         Self { arity, blocks: AlignedBlocks::new_zeroed(SLOT_COUNT * arity.child_count()) }
-    }
-
-    fn encode(&self, output: &mut Vec<u8>) {
-        for slot in 0..SLOT_COUNT {
-            let (last, corrections) = self.get_word(slot).split_last().expect("a node has children");
-            output.extend_from_slice(bytemuck::cast_slice(corrections));
-            output.push(gather_bits(*last));
-        }
     }
 }
 

@@ -1,84 +1,70 @@
-//! Chooses the rows of a key, and a slot for each of them and for each node on their paths.
+//! Chooses the positions of a session's keys, and a slot for each of them and for each node on their paths.
 
 use std::collections::HashSet;
 
 use rand::{CryptoRng, RngExt};
 
-use super::Shape;
-use crate::slots::{Candidates, Placement, assign_slots};
+use crate::slots::{Placement, assign_slots};
 use crate::{Catalog, Error, MAX_ROWS};
 
-/// The slots of a key. Each list is sorted by index.
+/// The slots of a fetch key and of an update key with the same positions. Each list is sorted by index.
 pub(crate) struct TreePlan {
-    /// The requested rows that were not dropped, and the padding.
-    pub(crate) rows: Vec<Placement>,
-    /// For each level, the nodes on the paths to `rows`.
+    /// The active nodes of each level of the update key. Its leaves are the positions.
     pub(crate) levels: Vec<Vec<Placement>>,
 }
 
 impl TreePlan {
-    /// Returns the position of `row` in `self.rows`, or `None` if it was dropped.
-    pub(crate) fn find_row(&self, row: u32) -> Option<usize> {
-        self.rows.binary_search_by_key(&row, |placement| placement.index).ok()
-    }
-}
-
-/// Fails unless one key can hold `requested_rows`.
-pub(crate) fn check_rows(catalog: &Catalog, requested_rows: &[u32]) -> Result<(), Error> {
-    let row_count = catalog.row_count();
-    if requested_rows.len() > MAX_ROWS {
-        return Err(Error::TooManyRows(requested_rows.len()));
-    }
-    if requested_rows.iter().any(|&row| row >= row_count) {
-        return Err(Error::RowOutOfRange { row_count });
-    }
-    Ok(())
-}
-
-/// Plans a tree with one row in each leaf. See [`assign_levels`].
-pub(crate) fn plan_tree(
-    row_count: u32,
-    shape: &Shape,
-    requested_rows: &[u32],
-    hash_nodes: &dyn Fn(usize, &[u32]) -> Vec<Candidates>,
-    rng: &mut dyn CryptoRng,
-) -> TreePlan {
-    let node_rows: Vec<usize> =
-        (0..shape.level_count()).rev().map(|level| shape.count_leaves_per_node(level)).collect();
-    let mut levels = assign_levels(row_count, &node_rows, requested_rows, hash_nodes, rng);
-    let rows = levels[0].clone();
-    levels.reverse();
-    TreePlan { rows, levels }
-}
-
-/// Pads `requested_rows` with random rows, and assigns the slots of the nodes above them. `node_rows` has the number of
-/// rows below each node of each level. `hash_nodes` takes that number, and some of the level's nodes.
-///
-/// The padding makes the phone's work independent of the number of requested rows. If a level has no
-/// assignment, the rows below one of its nodes are dropped, padding in preference to requested rows.
-pub(crate) fn assign_levels(
-    row_count: u32,
-    node_rows: &[usize],
-    requested_rows: &[u32],
-    hash_nodes: &dyn Fn(usize, &[u32]) -> Vec<Candidates>,
-    rng: &mut dyn CryptoRng,
-) -> Vec<Vec<Placement>> {
-    let padding = std::iter::repeat_with(|| rng.random_range(0..row_count));
-    let padded_count = MAX_ROWS.min(row_count as usize);
-    let mut rows: Vec<u32> =
-        remove_duplicates(requested_rows.iter().copied().chain(padding)).take(padded_count).collect();
-    loop {
-        let assign_level = |rows_per_node: usize| {
-            let get_node = |row: u32| row / rows_per_node as u32;
-            let nodes: Vec<u32> = remove_duplicates(rows.iter().copied().map(get_node)).collect();
-            assign_slots(&nodes, &hash_nodes(rows_per_node, &nodes))
-                .map_err(|node| rows.iter().copied().filter(|&row| get_node(row) != node).collect())
-        };
-        match node_rows.iter().copied().map(assign_level).collect() {
-            Ok(levels) => return levels,
-            Err(remaining_rows) => rows = remaining_rows,
+    /// Pads `requested_positions` with random ones, and assigns all slots.
+    ///
+    /// The padding makes the phone's work independent of the number of requested rows. If a level has no
+    /// assignment, the positions below one of its nodes are dropped, padding in preference to requested ones.
+    pub(crate) fn new(catalog: &Catalog, requested_positions: &[u32], rng: &mut dyn CryptoRng) -> Self {
+        let padding = std::iter::repeat_with(|| rng.random_range(0..catalog.row_count()));
+        let padded_count = MAX_ROWS.min(catalog.row_count() as usize);
+        let mut positions: Vec<u32> =
+            remove_duplicates(requested_positions.iter().copied().chain(padding)).take(padded_count).collect();
+        loop {
+            match Self::assign_levels(catalog, &positions) {
+                Ok(plan) => return plan,
+                Err(remaining_positions) => positions = remaining_positions,
+            }
         }
     }
+
+    /// Fails with the positions that remain without the first node that has no slot.
+    fn assign_levels(catalog: &Catalog, positions: &[u32]) -> Result<Self, Vec<u32>> {
+        let assign_level = |level: usize| {
+            let leaves_per_node = catalog.update_shape().count_leaves_per_node(level);
+            let get_node = |position: u32| position / leaves_per_node as u32;
+            let nodes: Vec<u32> = remove_duplicates(positions.iter().copied().map(get_node)).collect();
+            assign_slots(&nodes, &catalog.get_leaf_order().hash_nodes(leaves_per_node, &nodes)).map_err(|node| {
+                Vec::from_iter(positions.iter().copied().filter(|&position| get_node(position) != node))
+            })
+        };
+        // A failure at a lower level drops fewer positions, so those levels come first.
+        let mut levels: Vec<_> =
+            (0..catalog.update_shape().level_count()).rev().map(assign_level).collect::<Result<_, _>>()?;
+        levels.reverse();
+        Ok(Self { levels })
+    }
+}
+
+/// Returns the position of each of `rows`, or fails if one key cannot hold them.
+pub(crate) fn list_positions(catalog: &Catalog, rows: impl IntoIterator<Item = u32>) -> Result<Vec<u32>, Error> {
+    let (mut rows, row_count) = (Vec::from_iter(rows), catalog.row_count());
+    if rows.len() > MAX_ROWS {
+        return Err(Error::TooManyRows(rows.len()));
+    }
+    if rows.iter().any(|&row| row >= row_count) {
+        return Err(Error::RowOutOfRange { row_count });
+    }
+    catalog.get_leaf_order().permute_rows(&mut rows);
+    Ok(rows)
+}
+
+/// Returns the placement of `index` among the sorted `placements`, or `None` if it was dropped.
+pub(crate) fn find_placement(placements: &[Placement], index: u32) -> Option<&Placement> {
+    placements.binary_search_by_key(&index, |placement| placement.index).ok().map(|offset| &placements[offset])
 }
 
 /// Keeps the first occurrence of each index.

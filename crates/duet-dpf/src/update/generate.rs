@@ -1,20 +1,20 @@
 //! The phone's side of an update key.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::num::Wrapping;
 use std::ops::{Add, BitXor};
 
 use bytemuck::Pod;
 use rand::{CryptoRng, RngExt};
 
+use super::LEAF_BLOCKS;
 use super::payload::{decode_expansion, encode_payload};
-use super::{FORMAT_VERSION, LEAF_BLOCKS};
-use crate::prg::{Block, Cipher, Nonce, Seed, context, get_control_bit};
+use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::Proof;
-use crate::shares::{HEADER_BYTES, encode_header};
+use crate::shares::HEADER_BYTES;
 use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
-use crate::tree::{StatePair, check_rows, generate_tree, plan_tree};
-use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal};
+use crate::tree::{StatePair, find_placement, list_positions};
+use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree};
 
 /// Generates the key that adds each value in `rows` to its row, with their checksums and the sparsity proof.
 ///
@@ -25,8 +25,7 @@ pub fn generate_update(
     rows: &[(u32, Row)],
     rng: &mut impl CryptoRng,
 ) -> Result<(KeyShares, Vec<u32>), Error> {
-    let totals: Vec<_> = rows.iter().map(|&(row, lanes)| (row, RowTotal::new(lanes))).collect();
-    build_update(catalog, &totals, rng)
+    generate_update_from_totals(catalog, &add_checksums(rows), rng)
 }
 
 /// Like [`generate_update`], but takes the checksums as given, so that a test can send a false one.
@@ -35,7 +34,15 @@ pub fn generate_update_from_totals(
     rows: &[(u32, RowTotal)],
     rng: &mut impl CryptoRng,
 ) -> Result<(KeyShares, Vec<u32>), Error> {
-    build_update(catalog, rows, rng)
+    let positions = list_positions(catalog, rows.iter().map(|(row, _)| *row))?;
+    build_update(SessionTree::generate(catalog, positions, rng), rows, rng)
+}
+
+impl SessionTree {
+    /// Like [`generate_update`], but the key starts with this tree. Fails unless the tree's fetch requested all of `rows`.
+    pub fn generate_update(self, rows: &[(u32, Row)], rng: &mut dyn CryptoRng) -> Result<(KeyShares, Vec<u32>), Error> {
+        build_update(self, &add_checksums(rows), rng)
+    }
 }
 
 /// Simulates a faulty phone: randomizes the words of tree level `level`, modulo the number of levels.
@@ -46,44 +53,47 @@ pub fn generate_update_from_totals(
 /// If `shares` is not an update key for `catalog`.
 pub fn corrupt_update(catalog: &Catalog, shares: &mut KeyShares, level: usize, rng: &mut impl CryptoRng) {
     let shape = catalog.update_shape();
-    let level = level % shape.level_count();
-    let words = &mut shares.public_share[HEADER_BYTES..][shape.locate_words(level)];
-    for word in words.chunks_exact_mut(shape.get_word_layout(level).1) {
-        rng.fill_bytes(word.as_chunks_mut::<16>().0.as_flattened_mut());
-    }
+    rng.fill_bytes(&mut shares.public_share[HEADER_BYTES..][shape.locate_packed_words(level % shape.level_count())]);
+}
+
+fn add_checksums(rows: &[(u32, Row)]) -> Vec<(u32, RowTotal)> {
+    rows.iter().map(|&(row, lanes)| (row, RowTotal::new(lanes))).collect()
 }
 
 /// Not generic, so that it is compiled once and with this crate's optimization level.
 fn build_update(
-    catalog: &Catalog,
+    mut tree: SessionTree,
     rows: &[(u32, RowTotal)],
     rng: &mut dyn CryptoRng,
 ) -> Result<(KeyShares, Vec<u32>), Error> {
-    let (shape, order) = (catalog.update_shape(), catalog.get_leaf_order());
-    let mut positions: Vec<u32> = rows.iter().map(|(row, _)| *row).collect();
-    check_rows(catalog, &positions)?;
-    order.permute_rows(&mut positions);
+    let catalog = &tree.catalog.clone();
+    let positions = list_positions(catalog, rows.iter().map(|(row, _)| *row))?;
     let values: HashMap<u32, &RowTotal> = positions.iter().copied().zip(rows.iter().map(|(_, value)| value)).collect();
     if values.len() < rows.len() {
         return Err(Error::DuplicateRow);
     }
-    let hash_nodes = |leaves_per_node: usize, nodes: &[u32]| order.hash_nodes(leaves_per_node, nodes);
-    let plan = plan_tree(catalog.row_count(), shape, &positions, &hash_nodes, rng);
-    let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
-    let mut public_share = encode_header(FORMAT_VERSION, &nonce, catalog.update_public_bytes());
-    let states = generate_tree(shape, &plan, &nonce, &roots, rng, &mut public_share);
+    let requested_positions: HashSet<&u32> = tree.requested_positions.iter().collect();
+    if !positions.iter().all(|position| requested_positions.contains(position)) {
+        return Err(Error::RowNotFetched);
+    }
+    tree.public_share.reserve_exact(catalog.update_public_bytes() - tree.public_share.len());
+    tree.append_lower_levels();
+    let SessionTree { plan, roots, mut public_share, states, .. } = tree;
+    let leaves = plan.levels.last().expect("a tree has a top level");
+    // The masks of the payloads and of the proof depend on this nonce, so no two encodings of a tree could share them.
+    let nonce: Nonce = rng.random();
+    public_share.extend_from_slice(&nonce);
 
     let padding = RowTotal::new([0; LANE_COUNT]);
-    let values = plan.rows.iter().map(|leaf| *values.get(&leaf.index).copied().unwrap_or(&padding));
-    for payload in generate_payloads(&nonce, &plan.rows, &states, values, rng) {
+    let values = leaves.iter().map(|leaf| *values.get(&leaf.index).copied().unwrap_or(&padding));
+    for payload in generate_payloads(&nonce, leaves, &states, values, rng) {
         public_share.extend_from_slice(&encode_payload(&payload));
     }
 
-    let differences: Vec<(u32, Block)> =
-        plan.rows.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
+    let differences: Vec<(u32, Block)> = leaves.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
     let leader_proof = Proof::generate(&differences, rng).subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
     let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof)].concat();
-    let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| plan.find_row(*position).is_none());
+    let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| find_placement(leaves, *position).is_none());
     let shares = KeyShares { public_share, leader_share, helper_share: roots[1].to_vec() };
     Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
 }

@@ -2,39 +2,42 @@
 
 use std::fmt;
 
-use super::{FORMAT_VERSION, PAYLOAD_BYTES};
-use crate::prg::{Nonce, Seed};
+use super::PAYLOAD_BYTES;
+use crate::prg::{Nonce, RoundKeys, Seed, context, derive_round_keys};
 use crate::proof::{PROOF_BYTES, Proof};
-use crate::shares::{decode_header, decode_root};
+use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
 use crate::slots::SLOT_COUNT;
 use crate::{Catalog, Error, Party};
 
 const PAYLOADS_OFFSET: usize = size_of::<Seed>() + size_of::<Nonce>();
 const TREE_OFFSET: usize = PAYLOADS_OFFSET + SLOT_COUNT * PAYLOAD_BYTES;
 
-/// One operator's validated update key. It stays in its wire encoding, because the kernels interleave several keys.
+/// One operator's validated update key. Its words stay encoded, because the kernels interleave several keys.
 pub struct UpdateKey {
     pub(crate) party: Party,
-    /// The root, the nonce, the payloads, the tree, and for the leader its proof share.
+    /// The root, the tree's nonce, the payloads, the tree, the leaves' nonce, and for the leader its proof share.
     bytes: Vec<u8>,
     tree_bytes: usize,
 }
 
 impl UpdateKey {
-    /// Decodes the shares that `party` received, and rejects every encoding that is not canonical.
+    /// Decodes the shares that `party` received. Only their version and their sizes can be invalid.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
         let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.update_public_bytes())?;
         let (root, proof) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
-        let (tree, payloads) = body.split_at(catalog.update_shape().encoded_bytes());
-        let bytes = [root, nonce, payloads, tree, proof].concat();
-        catalog.update_shape().check_spare_bits(tree)?;
-        Ok(Self { party, bytes, tree_bytes: tree.len() })
+        let shape = catalog.update_shape();
+        let (leaf_nonce, payloads) = body[shape.count_packed_bytes()..].split_at(size_of::<Nonce>());
+        let mut bytes = Vec::with_capacity(TREE_OFFSET + shape.encoded_bytes() + leaf_nonce.len() + proof.len());
+        [root, nonce, payloads].iter().for_each(|part| bytes.extend_from_slice(part));
+        shape.unpack_tree(body, &mut bytes);
+        [leaf_nonce, proof].iter().for_each(|part| bytes.extend_from_slice(part));
+        Ok(Self { party, bytes, tree_bytes: shape.encoded_bytes() })
     }
 
     /// Returns the key's memory, so that a test can simulate a hardware error.
     ///
     /// Bytes 0 to 15 are the root, which every row depends on, and bytes 16 to 31 the nonce. Then follow 352 payloads
-    /// of 280 bytes, which the sparsity check does not cover, the tree, and the leader's proof share.
+    /// of 280 bytes, which the sparsity check does not cover, the tree, the leaves' nonce and the leader's proof share.
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
     }
@@ -45,6 +48,14 @@ impl UpdateKey {
 
     pub(crate) fn get_nonce(&self) -> &Nonce {
         self.bytes[..PAYLOADS_OFFSET].last_chunk().expect("the nonce precedes the payloads")
+    }
+
+    pub(crate) fn derive_node_keys(&self) -> RoundKeys {
+        derive_round_keys(context::NODE_KEY, self.get_nonce())
+    }
+
+    pub(crate) fn derive_leaf_keys(&self) -> RoundKeys {
+        derive_round_keys(context::LEAF_KEY, self.get_leaf_nonce())
     }
 
     pub(crate) fn get_payloads(&self) -> &[u8] {
@@ -58,8 +69,12 @@ impl UpdateKey {
     pub(crate) fn load_proof(&self) -> Proof {
         match self.party {
             Party::Leader => bytemuck::pod_read_unaligned(&self.bytes[self.bytes.len() - PROOF_BYTES..]),
-            Party::Helper => Proof::derive_helper_share(self.get_nonce(), self.get_root()),
+            Party::Helper => Proof::derive_helper_share(self.get_leaf_nonce(), self.get_root()),
         }
+    }
+
+    fn get_leaf_nonce(&self) -> &Nonce {
+        self.bytes[TREE_OFFSET + self.tree_bytes..].first_chunk().expect("the leaves' nonce follows the tree")
     }
 }
 

@@ -80,15 +80,14 @@ impl fmt::Debug for Layout {
 impl TreeIndex {
     pub(super) fn new(catalog: &Catalog) -> Self {
         let (shape, order, row_count) = (catalog.update_shape(), catalog.get_leaf_order(), catalog.row_count());
-        let mut positions: Vec<u32> = (0..row_count).collect();
+        let indices: Vec<u32> = (0..row_count).collect();
         let hash_level = |level: usize| {
             let leaves_per_node = shape.count_leaves_per_node(level);
-            let nodes = &positions[..positions.len().div_ceil(leaves_per_node)];
+            let nodes = &indices[..indices.len().div_ceil(leaves_per_node)];
             nodes.chunks(TILE_ROWS).flat_map(|nodes| order.hash_nodes(leaves_per_node, nodes)).collect()
         };
         let candidates = (0..shape.level_count()).map(hash_level).collect();
-        positions.chunks_mut(TILE_ROWS).for_each(|rows| order.permute_rows(rows));
-        Self { positions, candidates }
+        Self { positions: order.list_all_positions(), candidates }
     }
 }
 

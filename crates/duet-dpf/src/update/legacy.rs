@@ -89,7 +89,7 @@ impl Evaluator {
 }
 
 fn create_shape(catalog: &Catalog) -> Shape {
-    Shape::new(catalog.row_count() as usize, Arity::Four)
+    Shape::new(catalog.row_count() as usize, &[Arity::Four])
 }
 
 /// Returns each candidate slot of a node, with -1 if its control bit is set and 0 otherwise.

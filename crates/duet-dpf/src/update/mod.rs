@@ -15,6 +15,3 @@ pub use key::UpdateKey;
 pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;
 pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, TAIL_BLOCK};
-
-/// The first byte of the public share.
-const FORMAT_VERSION: u8 = 2;

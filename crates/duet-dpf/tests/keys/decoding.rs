@@ -1,7 +1,8 @@
 //! Sizes, invalid requests, non-canonical bytes, and what a share shows of its rows.
 
 use duet_dpf::{
-    Backend, Catalog, Error, FetchKey, LANE_COUNT, MAX_CATALOG_ROWS, Party, UpdateKey, generate_fetch, generate_update,
+    Backend, Catalog, Error, FetchKey, LANE_COUNT, MAX_CATALOG_ROWS, Party, UpdateKey, generate_fetch,
+    generate_session, generate_update,
 };
 use rand::RngExt;
 
@@ -11,7 +12,8 @@ use crate::support::{Fixture, PARTIES, create_accumulator};
 #[test]
 fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
-    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (188_769, 55_537));
+    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (187_025, 55_537));
+    assert_eq!(catalog.locate_shared_levels(), 17..48_497);
     assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7336, 16]);
     assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 56_328));
 }
@@ -55,23 +57,12 @@ fn backend_names_round_trip() {
 }
 
 #[test]
-fn each_spare_bit_and_other_versions_are_rejected() {
-    // 12,000 rows give 375 top nodes, a binary level and two levels of arity 4.
+fn another_format_version_is_rejected() {
     let mut fixture = Fixture::new(12_000);
-    let shares = fixture.generate_random_update();
-    let decode_modified = |offset: usize, mask: u8| {
-        let mut public_share = shares.public_share.clone();
-        public_share[offset] ^= mask;
-        UpdateKey::decode(&fixture.catalog, Party::Helper, &public_share, &shares.helper_share).err()
-    };
-    assert_eq!(decode_modified(0, 3), Some(Error::UnsupportedVersion { expected: 2, actual: 1 }));
-    for (level, level_offset, word_bytes) in [(1, 6017, 17), (2, 6017 + 352 * 17, 49), (3, 6017 + 352 * 66, 49)] {
-        for slot in 0..352 {
-            let offset = level_offset + (slot + 1) * word_bytes - 1;
-            assert_eq!(decode_modified(offset, 0x10 << (slot % 4)), Some(Error::NonzeroSpareBits { level }));
-            assert_eq!(decode_modified(offset, 0x0f), None);
-        }
-    }
+    let mut shares = fixture.generate_random_update();
+    shares.public_share[0] = 1;
+    let result = UpdateKey::decode(&fixture.catalog, Party::Helper, &shares.public_share, &shares.helper_share);
+    assert_eq!(result.err(), Some(Error::UnsupportedVersion { expected: 2, actual: 1 }));
 }
 
 #[test]
@@ -104,7 +95,7 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
         assert_eq!(matches!(result, Err(Error::InvalidLength { .. })), is_resized, "case={case}");
         accepted_count += result.unwrap_or(0);
     }
-    assert!((500..1000).contains(&accepted_count), "accepted_count={accepted_count}");
+    assert!((900..1100).contains(&accepted_count), "accepted_count={accepted_count}");
 }
 
 #[test]
@@ -115,25 +106,22 @@ fn every_bit_of_a_share_is_balanced_whatever_the_rows() {
     for rows in [vec![], (0..300).collect::<Vec<u32>>()] {
         let values: Vec<_> = rows.iter().map(|&row| (row, [0; LANE_COUNT])).collect();
         let generate_bytes = |_| {
-            let update = generate_update(&fixture.catalog, &values, &mut fixture.rng).unwrap().0;
-            let fetch = generate_fetch(&fixture.catalog, &rows, &mut fixture.rng).unwrap().0;
+            let (fetch, _, tree) = generate_session(&fixture.catalog, &rows, &mut fixture.rng).unwrap();
+            let update = tree.generate_update(&values, &mut fixture.rng).unwrap().0;
             [&update.public_share[1..], &update.leader_share, &update.helper_share, &fetch.public_share[1..]].concat()
         };
         let messages: Vec<Vec<u8>> = (0..KEY_COUNT).map(generate_bytes).collect();
-        let mut zero_bit_count = 0;
         for bit in 0..8 * messages[0].len() {
             let one_count = messages.iter().filter(|message| message[bit / 8] >> (bit % 8) & 1 == 1).count();
-            assert!(one_count == 0 || (24..=104).contains(&one_count), "bit={bit} one_count={one_count}");
-            zero_bit_count += usize::from(one_count == 0);
+            assert!((24..=104).contains(&one_count), "bit={bit} one_count={one_count}");
         }
-        assert_eq!(zero_bit_count, 2 * 352 * 4, "only the spare bits of the update key's two levels are constant");
     }
 }
 
 #[test]
 fn debug_output_holds_no_secret() {
     let mut fixture = Fixture::new(10);
-    let (shares, decoder) = generate_fetch(&fixture.catalog, &[1], &mut fixture.rng).unwrap();
+    let (shares, decoder, tree) = generate_session(&fixture.catalog, &[1], &mut fixture.rng).unwrap();
     let key = fixture.decode_fetch(Party::Leader, &shares);
     let update_shares = fixture.generate_random_update();
     let update_key = fixture.decode_update(Party::Leader, &update_shares);
@@ -143,7 +131,7 @@ fn debug_output_holds_no_secret() {
         "UpdateKey { party: Leader, .. } Accumulator { layout: Layout { row_count: 10, .. }, .. }"
     );
     assert_eq!(
-        format!("{shares:?} {decoder:?} {key:?}"),
-        "KeyShares { public_bytes: 12881, .. } FetchDecoder { .. } FetchKey { .. }"
+        format!("{shares:?} {decoder:?} {key:?} {tree:?}"),
+        "KeyShares { public_bytes: 7073, .. } FetchDecoder { .. } FetchKey { .. } SessionTree { .. }"
     );
 }

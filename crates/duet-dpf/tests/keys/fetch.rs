@@ -64,7 +64,7 @@ impl Fetch {
 
 #[test]
 fn a_fetch_returns_the_requested_rows() {
-    for row_count in ROW_COUNTS {
+    for row_count in ROW_COUNTS.into_iter().chain([65_536, 100_003]) {
         let mut fixture = Fixture::new(row_count);
         let operators = Operators::new(&mut fixture);
         assert!(operators.table.read_rows(0..row_count).eq(operators.rows.iter().copied()));
@@ -81,11 +81,18 @@ fn rows_without_an_assignment_are_dropped_and_the_others_verify() {
     // 300 indices whose slots all lie in the lower half of each table cannot all be assigned.
     for rows_per_index in [1, 4, 32] {
         let mut fixture = Fixture::new(6000 * rows_per_index);
-        let is_crowded = |&index: &u32| fixture.reference.list_slots(index as usize).iter().all(|slot| slot % 88 < 44);
-        let rows: Vec<u32> = (0..6000).filter(is_crowded).take(MAX_ROWS).map(|index| index * rows_per_index).collect();
+        let (reference, node_rows) = (&fixture.reference, rows_per_index as usize);
+        let is_crowded = |&row: &u32| {
+            let position = reference.get_position(row as usize);
+            let slots = reference.list_update_slots(node_rows, position / node_rows);
+            position % node_rows == 0 && slots.iter().all(|slot| slot % 88 < 44)
+        };
+        let rows: Vec<u32> = (0..6000 * rows_per_index).filter(is_crowded).take(MAX_ROWS).collect();
         let operators = Operators::new(&mut fixture);
         let actual = operators.fetch_rows(&Fetch::new(&mut fixture, &rows)).unwrap();
-        assert_eq!(actual.iter().flatten().count(), 4 * 44, "rows_per_index={rows_per_index}");
+        // In the largest catalog the other levels are crowded too, and each may drop a few more.
+        let expected_counts = if rows_per_index == 32 { 168..=4 * 44 } else { 4 * 44..=4 * 44 };
+        assert!(expected_counts.contains(&actual.iter().flatten().count()), "rows_per_index={rows_per_index}");
         assert!(actual.iter().zip(operators.list_rows(&rows)).all(|(row, expected)| row.is_none() || *row == expected));
     }
 }
@@ -154,7 +161,8 @@ fn a_flipped_bit_in_a_table_fails_the_scan_until_its_tile_is_written_again() {
         let tile = first_row..row_count.min(first_row + TILE_ROWS as u32);
         assert!(operators.table.verify_hashes(&RECORD_HASH, 0..first_row));
         assert!(!operators.table.verify_hashes(&RECORD_HASH, tile.clone()), "case={case}");
-        operators.table.write_rows(&RECORD_HASH, first_row, &operators.rows[tile.start as usize..tile.end as usize]);
+        operators.table.write_rows(first_row, &operators.rows[tile.start as usize..tile.end as usize]);
+        operators.table.hash_rows(&RECORD_HASH, tile);
         assert_eq!(operators.fetch_rows(&fetch), Ok(operators.list_rows(&[1, row_count - 1])), "case={case}");
     }
 }
@@ -184,7 +192,7 @@ fn a_flipped_bit_in_a_key_gives_no_wrong_row() {
 
 fn compare_answers(fixture: &mut Fixture, party: Party, batch_sizes: &[usize]) {
     let Operators { rows, table, .. } = Operators::new(fixture);
-    let reference_table = MerkleTable::new(&RECORD_HASH, bytemuck::cast_slice(&rows));
+    let reference_table = MerkleTable::new(&fixture.reference, &RECORD_HASH, bytemuck::cast_slice(&rows));
     let (mut keys, mut expected) = (Vec::new(), Vec::new());
     for _ in 0..batch_sizes[0] {
         let rows = fixture.sample_rows();

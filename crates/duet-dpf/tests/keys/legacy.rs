@@ -49,6 +49,16 @@ fn version_1_keys_match_the_reference_on_the_selected_rows() {
     }
 }
 
+#[test]
+fn a_spare_bit_in_a_version_1_key_is_rejected() {
+    // 4 rows give one top word, and one level of words of 49 bytes.
+    let catalog = Catalog::new(4, SLOT_SEED).unwrap();
+    let mut public_share = vec![1; LegacyUpdateKey::count_public_bytes(&catalog)];
+    public_share[17 + 16 + 48] = 0x10;
+    let error = LegacyUpdateKey::decode(&catalog, Party::Helper, &public_share, &[0; 16]).err();
+    assert_eq!(error, Some(Error::NonzeroSpareBits { level: 1 }));
+}
+
 fn evaluate_key(evaluator: &Evaluator, key: &LegacyUpdateKey, widths: &[Option<Width>]) -> Vec<Row> {
     let mut accumulator = create_accumulator(evaluator, widths);
     evaluator.accumulate_legacy(key, &mut accumulator);

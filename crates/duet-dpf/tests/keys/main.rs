@@ -5,6 +5,7 @@ mod evaluation;
 mod fetch;
 mod legacy;
 mod reference;
+mod sessions;
 mod sparsity;
 mod support;
 mod vectors;

@@ -3,14 +3,14 @@
 use duet_dpf::{KeyShares, LANE_COUNT, Party, RowTotal, corrupt_update};
 use rand::RngExt;
 
-use crate::reference::{derive_bytes, multiply, xor_bytes};
+use crate::reference::{derive_proof_share, multiply, xor_bytes};
 use crate::support::{Fixture, PARTIES};
 
 const DEGREE: usize = 304;
 
 #[test]
 fn keys_that_do_not_cancel_fail_at_each_level() {
-    for (row_count, level_count) in [(305, 2), (2817, 3), (23_000, 5), (65_537, 6)] {
+    for (row_count, level_count) in [(305, 4), (2817, 4), (23_000, 5), (65_537, 6)] {
         let mut fixture = Fixture::new(row_count);
         let valid_shares = fixture.generate_random_update();
         for evaluator in fixture.list_evaluators() {
@@ -32,8 +32,8 @@ fn a_bit_flip_in_the_tree_fails_exactly_if_it_changes_a_difference() {
     let mut rejected_count = 0;
     for _ in 0..100 {
         let mut shares = valid_shares.clone();
-        let offset = fixture.rng.random_range(1..shares.public_share.len() - 352 * 280);
-        shares.public_share[offset] ^= 1 << fixture.rng.random_range(0..4);
+        let offset = fixture.rng.random_range(1..shares.public_share.len() - 352 * 280 - 16);
+        shares.public_share[offset] ^= 1 << fixture.rng.random_range(0..8);
         let is_unchanged = list_differences(&fixture, &shares) == valid_differences;
         assert_eq!(fixture.run_check(&evaluator, &shares), is_unchanged, "offset={offset}");
         rejected_count += usize::from(!is_unchanged);
@@ -105,8 +105,7 @@ fn replace_proof(shares: &mut KeyShares, differences: &[(usize, u128)]) {
     }
     let elements: Vec<u64> =
         polynomials.iter().flat_map(|polynomial| &polynomial[..DEGREE]).chain(&[0; 3]).copied().collect();
-    let helper_input = [&shares.public_share[1..17], shares.secret_share(Party::Helper)].concat();
-    let mut proof_share = derive_bytes("v1 proof share", &helper_input, 8 * elements.len());
+    let mut proof_share = derive_proof_share(&shares.public_share, shares.secret_share(Party::Helper));
     xor_bytes(&mut proof_share, bytemuck::cast_slice(&elements));
     shares.leader_share[16..].copy_from_slice(&proof_share);
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use duet_dpf::{
     Backend, Catalog, Evaluator, FetchEvaluator, FetchKey, KeyShares, LANE_COUNT, Row, RowTotal, ServingRow,
-    ServingTable, Sign, UpdateKey, Width, combine_totals, generate_fetch, generate_update,
+    ServingTable, Sign, UpdateKey, Width, combine_totals, generate_session,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::reference::{Reference, xor_bytes};
 use crate::support::{PARTIES, create_accumulator, decode_full_totals, read_all_totals};
 
-/// The fetch tree has two binary levels, the update tree has four, and neither is full.
+/// The fetch tree has two binary levels, the update tree has three, and neither is full.
 pub const ROW_COUNT: u32 = 90_111;
 pub const SLOT_SEED: [u8; 32] = [0x11; 32];
 const VERIFY_KEY: [u8; 32] = [0x22; 32];
@@ -38,8 +38,8 @@ fn committed_keys_give_the_committed_results() {
 #[ignore = "overwrites the committed vectors"]
 fn write_vectors() {
     let (catalog, rng) = (Catalog::new(ROW_COUNT, SLOT_SEED).unwrap(), &mut ChaCha8Rng::seed_from_u64(1));
-    let update = generate_update(&catalog, &ROWS.map(|row| (row, get_value(row))), rng).unwrap().0;
-    let fetch = generate_fetch(&catalog, &ROWS, rng).unwrap().0;
+    let (fetch, _, tree) = generate_session(&catalog, &ROWS, rng).unwrap();
+    let update = tree.generate_update(&ROWS.map(|row| (row, get_value(row))), rng).unwrap().0;
     fs::write(get_path("expected.json"), format!("{:#}\n", compute_results(&update, &fetch))).unwrap();
     for (name, shares) in KEY_NAMES.into_iter().zip([update, fetch]) {
         for (path, bytes) in
@@ -95,7 +95,8 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     xor_bytes(&mut answer, &helper_answer);
     let rows = ROWS.map(|row| {
         let reference = Reference::new(ROW_COUNT, &SLOT_SEED);
-        let (slots, position) = (reference.list_slots(row as usize), reference.get_position(row as usize));
+        let position = reference.get_position(row as usize);
+        let slots = reference.list_update_slots(1, position);
         let holds_row = |slot: &usize| answer[slot * 96..].starts_with(bytemuck::bytes_of(&model[row as usize]));
         json!({
             "row": row,

@@ -15,7 +15,7 @@ use duet_control::WorkerState;
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
-    UPLOAD_PATH, VERSIONS_PATH,
+    TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
@@ -140,6 +140,13 @@ impl PhoneApi {
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
 
+    /// Inserts the levels that the request omits, if it names the tree of an earlier fetch.
+    fn complete_body(&self, headers: &HeaderMap, token: &Token, body: Body) -> Result<Body, Failure> {
+        let Some(value) = headers.get(TREE_HEADER) else { return Ok(body) };
+        let id = value.to_str().ok().and_then(|text| text.parse().ok());
+        self.admission.trees.complete_body(self.identity.deployment.get_catalog(), &token.claims, id, body)
+    }
+
     /// Repeats a request that finds the rounds or a queue full, which is cheaper than having the phone send it again.
     async fn hold_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         let deadline = Instant::now() + ADMITTED_CAPACITY_TIMEOUT;
@@ -194,13 +201,18 @@ async fn post_request(
         let waiting_upload = count_upload();
         api.check_availability(kind, CAPACITY_TIMEOUT).await?;
         api.check_backlog(kind)?;
+        let body = api.complete_body(&head.headers, &token, body)?;
         let mut read = pin!(permit.read_body(deployment, body));
         let early_result = timeout(FAST_BODY_TIME, &mut read).await;
         drop(waiting_upload);
         let bytes = if let Ok(result) = early_result { result? } else { read.await? };
         let _waiting_upload = count_upload();
         let start_time = Instant::now();
-        let response = api.hold_request(kind, Request::decode(deployment, kind, bytes)?, token).await?;
+        let (request, device) = (Request::decode(deployment, kind, bytes)?, token.claims.get_subject());
+        let response = api.hold_request(kind, request.clone(), token).await?;
+        if kind == RequestKind::Fetch {
+            api.admission.trees.insert_tree(deployment.get_catalog(), device, &request);
+        }
         Ok::<_, Failure>((response, start_time.elapsed()))
     }
     .await;

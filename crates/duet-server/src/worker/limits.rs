@@ -5,13 +5,16 @@ use anyhow::{Result, ensure};
 use crate::Resources;
 
 const MIB: u64 = 1 << 20;
-/// The memory that does not depend on the catalog: the batches in progress, [`MIN_BODY_BYTES`] and [`MIN_CONNECTIONS`].
+/// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit.
 const BASE_MEMORY_BYTES: u64 = 256 * MIB;
 /// Two serving tables of 112 bytes a row, three accumulators of mostly 80, and the widths and sums that go with them.
 const MEMORY_BYTES_PER_ROW: u64 = 500;
 const MIN_BODY_BYTES: u64 = 64 * MIB;
 /// About 1,400 uploads at 2,000,000 rows.
 const MAX_BODY_BYTES: u64 = 256 * MIB;
+/// 340 trees at 2,000,000 rows. A tree is kept for the 1 to 2 s between a fetch and its upload.
+const MIN_TREE_BYTES: u64 = 16 * MIB;
+const MAX_TREE_BYTES: u64 = 512 * MIB;
 const MIN_CONNECTIONS: u64 = 1024;
 const MAX_CONNECTIONS: u64 = 16_384;
 /// An idle connection takes about 30 KB, and one that receives a request fills two more buffers.
@@ -24,14 +27,18 @@ const MIN_DESCRIPTORS: u64 = 256;
 pub(super) struct Limits {
     pub(super) connection_count: usize,
     pub(super) body_bytes: usize,
+    pub(super) tree_bytes: usize,
 }
 
 impl Limits {
     /// The limits on a machine with plenty of everything.
-    pub(super) const MAX: Self =
-        Self { connection_count: MAX_CONNECTIONS as usize, body_bytes: MAX_BODY_BYTES as usize };
+    pub(super) const MAX: Self = Self {
+        connection_count: MAX_CONNECTIONS as usize,
+        body_bytes: MAX_BODY_BYTES as usize,
+        tree_bytes: MAX_TREE_BYTES as usize,
+    };
 
-    /// Gives phones at most half of the descriptors, and half of the memory beyond the minimum.
+    /// Gives phones at most half of the descriptors, and 5/8 of the memory beyond the minimum.
     pub(super) fn derive(resources: &Resources, catalog_rows: u32) -> Result<Self> {
         let Resources { memory_bytes, memory_limit_name, descriptor_count } = *resources;
         let required_bytes = BASE_MEMORY_BYTES + MEMORY_BYTES_PER_ROW * u64::from(catalog_rows);
@@ -50,6 +57,7 @@ impl Limits {
         Ok(Self {
             connection_count: connection_count.min(descriptor_count / 2) as usize,
             body_bytes: (MIN_BODY_BYTES + share_bytes).min(MAX_BODY_BYTES) as usize,
+            tree_bytes: (MIN_TREE_BYTES + share_bytes / 2).min(MAX_TREE_BYTES) as usize,
         })
     }
 }
@@ -69,7 +77,7 @@ mod tests {
     fn the_limits_follow_the_scarcer_resource() {
         assert_eq!(derive_limits(u64::MAX, u64::MAX).unwrap(), Limits::MAX);
         assert_eq!(derive_limits(u64::MAX, 1024).unwrap(), Limits { connection_count: 512, ..Limits::MAX });
-        let expected = Limits { connection_count: 2048, body_bytes: 128 << 20 };
+        let expected = Limits { connection_count: 2048, body_bytes: 128 << 20, tree_bytes: 48 << 20 };
         assert_eq!(derive_limits(REQUIRED_BYTES + 256 * MIB, 20_000).unwrap(), expected);
     }
 

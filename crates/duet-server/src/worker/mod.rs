@@ -76,8 +76,13 @@ use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
     let phone_limits = Limits::derive(&options.resources, deployment.get_parameters().catalog_rows)?;
-    let Limits { connection_count, body_bytes } = phone_limits;
-    tracing::info!(max_connections = connection_count, max_body_bytes = body_bytes, "derived the limits for phones");
+    let Limits { connection_count, body_bytes, tree_bytes } = phone_limits;
+    tracing::info!(
+        max_connections = connection_count,
+        max_body_bytes = body_bytes,
+        max_tree_bytes = tree_bytes,
+        "derived the limits for phones"
+    );
     crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);

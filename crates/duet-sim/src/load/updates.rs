@@ -54,7 +54,10 @@ impl Load {
         let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, &mut rng) } else { rng.random() });
         let rows: Vec<(u32, Row)> = indices.into_iter().map(draw_row).collect();
         if !plan.has_false_checksum {
-            return get_complete_rows(phone.prepare_rows(version, rows).await?);
+            return get_complete_rows(match plan.has_hostile_values {
+                true => phone.prepare_rows(version, rows).await?,
+                false => phone.prepare_fetched_rows(&input, rows).await?,
+            });
         }
         let totals: Vec<_> = rows.iter().map(|&(index, lanes)| (index, falsify_checksum(lanes, &mut rng))).collect();
         let (shares, dropped_rows) = duet_dpf::generate_update_from_totals(catalog, &totals, &mut rand::rng())?;

@@ -13,5 +13,6 @@ mod phone_restart;
 mod privacy;
 mod raw_http;
 mod refusals;
+mod shared_tree;
 mod support;
 mod wire_version;

@@ -129,9 +129,16 @@ impl Operators {
     pub(super) fn answer_request(
         &mut self,
         kind: RequestKind,
-        body: Bytes,
+        tree_id: Option<TreeId>,
+        mut body: Bytes,
         fault: Option<Fault>,
     ) -> Result<Vec<u8>, ErrorCode> {
+        if let Some(id) = tree_id {
+            let catalog = self.deployment.get_catalog();
+            let fetch = self.requests.iter().find(|request| request.get_tree_id(catalog) == id);
+            let [head, levels, _] = fetch.ok_or(ErrorCode::UnknownTree)?.split_at_shared_levels(catalog);
+            body = [&body[..head.len()], &levels, &body[head.len()..]].concat().into();
+        }
         let request = Request::decode(&self.deployment, kind, body).unwrap();
         request.verify_signature().unwrap();
         self.requests.push(request.clone());

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use duet_protocol::http::{
-    ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, UPLOAD_PATH, VERSIONS_PATH, Window,
+    ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
 };
 use duet_protocol::{RequestKind, encode_list};
 use duet_transport::{Tls, serve_https};
@@ -106,7 +106,8 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
         });
         return (StatusCode::UNPROCESSABLE_ENTITY, Json(problem)).into_response();
     }
-    let mut body = match operators.lock().answer_request(kind, body, fault) {
+    let tree_id = headers.get(TREE_HEADER).map(|value| value.to_str().unwrap().parse().unwrap());
+    let mut body = match operators.lock().answer_request(kind, tree_id, body, fault) {
         Ok(body) => body,
         Err(code) => return create_problem(code),
     };

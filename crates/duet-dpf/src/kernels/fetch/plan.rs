@@ -11,8 +11,8 @@ const PADDED_RECORDS: usize = 8;
 pub(super) const PADDING_OFFSET: u16 = CHUNK_RECORDS as u16;
 
 pub(crate) struct ScanPlan {
-    /// The slots of each node index, and of enough further indices to complete a group of nodes.
-    pub(super) candidates: Vec<Candidates>,
+    /// For each level, the slots of each node, and enough further entries to complete a group of nodes.
+    pub(super) candidates: Vec<Vec<Candidates>>,
     pub(super) row_orders: Vec<ChunkOrder>,
     pub(super) quad_orders: Vec<ChunkOrder>,
     /// Of the other fields.
@@ -29,17 +29,24 @@ pub(super) struct ChunkOrder {
 
 impl ScanPlan {
     pub(crate) fn new(catalog: &Catalog) -> Self {
-        let hash_range = |start: usize, end: usize| catalog.slot_hash().hash_indices(start as u32..end as u32);
-        let sort_chunks = |record_count: usize| {
-            let sort_chunk = |start| ChunkOrder::new(&hash_range(start, record_count.min(start + CHUNK_RECORDS)));
-            (0..record_count).step_by(CHUNK_RECORDS).map(sort_chunk).collect()
-        };
         let row_count = catalog.row_count() as usize;
+        let hash_chunks = |node_rows: usize| {
+            let node_count = row_count.div_ceil(node_rows) as u32;
+            (0..node_count).step_by(CHUNK_RECORDS).map(move |start| {
+                let nodes = Vec::from_iter((start..node_count).take(CHUNK_RECORDS));
+                catalog.get_leaf_order().hash_nodes(node_rows, &nodes)
+            })
+        };
+        let sort_chunks = |record_rows| hash_chunks(record_rows).map(|chunk| ChunkOrder::new(&chunk)).collect();
+        let hash_level = |level: usize| {
+            let nodes = hash_chunks(ROWS_PER_LEAF * catalog.fetch_shape().count_leaves_per_node(level)).flatten();
+            nodes.chain([Candidates::default(); MAX_GROUP_NODES]).collect()
+        };
         let mut plan = Self {
             hash: [0; 32].into(),
-            candidates: hash_range(0, row_count.div_ceil(ROWS_PER_LEAF) + MAX_GROUP_NODES),
-            row_orders: sort_chunks(row_count),
-            quad_orders: sort_chunks(row_count.div_ceil(QUAD_ROWS)),
+            candidates: (0..catalog.fetch_shape().level_count()).map(hash_level).collect(),
+            row_orders: sort_chunks(1),
+            quad_orders: sort_chunks(QUAD_ROWS),
         };
         plan.hash = plan.compute_hash();
         plan
@@ -52,8 +59,8 @@ impl ScanPlan {
 
     fn compute_hash(&self) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
-        let positions =
-            self.candidates.iter().flat_map(|node| (0..TABLE_COUNT).map(|table| node.get_position(table) as u8));
+        let nodes = self.candidates.iter().flatten();
+        let positions = nodes.flat_map(|node| (0..TABLE_COUNT).map(|table| node.get_position(table) as u8));
         hasher.update(&Vec::from_iter(positions));
         for order in self.row_orders.iter().chain(&self.quad_orders) {
             hasher.update(bytemuck::cast_slice(&order.offsets)).update(bytemuck::cast_slice(&order.record_counts));
@@ -101,7 +108,7 @@ mod tests {
         let catalog = Catalog::new(9000, [1; 32]).unwrap();
         assert!(ScanPlan::new(&catalog).is_intact());
         let changes: [fn(&mut ScanPlan); 3] = [
-            |plan| plan.candidates.swap(0, 1),
+            |plan| plan.candidates[0].swap(0, 1),
             |plan| plan.row_orders[1].offsets[5] ^= 4,
             |plan| plan.quad_orders[0].record_counts[351] ^= 1,
         ];

@@ -54,7 +54,7 @@ impl Selections {
     #[inline(always)]
     pub(super) fn expand<V: Vector>(
         &mut self,
-        candidates: &[Candidates],
+        candidates: &[Vec<Candidates>],
         keys: &[FetchKey],
         leaves: Range<usize>,
         table: &ServingTable,
@@ -63,7 +63,8 @@ impl Selections {
         let section_count = leaves.len().div_ceil(SECTION_LEAVES);
         let expansions = self.expansions.reserve(SELECTION_BLOCKS * SECTION_LEAVES + MAX_GROUP_NODES);
         let blocks = self.blocks.reserve(section_count * SECTION_BLOCKS);
-        for (key_index, (FetchKey { tree, selection_words }, tag)) in keys.iter().zip(tags).enumerate() {
+        for (key_index, (FetchKey { tree, selection_keys, selection_words }, tag)) in keys.iter().zip(tags).enumerate()
+        {
             for (section, first_leaf) in leaves.clone().step_by(SECTION_LEAVES).enumerate() {
                 let blocks = &mut blocks[section * SECTION_BLOCKS + key_index * KEY_BLOCKS..][..KEY_BLOCKS];
                 if let Some(next_key) = keys.get(key_index + 1) {
@@ -77,7 +78,7 @@ impl Selections {
                 let nodes = self.expander.expand_range::<V>(candidates, tree, leaves.clone());
                 let root_halves = &table.get_sections()[first_leaf / SECTION_LEAVES].root_halves;
                 *tag ^= compute_tag::<V>(nodes.states, root_halves, leaves.len());
-                expand_nodes::<V, SELECTION_BLOCKS>(nodes, &tree.leaf_keys, selection_words, expansions);
+                expand_nodes::<V, SELECTION_BLOCKS>(nodes, selection_keys, selection_words, expansions);
                 let (row_bits, quad_bits) = blocks.split_at_mut(SECTION_LEAVES);
                 let destinations = row_bits.iter_mut().zip(bytemuck::cast_slice_mut::<_, u32>(quad_bits));
                 for ((row_bits, quad_bits), [rows, quads]) in

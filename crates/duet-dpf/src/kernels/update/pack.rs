@@ -4,7 +4,7 @@ use super::expand::{GroupCipher, Source, WINDOW_VECTORS};
 use crate::Backend;
 use crate::kernels::vector::MAX_WIDTH;
 use crate::kernels::{Kernel, Vector};
-use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, context, derive_round_keys, get_counter};
+use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, RoundKeys, get_counter};
 use crate::slots::SLOT_COUNT;
 use crate::tree::{Arity, Shape, decode_top_states, decode_word};
 use crate::update::{LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
@@ -115,7 +115,8 @@ impl Kernel for PackKeys<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         let Self { format: GroupFormat { shape, word_offsets, .. }, keys, group } = self;
-        let ciphers = [pack_cipher::<V>(context::NODE_KEY, keys), pack_cipher::<V>(context::LEAF_KEY, keys)];
+        let ciphers =
+            [pack_cipher::<V>(UpdateKey::derive_node_keys, keys), pack_cipher::<V>(UpdateKey::derive_leaf_keys, keys)];
         group[..CIPHER_VECTORS * V::WIDTH].copy_from_slice(bytemuck::cast_slice(&ciphers));
 
         let top_states = &mut group[CIPHER_VECTORS * V::WIDTH..word_offsets[0] * V::WIDTH];
@@ -144,12 +145,12 @@ impl Kernel for PackKeys<'_> {
 }
 
 #[inline(always)]
-fn pack_cipher<V: Vector>(context: &str, keys: &[&UpdateKey]) -> GroupCipher<V> {
+fn pack_cipher<V: Vector>(derive_keys: fn(&UpdateKey) -> RoundKeys, keys: &[&UpdateKey]) -> GroupCipher<V> {
     let mut round_keys = [[ABSENT_ROUND_KEY; MAX_WIDTH]; ROUND_COUNT + 1];
     round_keys[0] = [0; MAX_WIDTH];
     let mut presence_mask = [0; MAX_WIDTH];
     for (index, key) in keys.iter().enumerate() {
-        for (blocks, round_key) in round_keys.iter_mut().zip(derive_round_keys(context, key.get_nonce())) {
+        for (blocks, round_key) in round_keys.iter_mut().zip(derive_keys(key)) {
             blocks[index] = round_key;
         }
         presence_mask[index] = Block::MAX;

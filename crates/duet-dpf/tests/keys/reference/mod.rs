@@ -8,7 +8,7 @@ use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use duet_dpf::Party;
 
 pub use self::fetch::MerkleTable;
-pub use self::update::finish_check;
+pub use self::update::{derive_proof_share, finish_check};
 
 const CONTROL_BITS: [u128; 4] = [1 << 31, 1 << 63, 1 << 95, 1 << 127];
 const CONTROL_MASK: u128 = CONTROL_BITS[0] | CONTROL_BITS[1] | CONTROL_BITS[2] | CONTROL_BITS[3];
@@ -22,7 +22,6 @@ pub struct Reference {
 /// The leaf states of one party, and the part of the public share after the tree.
 struct Leaves<'a> {
     states: Vec<u128>,
-    cipher: Aes128,
     words: &'a [u8],
 }
 
@@ -51,7 +50,7 @@ impl Reference {
     ) -> Leaves<'a> {
         let nonce = &public_share[1..17];
         let (mut arities, mut top_count) = (Vec::new(), leaf_count);
-        while arities.is_empty() || top_count > 704 {
+        while arities.len() < bottom_arities.len() || top_count > 704 {
             arities.insert(0, bottom_arities.get(arities.len()).copied().unwrap_or(2));
             top_count = top_count.div_ceil(arities[0]);
         }
@@ -64,20 +63,20 @@ impl Reference {
         let node_cipher = derive_cipher("v1 node key", nonce);
         let mut leaves_per_node: usize = arities.iter().product();
         for arity in arities {
-            let word_bytes = 16 * (arity - 1) + 1;
+            let level_words;
+            (level_words, words) = read_level(public_share[0], arity, words);
             let mut children = Vec::new();
             for (node, &state) in states.iter().enumerate() {
                 children.extend((0..arity).map(|child| {
                     let corrections = select_slots(list_slots(leaves_per_node, node), state)
-                        .map(|slot| read_correction(&words[slot * word_bytes..][..word_bytes], child));
+                        .map(|slot| read_correction(&level_words[slot], child));
                     corrections.fold(expand_state(&node_cipher, state, child), |sum, correction| sum ^ correction)
                 }));
             }
             states = children.into_iter().take(leaf_count.div_ceil(leaves_per_node / arity)).collect();
             leaves_per_node /= arity;
-            words = &words[352 * word_bytes..];
         }
-        Leaves { states, cipher: derive_cipher("v1 leaf key", nonce), words }
+        Leaves { states, words }
     }
 }
 
@@ -99,7 +98,7 @@ pub fn multiply(mut a: u64, b: u64) -> u64 {
     product
 }
 
-pub fn derive_bytes(purpose: &str, input: &[u8], byte_count: usize) -> Vec<u8> {
+fn derive_bytes(purpose: &str, input: &[u8], byte_count: usize) -> Vec<u8> {
     let mut output = vec![0; byte_count];
     blake3::Hasher::new_derive_key(&format!("duet-dpf {purpose}")).update(input).finalize_xof().fill(&mut output);
     output
@@ -125,6 +124,19 @@ fn spread_nibble(nibble: usize) -> u128 {
 
 fn read_block(bytes: &[u8], index: usize) -> u128 {
     u128::from_le_bytes(bytes[16 * index..][..16].try_into().unwrap())
+}
+
+/// Returns the words of the level at the start of `bytes`, each with its last control bits in one byte, and the rest.
+fn read_level(version: u8, arity: usize, bytes: &[u8]) -> (Vec<Vec<u8>>, &[u8]) {
+    let correction_bytes = 16 * (arity - 1);
+    if version == 1 {
+        let (words, rest) = bytes.split_at(352 * (correction_bytes + 1));
+        return (words.chunks(correction_bytes + 1).map(Vec::from).collect(), rest);
+    }
+    let (corrections, rest) = bytes.split_at(352 * correction_bytes);
+    let controls = rest[..176].iter().flat_map(|byte| [byte & 15, byte >> 4]);
+    let words = corrections.chunks(correction_bytes).zip(controls).map(|(word, control)| [word, &[control]].concat());
+    (words.collect(), &rest[176..])
 }
 
 fn read_correction(word: &[u8], child: usize) -> u128 {

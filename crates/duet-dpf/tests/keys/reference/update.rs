@@ -2,7 +2,7 @@
 
 use duet_dpf::{Party, Row, RowTotal};
 
-use super::{Leaves, Reference, derive_bytes, encrypt, expand_state, multiply, select_slots, xor_bytes};
+use super::{Leaves, Reference, derive_bytes, derive_cipher, encrypt, expand_state, multiply, select_slots, xor_bytes};
 
 impl Reference {
     pub fn get_position(&self, row: usize) -> usize {
@@ -44,14 +44,16 @@ impl Reference {
     /// Returns the party's share of each row at full width.
     pub fn evaluate_update(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<RowTotal> {
         let leaves = self.expand_update_tree(party, public_share, secret_share);
-        assert_eq!(leaves.words.len(), 352 * 280);
+        let (leaf_nonce, payloads) = leaves.words.split_at(16);
+        assert_eq!(payloads.len(), 352 * 280);
+        let cipher = derive_cipher("v1 leaf key", leaf_nonce);
         let evaluate_row = |row: usize| {
             let position = self.get_position(row);
             let state = leaves.states[position];
-            let blocks: [u128; 18] = std::array::from_fn(|index| expand_state(&leaves.cipher, state, index));
+            let blocks: [u128; 18] = std::array::from_fn(|index| expand_state(&cipher, state, index));
             let mut bytes: [u8; 288] = bytemuck::cast(blocks);
             for slot in select_slots(self.list_update_slots(1, position), state) {
-                xor_bytes(&mut bytes[..280], &leaves.words[280 * slot..][..280]);
+                xor_bytes(&mut bytes[..280], &payloads[280 * slot..][..280]);
             }
             let read_lane = |lane: usize| match lane {
                 0..64 => [0, 64, 128, 192].map(|offset| bytes[offset + lane]),
@@ -67,9 +69,10 @@ impl Reference {
         assert_eq!(public_share[0], 1, "format version");
         let list_slots = |_, node| self.list_slots(node);
         let leaves = Self::expand_tree(party, public_share, secret_share, self.row_count, &[4], list_slots);
+        let cipher = derive_cipher("v1 leaf key", &public_share[1..17]);
         let payloads: Vec<Row> = bytemuck::pod_collect_to_vec(leaves.words);
         let evaluate_row = |(row, &state): (usize, &u128)| {
-            let blocks: [u128; 17] = std::array::from_fn(|index| expand_state(&leaves.cipher, state, index));
+            let blocks: [u128; 17] = std::array::from_fn(|index| expand_state(&cipher, state, index));
             select_slots(self.list_slots(row), state).fold(bytemuck::cast(blocks), |lanes: Row, slot| {
                 std::array::from_fn(|lane| lanes[lane].wrapping_add(payloads[slot][lane]))
             })
@@ -89,7 +92,7 @@ impl Reference {
         let point = point | 1 << 63;
         let proof: Vec<u64> = bytemuck::pod_collect_to_vec(&match party {
             Party::Leader => secret_share[16..].to_vec(),
-            Party::Helper => derive_bytes("v1 proof share", &[&public_share[1..17], secret_share].concat(), 7320),
+            Party::Helper => derive_proof_share(public_share, secret_share),
         });
         let (mut sum, mut divisor) = (0, 1);
         for (position, state) in self.list_leaf_states(party, public_share, secret_share).into_iter().enumerate() {
@@ -116,8 +119,14 @@ impl Reference {
     fn expand_update_tree<'a>(&self, party: Party, public_share: &'a [u8], secret_share: &[u8]) -> Leaves<'a> {
         assert_eq!(public_share[0], 2, "format version");
         let list_slots = |leaves_per_node, node| self.list_update_slots(leaves_per_node, node);
-        Self::expand_tree(party, public_share, secret_share, self.row_count, &[4, 4], list_slots)
+        Self::expand_tree(party, public_share, secret_share, self.row_count, &[4, 4, 2], list_slots)
     }
+}
+
+/// Returns the helper's proof share.
+pub fn derive_proof_share(public_share: &[u8], root: &[u8]) -> Vec<u8> {
+    let leaf_nonce = &public_share[public_share.len() - 352 * 280 - 16..][..16];
+    derive_bytes("v1 proof share", &[leaf_nonce, root].concat(), 7320)
 }
 
 /// Returns the output share, given the result of [`Reference::start_check`] and the other party's opening.

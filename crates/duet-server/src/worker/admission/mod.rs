@@ -2,6 +2,7 @@
 
 mod body;
 mod budget;
+mod trees;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::body::BufferPool;
 use self::budget::{Budget, Reservation};
+use self::trees::TreeCache;
 use super::batching::create_overload_failure;
 use super::limits::Limits;
 use crate::Failure;
@@ -38,6 +40,7 @@ pub(super) struct AdmissionControl {
     response_budget: Arc<Budget>,
     public_reads: Semaphore,
     relays: Semaphore,
+    pub(super) trees: TreeCache,
 }
 
 /// An authenticated request's claim to its connection and to the memory for its body.
@@ -64,6 +67,7 @@ impl AdmissionControl {
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
             public_reads: Semaphore::new(MAX_PUBLIC_READS),
             relays: Semaphore::new(MAX_RELAYED_REQUESTS),
+            trees: TreeCache::new(limits.tree_bytes),
         }
     }
 

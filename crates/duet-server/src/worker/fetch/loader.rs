@@ -149,6 +149,11 @@ impl TableLoader {
         let first_index = (self.identity.id.0 % u64::from(shard_count)) as u32;
         let loads: Vec<_> = (first_index..shard_count).chain(0..first_index).map(load_with_retry).collect();
         stream::iter(loads).buffer_unordered(LOAD_CONCURRENCY).count().await;
+        self.hash_table(table).await;
+    }
+
+    pub(super) async fn hash_table(&self, table: &Arc<Table>) {
+        table.hash_rows(&self.compute, self.faults.draw_bit_index(MemoryRegion::ServingTable)).await;
     }
 
     /// Returns the active members of this worker's group.
@@ -174,7 +179,7 @@ impl TableLoader {
         relay: Option<WorkerId>,
     ) -> Result<Vec<[u8; 3]>> {
         let bytes = self.read_source(table, index, relay).await?;
-        table.write_shard(&self.compute, index, bytes, self.faults.draw_bit_index(MemoryRegion::ServingTable)).await
+        table.write_shard(&self.compute, index, bytes).await
     }
 
     /// Returns the verified source of a shard, from this worker's disk, from `relay` or else from its holders.

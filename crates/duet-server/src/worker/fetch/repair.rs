@@ -1,4 +1,4 @@
-//! Finds damaged shards in the serving tables, and loads them again.
+//! Finds damage in the serving tables, and repairs it.
 //!
 //! No phone accepts rows from a damaged table, so this restores availability only. Every scan verifies the table's
 //! checksums. This loop also recomputes the hashes, which finds an error that happened before the checksums were computed.
@@ -34,7 +34,7 @@ impl TableLoader {
     async fn verify_tables(&self, is_urgent: bool) -> bool {
         let versions: Vec<Version> = self.tables.loaded.borrow().iter().map(|table| table.get_version()).collect();
         let parameters = self.identity.deployment.get_parameters();
-        // The primary counts incidents, and one can damage several shards.
+        // The primary counts incidents, and one can damage several tables.
         let mut is_reported = false;
         let mut report_once = || {
             if !std::mem::replace(&mut is_reported, true) {
@@ -47,9 +47,9 @@ impl TableLoader {
         }
         for index in 0..parameters.get_shard_count() {
             for &version in &versions {
-                if self.is_shard_damaged(version, index).await {
+                if self.is_part_damaged(version, index).await {
                     report_once();
-                    self.reload_shard(version, index).await;
+                    self.repair_table(version).await;
                 }
                 let pause = PAUSE_PER_ROW * parameters.get_shard_rows(index).len() as u32;
                 if !is_urgent && self.wait_for_repair_request(pause).await {
@@ -64,15 +64,34 @@ impl TableLoader {
         timeout(duration, self.tables.repair_signal.notified()).await.is_ok()
     }
 
-    async fn is_shard_damaged(&self, version: Version, index: u32) -> bool {
+    /// Tests the rows of shard `index`, and the hashes at the positions with the same numbers.
+    async fn is_part_damaged(&self, version: Version, index: u32) -> bool {
         let Ok(table) = self.tables.get_table(version) else { return false };
-        !table.verify_shard(&self.compute, index).await
+        let positions = self.identity.deployment.get_parameters().get_shard_rows(index);
+        !(table.verify_rows(&self.compute, index).await && table.verify_hashes(&self.compute, positions).await)
+    }
+
+    /// Loads each damaged shard again. The rows of a shard are spread over the table, so all of it is then hashed again.
+    async fn repair_table(&self, version: Version) {
+        tracing::error!(%version, "a serving table is damaged in memory, and is repaired");
+        self.metrics.damaged_serving_shards.inc();
+        let Ok(memory) = self.tables.get_table(version).map(|table| table.memory.clone()) else { return };
+        let (mut memory, catalog) = (memory.write_owned().await, self.identity.deployment.get_catalog().clone());
+        self.compute.run(Priority::Check, move || memory.restore_positions(&catalog)).await;
+        for index in 0..self.identity.deployment.get_parameters().get_shard_count() {
+            let Ok(table) = self.tables.get_table(version) else { return };
+            if !table.verify_rows(&self.compute, index).await {
+                drop(table);
+                self.reload_shard(version, index).await;
+            }
+        }
+        if let Ok(table) = self.tables.get_table(version) {
+            self.hash_table(&table).await;
+        }
     }
 
     /// Returns once the shard has been loaded again, or is no longer in memory.
     async fn reload_shard(&self, version: Version, index: u32) {
-        tracing::error!(%version, index, "a shard of the serving table is damaged in memory, and is loaded again");
-        self.metrics.damaged_serving_shards.inc();
         let mut backoff = create_backoff();
         while let Ok(table) = self.tables.get_table(version) {
             let Err(error) = self.copy_shard(&table, index, None).await else { return };

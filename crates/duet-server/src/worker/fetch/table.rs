@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::ModelLocations;
-use duet_dpf::{ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable};
+use duet_dpf::{FETCH_RANGE_ROWS, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable};
 use duet_ledger::BlobId;
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use crate::worker::compute::{Compute, Priority};
 /// The serving table of one version, complete or not.
 pub(super) struct Table {
     pub(super) locations: Arc<ModelLocations>,
-    /// Locked for writing only while a shard is stored.
+    /// Locked for writing only while a shard is stored or a range is hashed.
     pub(super) memory: Arc<RwLock<ServingTable>>,
     pub(super) shards: Vec<Shard>,
     record_hash: Digest,
@@ -62,27 +62,38 @@ impl Table {
         self.shards.get(index as usize).with_context(|| format!("there is no shard {index}"))
     }
 
-    /// Stores and hashes the rows of a shard, given the verified `bytes` of its source. Returns their annotations.
+    /// Stores the rows of a shard, given the verified `bytes` of its source. Returns their annotations.
     pub(super) async fn write_shard(
         self: &Arc<Self>,
         compute: &Compute,
         index: u32,
         bytes: Payload,
-        flipped_bit: Option<u64>,
     ) -> Result<Vec<[u8; 3]>> {
         let mut memory = self.memory.clone().write_owned().await;
         let write = move |table: &Self| {
             let shard = table.get_shard(index)?;
             let (serving_bytes, hash) = shard.convert_source(bytes)?;
             let rows: &[ServingRow] = bytemuck::cast_slice(&serving_bytes);
-            memory.write_rows(&table.record_hash.0, shard.rows.start, rows);
-            if let Some(bit_index) = flipped_bit {
-                table.flip_bit(&mut memory, shard, bit_index);
-            }
+            memory.write_rows(shard.rows.start, rows);
             *shard.hash.lock() = hash;
             Ok(rows.iter().map(ServingRow::get_annotations).collect())
         };
         compute.run_with(self, Priority::Check, write).await
+    }
+
+    /// Hashes the rows once all shards are stored. Each job has one range for each thread, so no ack waits long behind it.
+    pub(super) async fn hash_rows(self: &Arc<Self>, compute: &Compute, flipped_bit: Option<u64>) {
+        let row_count = self.memory.read().await.row_count();
+        let job_rows = FETCH_RANGE_ROWS * compute.thread_count as u32;
+        for start in (0..row_count).step_by(job_rows as usize) {
+            let mut memory = self.memory.clone().write_owned().await;
+            let hash =
+                move |table: &Self| memory.hash_rows(&table.record_hash.0, start..row_count.min(start + job_rows));
+            compute.run_with(self, Priority::Check, hash).await;
+        }
+        if let Some(bit_index) = flipped_bit {
+            self.flip_bit(&mut *self.memory.write().await, bit_index);
+        }
     }
 
     /// Returns the serving rows of a loaded shard as they are in memory. Their recipient verifies their hash.
@@ -90,27 +101,35 @@ impl Table {
         encode_rows(self.memory.read().await.read_rows(shard.rows.clone())).into()
     }
 
-    /// Returns whether a loaded shard still has the rows that were loaded, and the right hashes.
-    pub(super) async fn verify_shard(self: &Arc<Self>, compute: &Compute, index: u32) -> bool {
+    /// Returns whether a loaded shard still has the rows that were loaded.
+    pub(super) async fn verify_rows(self: &Arc<Self>, compute: &Compute, index: u32) -> bool {
         let memory = self.memory.clone().read_owned().await;
         let verify = move |table: &Self| {
             let Shard { rows, hash, .. } = &table.shards[index as usize];
             hash_bytes(&encode_rows(memory.read_rows(rows.clone()))) == *hash.lock()
-                && memory.verify_hashes(&table.record_hash.0, rows.clone())
         };
         compute.run_with(self, Priority::Check, verify).await
     }
 
-    /// Simulates a memory error in the first tile of `shard`: in one of its stored parts, or in a row before it was hashed.
-    fn flip_bit(&self, memory: &mut ServingTable, shard: &Shard, bit_index: u64) {
-        let mut rows = encode_rows(memory.read_rows(shard.rows.clone()));
-        let mut parts = Vec::from(memory.get_tile_bytes(shard.rows.start));
+    /// Returns whether the hashes at `positions` are those of the rows there.
+    pub(super) async fn verify_hashes(self: &Arc<Self>, compute: &Compute, positions: Range<u32>) -> bool {
+        let memory = self.memory.clone().read_owned().await;
+        compute
+            .run_with(self, Priority::Check, move |table| memory.verify_hashes(&table.record_hash.0, positions))
+            .await
+    }
+
+    /// Simulates a memory error: in a stored part of the first tile, or in a row of the first shard before it was hashed.
+    fn flip_bit(&self, memory: &mut ServingTable, bit_index: u64) {
+        let mut rows = encode_rows(memory.read_rows(self.shards[0].rows.clone()));
+        let mut parts = Vec::from(memory.get_tile_bytes(0));
         parts.insert(0, &mut rows);
         let (part, bit_index) = (bit_index as usize % parts.len(), bit_index as usize / parts.len());
         let bytes = parts.swap_remove(part);
         bytes[bit_index / 8 % bytes.len()] ^= 1 << (bit_index % 8);
         if part == 0 {
-            memory.write_rows(&self.record_hash.0, shard.rows.start, bytemuck::cast_slice(&rows));
+            memory.write_rows(0, bytemuck::cast_slice(&rows));
+            memory.hash_rows(&self.record_hash.0, 0..memory.row_count());
         }
     }
 }
