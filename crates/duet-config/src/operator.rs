@@ -130,7 +130,7 @@ impl Operator {
         let (path, party) = (self.get_credential_path(role), self.config.party);
         files::check_private(&path)?;
         let (own, peer) = (deployment.get_profile(party), deployment.get_peer_profile(party));
-        let affiliation = Affiliation::new(&deployment.get_id().to_string(), crate::get_party_name(party))?;
+        let affiliation = Affiliation::new(&deployment.get_id().to_string(), crate::get_party_name(party));
         let tls = Tls::load(&path, &own.authority_pem, &peer.authority_pem, affiliation)?;
         ensure!(tls.get_role() == role, "{} has the role {:?}, expected {role:?}", path.display(), tls.get_role());
         Ok(tls)

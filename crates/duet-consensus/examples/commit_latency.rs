@@ -81,7 +81,7 @@ async fn start_group(root: &std::path::Path) -> Result<Vec<Replica<Sink>>> {
         &credential_path,
         &authority.certificate_pem,
         &generate_authority("peer")?.certificate_pem,
-        Affiliation::new("example", "own")?,
+        Affiliation::new("example", "own"),
     )?;
     let listeners = (0..3).map(|_| bind_listener("127.0.0.1:0".parse()?)).collect::<Result<Vec<_>>>()?;
     let addresses =

@@ -25,9 +25,10 @@ mod signing;
 pub mod token;
 
 pub use ack::{ACK_BYTES, Ack, InclusionProof, UploadTree};
-pub use codec::{Payload, WIRE_VERSION, decode, encode};
+pub use codec::{WIRE_VERSION, decode, encode};
 pub use deployment::{Deployment, OperatorKeys, PROFILE_VERSION, Parameters, Profile};
 pub use duet_dpf::Party;
+pub use duet_io::Payload;
 pub use error::Error;
 pub use fetch::{FetchResponse, MaskSecret, MaskedAnswer};
 pub use hash::{Domain, hash_bytes, hash_value};

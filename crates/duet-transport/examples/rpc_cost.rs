@@ -5,12 +5,12 @@
 
 use std::{
     fs,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_io::Payload;
 use duet_transport::{
     Affiliation, Client, Method, Role, Router, Side, Tls, bind_listener, generate_authority, issue_credential,
     serve_rpc,
@@ -23,7 +23,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const MEASUREMENT_TIME: Duration = Duration::from_secs(2);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Discard(Arc<Vec<u8>>);
+struct Discard(Payload);
 
 impl Method for Discard {
     const NAME: &'static str = "Discard";
@@ -41,7 +41,7 @@ async fn main() -> Result<()> {
         credential.path(),
         &authority.certificate_pem,
         &generate_authority("peer")?.certificate_pem,
-        Affiliation::new("example", "own")?,
+        Affiliation::new("example", "own"),
     )?;
     let listener = bind_listener("127.0.0.1:0".parse()?)?;
     let address = listener.local_addr()?.to_string();
@@ -49,7 +49,7 @@ async fn main() -> Result<()> {
     let client = Client::new(tls, None);
 
     for size_bytes in [100, 200_000, 2_000_000, 12_000_000] {
-        let payload = Arc::new(vec![1; size_bytes]);
+        let payload = Payload::from(vec![1; size_bytes]);
         let (started_at, mut call_count) = (Instant::now(), 0);
         while started_at.elapsed() < MEASUREMENT_TIME {
             client.call(Side::Own, &address, Discard(payload.clone()), Duration::from_secs(10)).await?;

@@ -26,8 +26,9 @@ use crate::{
     draining::DrainingBody,
     http2::Http2Connection,
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
+    socket::Socket,
     tls::ALPN_HTTP2,
-    traffic::{ByteCounters, CountingStream},
+    traffic::ByteCounters,
 };
 
 /// The limit for a connection without a complete request head. It spans the gap between a fetch and its upload.
@@ -53,7 +54,7 @@ pub async fn serve_https(listener: TcpListener, tls: Tls, router: axum::Router, 
 }
 
 async fn serve_connection(stream: TcpStream, handle: ConnectionHandle, tls: Tls, router: axum::Router) -> Result<()> {
-    let stream = CountingStream { stream, counters: ByteCounters::for_phones(tls.get_traffic()) };
+    let stream = Socket::new(stream, Some(ByteCounters::for_phones(tls.get_traffic())));
     let mut stream = timeout(HANDSHAKE_TIMEOUT, tls.get_https_acceptor().accept(stream)).await??;
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(BUFFER_BYTES));

@@ -3,15 +3,16 @@
 //! Each operator runs its own certificate authority ([`generate_authority`]) and gives every node a credential that
 //! names its [`Role`]. An RPC is a type that implements [`Method`]: a [`Client`] sends it, and [`serve_rpc`] passes it
 //! to the handler in a [`Router`] if the caller's certificate is one of [`Method::CALLERS`] and its [`Affiliation`] fits
-//! the server's. The wire format is unary gRPC with borsh messages, over mutual TLS 1.3. Phones connect to
+//! the server's. Borsh messages travel in the frames of `framing.rs`, over mutual TLS 1.3. Phones connect to
 //! [`serve_https`] instead.
 
 mod affiliation;
+mod channel;
 mod client;
-mod codec;
 mod connections;
 mod dialer;
 mod draining;
+mod framing;
 mod http2;
 mod https;
 mod identity;
@@ -22,6 +23,7 @@ mod pki;
 mod pool;
 mod router;
 mod server;
+mod socket;
 mod tls;
 mod traffic;
 mod validity;
@@ -37,6 +39,6 @@ pub use memory::{Carrier, EncodedCall};
 pub use method::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, Method};
 pub use pki::{Authority, generate_authority, issue_credential};
 pub use router::Router;
-pub use server::serve_rpc;
+pub use server::{MAX_HANDSHAKES, serve_rpc};
 pub use tls::Tls;
 pub use traffic::Traffic;

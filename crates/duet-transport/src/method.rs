@@ -9,24 +9,17 @@ pub const MAX_BULK_MESSAGE_BYTES: usize = 256 << 20;
 /// The size limit of any other request or response: several ledger blocks of a few MB.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
 
-/// Starts the path of every method. The number is the wire version.
-pub(crate) const PATH_PREFIX: &str = "/duet.v2/";
+/// The protocol that both ends name in the TLS handshake. The number is the wire version.
+pub(crate) const ALPN_RPC: &[u8] = b"duet/2";
 
-/// Holds the `host:port` that the caller has dialed.
-pub(crate) const DESTINATION_HEADER: &str = "duet-destination";
-
-/// The HTTP/2 window of a stream. It sustains 3 Gbit/s at a round trip of 20 ms.
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-/// The HTTP/2 window of a connection, and so the limit on its unread data.
-pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
-/// The HTTP/2 frame size. An upload fits in one frame, and a frame still fits in the L2 cache.
-pub(crate) const FRAME_BYTES: u32 = 256 << 10;
-/// The size of socket reads and writes. Without a buffer rustls makes one system call for each 16 KiB record.
-pub(crate) const SOCKET_BUFFER_BYTES: usize = 256 << 10;
+/// Further calls on one connection wait in the client. One worker can have thousands of uploads in progress.
+pub(crate) const MAX_CONCURRENT_CALLS: usize = 8192;
+/// The limit of a method's name.
+pub(crate) const MAX_NAME_BYTES: usize = 64;
 
 /// The request type of an RPC.
 pub trait Method: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
-    /// The method's name in the request path, unique on its server. It must be a valid URI path.
+    /// The method's name, unique on its server and of at most 64 bytes.
     const NAME: &'static str;
     /// The role that the server's certificate must have.
     const SERVER: Role;
@@ -41,4 +34,13 @@ pub trait Method: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
 
 pub(crate) const fn get_size_limit_bytes(is_bulk: bool) -> usize {
     if is_bulk { MAX_BULK_MESSAGE_BYTES } else { MAX_CONTROL_MESSAGE_BYTES }
+}
+
+pub(crate) fn check_request_size(size_bytes: usize, is_bulk: bool) -> Result<(), String> {
+    match get_size_limit_bytes(is_bulk) {
+        limit_bytes if size_bytes > limit_bytes => {
+            Err(format!("the request has {size_bytes} bytes, the limit is {limit_bytes}"))
+        }
+        _ => Ok(()),
+    }
 }

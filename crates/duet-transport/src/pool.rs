@@ -1,4 +1,4 @@
-//! Long-lived HTTP/2 connections, one for each destination.
+//! Long-lived connections, one for each destination.
 
 use std::{
     collections::HashMap,
@@ -9,19 +9,21 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use hyper::client::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use duet_io::encode_shared;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::AsyncBufReadExt,
     sync::watch,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     Role, Side, Tls,
+    channel::Channel,
     dialer::Dialer,
-    method::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, SOCKET_BUFFER_BYTES, STREAM_WINDOW_BYTES},
+    framing::{KeepAlive, SEND_BUFFER_BYTES},
+    method::get_size_limit_bytes,
+    socket::Socket,
     tls::get_server_name,
 };
 
@@ -42,7 +44,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 /// among 1,000 workers needs about 100, and reads of single blobs would otherwise add one for every worker.
 const MAX_CONNECTIONS: usize = 256;
 
-pub(crate) type Connection = http2::SendRequest<tonic::body::Body>;
+pub(crate) type Connection = Arc<Channel>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Destination {
@@ -86,7 +88,7 @@ impl Pool {
     /// Returns the open connection to `destination`, or waits for a new one.
     pub(crate) async fn get_connection(
         self: &Arc<Self>,
-        destination: Destination,
+        destination: &Destination,
         deadline: Instant,
     ) -> Result<Connection, String> {
         let deadline = deadline.min(Instant::now() + CONNECT_TIMEOUT);
@@ -94,7 +96,7 @@ impl Pool {
             let mut results = {
                 let now = Instant::now();
                 let mut slots = self.slots.lock();
-                if slots.len() >= MAX_CONNECTIONS && !slots.contains_key(&destination) {
+                if slots.len() >= MAX_CONNECTIONS && !slots.contains_key(destination) {
                     let oldest = slots.iter().min_by_key(|(_, slot)| slot.used_at).map(|(oldest, _)| oldest.clone());
                     slots.remove(&oldest.expect("the pool is full"));
                 }
@@ -150,7 +152,7 @@ impl Pool {
         let stream = self.dialer.connect(&destination.address).await.context("cannot connect")?;
         let target = stream.peer_addr()?;
         stream.set_nodelay(true)?;
-        let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
+        let stream = Socket::new(stream, None);
         let record_error =
             |error: &io::Error| self.tls.get_validity_problems().record_error(&destination.address, error);
         let connector = self.tls.get_connector(destination.side);
@@ -159,21 +161,14 @@ impl Pool {
             .await
             .inspect_err(record_error)
             .context("TLS handshake failed")?;
-        stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES));
+        stream.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES));
         // In TLS 1.3 the server judges the client's certificate after the client has finished its handshake. Its first
         // bytes show that it has accepted it.
         stream.fill_buf().await.inspect_err(record_error).context("TLS handshake failed")?;
-        let (connection, driver) = http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES)
-            .keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(if destination.is_bulk { BULK_PING_TIMEOUT } else { CONTROL_PING_TIMEOUT })
-            .handshake(TokioIo::new(stream))
-            .await?;
-        tokio::spawn(driver);
-        Ok((connection, target))
+        let hello = encode_shared(&(self.tls.get_affiliation(), &destination.address))?;
+        let ping_timeout = if destination.is_bulk { BULK_PING_TIMEOUT } else { CONTROL_PING_TIMEOUT };
+        let keep_alive = KeepAlive { ping_interval: PING_INTERVAL, ping_timeout };
+        Ok((Arc::new(Channel::start(stream, hello, keep_alive, get_size_limit_bytes(destination.is_bulk))), target))
     }
 
     /// Makes later calls open a new connection if the name of `destination` turns out not to lead to `target`.

@@ -20,7 +20,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Affiliation, Role, Side, Traffic, validity::ValidityProblems};
+use crate::{Affiliation, Role, Side, Traffic, method::ALPN_RPC, validity::ValidityProblems};
 
 pub(crate) const ALPN_HTTP2: &[u8] = b"h2";
 const ALPN_HTTP1: &[u8] = b"http/1.1";
@@ -64,7 +64,7 @@ impl Tls {
             traffic: Traffic::default(),
             own_client: build_client_config(own_roots, &credential)?,
             peer_client: build_client_config(peer_roots, &credential)?,
-            rpc_server: build_server_config(build_verifier(all_roots)?, &credential, &[ALPN_HTTP2])?,
+            rpc_server: build_server_config(build_verifier(all_roots)?, &credential, &[ALPN_RPC])?,
             https_server: build_server_config(
                 WebPkiClientVerifier::no_client_auth(),
                 &credential,
@@ -245,7 +245,7 @@ fn build_client_config(roots: RootCertStore, credential: &Arc<CredentialFile>) -
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(roots)
         .with_client_cert_resolver(credential.clone());
-    config.alpn_protocols = vec![ALPN_HTTP2.to_vec()];
+    config.alpn_protocols = vec![ALPN_RPC.to_vec()];
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config))
 }

@@ -78,7 +78,7 @@ impl Group {
         let credential_path = root.path().join("credential.pem");
         let credential = issue_credential(&own, Role::Coordinator, &[], Duration::from_hours(1)).unwrap();
         fs::write(&credential_path, credential).unwrap();
-        let affiliation = Affiliation::new("test", "own").unwrap();
+        let affiliation = Affiliation::new("test", "own");
         let tls = Tls::load(&credential_path, &own.certificate_pem, &peer.certificate_pem, affiliation).unwrap();
 
         let listen_addresses: Vec<_> = (0..member_count).map(|_| watch::Sender::new(None)).collect();

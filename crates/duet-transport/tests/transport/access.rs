@@ -57,7 +57,7 @@ async fn caller_of_another_deployment_or_party_is_refused() {
         (Side::Own, Role::Worker, "first", "helper", "wrong party"),
         (Side::Peer, Role::Coordinator, "first", "leader", "wrong party"),
     ] {
-        let tls = operators.load_tls_as(side, role, Affiliation::new(deployment_id, party).unwrap());
+        let tls = operators.load_tls_as(side, role, Affiliation::new(deployment_id, party));
         let result = Client::new(tls, None).call(side, &address, Echo(vec![]), TIMEOUT).await;
         assert!(matches!(&result, Err(RpcError::NotSent(cause)) if cause.contains(expected)), "{result:?}");
     }

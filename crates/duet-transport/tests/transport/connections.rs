@@ -1,10 +1,10 @@
 //! Connection reuse, and recovery from peers that are silent.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
-use duet_transport::{Client, Role, RpcError, Side};
+use duet_transport::{Client, MAX_HANDSHAKES, Role, RpcError, Side};
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::oneshot,
     task::JoinHandle,
@@ -128,4 +128,20 @@ async fn dropped_client_closes_its_connections() {
     let link = proxy.connect().await;
     drop(proxy);
     tokio::time::timeout(TIMEOUT, link.task).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn stalled_handshakes_give_way_to_a_node_and_established_connections_do_not() {
+    let operators = Operators::generate();
+    let (address, _server) = operators.start_server(build_echo_router());
+    let [earlier, later] = [(); 2].map(|()| operators.create_client(Side::Own, Role::Worker));
+    earlier.call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.unwrap();
+    let mut sockets = Vec::new();
+    for _ in 0..MAX_HANDSHAKES {
+        sockets.push(TcpStream::connect(&address).await.unwrap());
+    }
+    later.call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.unwrap();
+    assert_eq!(sockets[0].read(&mut [0]).await.unwrap(), 0);
+    assert_eq!(sockets.last().unwrap().try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(earlier.count_connections(), 1);
 }

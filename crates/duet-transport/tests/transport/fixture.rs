@@ -80,7 +80,7 @@ impl Operators {
 }
 
 pub fn create_affiliation(side: Side) -> Affiliation {
-    Affiliation::new("first", if side == Side::Own { "leader" } else { "helper" }).unwrap()
+    Affiliation::new("first", if side == Side::Own { "leader" } else { "helper" })
 }
 
 pub fn bind_loopback() -> (TcpListener, String) {

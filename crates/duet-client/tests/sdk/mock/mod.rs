@@ -43,7 +43,7 @@ impl MockCluster {
             credential_file.path(),
             &authority.certificate_pem,
             &authority.certificate_pem,
-            duet_transport::Affiliation::new("mock", "leader").unwrap(),
+            duet_transport::Affiliation::new("mock", "leader"),
         )
         .unwrap();
 
