@@ -162,6 +162,9 @@ define_methods! {
     /// Returns one shard of the sum of the accumulators `sources`. Such a sum never leaves the operator.
     Worker SumAccumulators { query: TotalQuery, sources: Vec<Source> } -> Result<PartialSum, SumError>,
         callers: [WORKER], bulk: true;
+    /// Returns shards of this worker's accumulators, each named by its [`Source::digest`]. They never leave the operator.
+    Worker ReadAccumulators { reads: Vec<(TotalQuery, Option<Digest>)> } -> Vec<Result<PartialSum, SumError>>,
+        callers: [WORKER], bulk: true;
     /// Replaces the simulated memory error, and returns how many bits have been flipped. Only a worker that was started for
     /// such tests has this method.
     Worker SetMemoryFault { fault: Option<MemoryFault> } -> u64, callers: [ADMIN];

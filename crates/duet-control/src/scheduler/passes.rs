@@ -114,22 +114,24 @@ impl Passes {
 
     /// Turns the requests into passes whose parts are `partition`, and returns all passes so far.
     pub(super) fn start_passes(&mut self, partition: BTreeMap<WorkerId, Vec<UploadSet>>) -> Vec<Arc<FurtherPass>> {
-        let partition: Vec<_> = partition.into_iter().map(|(worker, batches)| (worker, Arc::new(batches))).collect();
+        let hash_part = |(worker, batches): (_, Vec<_>)| (worker, batches.iter().copied().collect(), Arc::new(batches));
+        let partition: Vec<_> = partition.into_iter().map(hash_part).collect();
         while let Some(kind) = self.requests.first().map(|query| query.kind) {
             // Two requests for one shard differ only after a hardware error, and go into separate passes.
             let mut shards = BTreeMap::new();
             self.requests.retain(|query| {
                 query.kind != kind || *shards.entry(query.shard_index).or_insert(query.widths.clone()) != query.widths
             });
-            let create_part = |(first_worker, batches): &(WorkerId, Arc<Vec<UploadSet>>)| PartWork {
-                multiset_hash: batches.iter().copied().collect(),
-                batches: batches.clone(),
-                first_worker: *first_worker,
-                attempt_count: 0,
-                next_attempt_time: Duration::ZERO,
-                start_times: BTreeMap::new(),
-                vote: Vote::new(usize::MAX),
-            };
+            let create_part =
+                |(first_worker, multiset_hash, batches): &(WorkerId, MultisetHash, Arc<Vec<_>>)| PartWork {
+                    multiset_hash: *multiset_hash,
+                    batches: batches.clone(),
+                    first_worker: *first_worker,
+                    attempt_count: 0,
+                    next_attempt_time: Duration::ZERO,
+                    start_times: BTreeMap::new(),
+                    vote: Vote::new(usize::MAX),
+                };
             self.passes.push(PassWork {
                 pass: Arc::new(FurtherPass::new(self.round, kind, shards)),
                 parts: partition.iter().map(create_part).collect(),

@@ -6,9 +6,7 @@ use duet_control::{Fault, WorkerState};
 use duet_dpf::serve_row;
 use duet_local::{Node, NodeRole};
 use duet_protocol::{Party, Version};
-use duet_server::api::SetMemoryFault;
 use duet_server::{MemoryFault, MemoryRegion};
-use duet_transport::{Role, Side};
 
 use crate::support::{CATALOG_ROWS, TIMEOUT, TestCluster, wait_until_ok};
 
@@ -23,17 +21,17 @@ async fn each_part_of_a_table_is_repaired_while_phones_get_the_right_rows() {
     // No worker has a second error, which would cordon it.
     let workers = list_workers(&cluster);
     for (worker, bit_index) in workers.iter().zip(BIT_INDICES) {
-        set_fault(
-            &cluster,
-            worker,
-            Some(MemoryFault { region: MemoryRegion::ServingTable, bit_index, is_persistent: false }),
-        )
-        .await;
+        cluster
+            .set_memory_fault(
+                worker,
+                Some(MemoryFault { region: MemoryRegion::ServingTable, bit_index, is_persistent: false }),
+            )
+            .await;
     }
     cluster.complete_round(0, &[]).await;
     fetch_until(&cluster, || workers.iter().all(|worker| count_repairs(worker) > 0)).await;
     for worker in workers {
-        assert_eq!((set_fault(&cluster, worker, None).await, count_repairs(worker)), (1, 1), "{}", worker.id);
+        assert_eq!((cluster.set_memory_fault(worker, None).await, count_repairs(worker)), (1, 1), "{}", worker.id);
     }
 }
 
@@ -42,12 +40,12 @@ async fn a_worker_whose_table_is_damaged_every_time_is_cordoned() {
     let cluster = start_cluster().await;
     let workers = list_workers(&cluster);
     let faulty = workers.iter().find(|worker| worker.id.party == Party::Helper).unwrap();
-    set_fault(
-        &cluster,
-        faulty,
-        Some(MemoryFault { region: MemoryRegion::ServingTable, bit_index: 6, is_persistent: true }),
-    )
-    .await;
+    cluster
+        .set_memory_fault(
+            faulty,
+            Some(MemoryFault { region: MemoryRegion::ServingTable, bit_index: 6, is_persistent: true }),
+        )
+        .await;
     cluster.complete_round(0, &[]).await;
     let admin = cluster.nodes.get_admin(Party::Helper).unwrap();
     let check_cordon = async || {
@@ -62,22 +60,11 @@ async fn a_worker_whose_table_is_damaged_every_time_is_cordoned() {
 }
 
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::create(2, |options| options.workers_per_operator = BIT_INDICES.len() / 2);
-    for worker in list_workers(&cluster) {
-        cluster.nodes.extend_environment(worker.id, [("DUET_ALLOW_MEMORY_FAULTS", "true".into())]);
-    }
-    cluster.start_nodes().await;
-    cluster
+    TestCluster::start_with_memory_faults(2, BIT_INDICES.len() / 2).await
 }
 
 fn list_workers(cluster: &TestCluster) -> Vec<&Node> {
     cluster.nodes.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker).collect()
-}
-
-/// Returns the number of bits that `worker` has flipped.
-async fn set_fault(cluster: &TestCluster, worker: &Node, fault: Option<MemoryFault>) -> u64 {
-    let client = cluster.nodes.get_rpc_client(worker.id.party, Role::Admin).unwrap();
-    client.call(Side::Own, &worker.rpc.advertised.to_string(), SetMemoryFault { fault }, TIMEOUT).await.unwrap()
 }
 
 fn count_repairs(worker: &Node) -> usize {

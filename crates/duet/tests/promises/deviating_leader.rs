@@ -10,9 +10,9 @@ use duet_local::NodeRole;
 use duet_protocol::{Party, Request, Round, Signed};
 use duet_server::api::{
     ComputeTotal, Cosign, FinishRelay, GetCheckpoint, GetOpeningSeed, GetTotal, PrimaryMethod, PutCheckpoint,
-    RelaySegment, SumAccumulators, SumError, Total,
+    ReadAccumulators, RelaySegment, SumAccumulators, SumError, Total,
 };
-use duet_server::{PrimaryClient, Segment};
+use duet_server::{MemoryFault, MemoryRegion, PrimaryClient, Segment};
 use duet_transport::{Client, Role, RpcError, Side};
 use futures::future::join_all;
 
@@ -40,7 +40,7 @@ struct StoredUpload {
 impl DeviatingLeader {
     /// Returns the leader, and one more upload than a round needs. The helper has stored them, and no block holds them.
     async fn start() -> (Self, Vec<StoredUpload>) {
-        let cluster = TestCluster::start(MIN_ROUND_SIZE as u32, |_| {}).await;
+        let cluster = TestCluster::start_with_memory_faults(MIN_ROUND_SIZE as u32, 2).await;
         let uploads =
             join_all((0..=MIN_ROUND_SIZE).map(async |_| cluster.create_upload(&cluster.create_device(), 0).await))
                 .await;
@@ -253,6 +253,8 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
             let query = leader.create_query(0, PASSES[0]);
             let request = ComputeTotal { query: query.clone(), inputs: Vec::new() };
             assert_failure(client.call(Side::Peer, address, request, TIMEOUT).await, "permission denied");
+            let request = ReadAccumulators { reads: vec![(query.clone(), None)] };
+            assert_failure(client.call(Side::Peer, address, request, TIMEOUT).await, "permission denied");
             let request = SumAccumulators { query, sources: vec![Source { worker: member, digest: None }] };
             assert_failure(client.call(Side::Peer, address, request, TIMEOUT).await, "permission denied");
         }
@@ -261,6 +263,28 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
         assert_failure(client.call(Side::Peer, coordinator, request, TIMEOUT).await, "permission denied");
     }
     leader.assert_total(&uploads[..3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_helper_keeps_the_cause_of_a_failed_sum_in_its_own_log() {
+    let (mut leader, uploads) = DeviatingLeader::start().await;
+    leader.commit_block(list_submissions(&uploads[..3])).await.unwrap();
+    let mut nodes = leader.cluster.nodes.list_nodes().iter();
+    let worker = nodes.find(|node| (node.id.party, node.id.role) == (Party::Helper, NodeRole::Worker)).unwrap();
+    // The helper's two workers now never agree on a replicated total.
+    let fault = MemoryFault { region: MemoryRegion::PartialSum, bit_index: 1000, is_persistent: true };
+    leader.cluster.set_memory_fault(worker, Some(fault)).await;
+    let request_total = async || {
+        let total = leader.request_totals(0, PASSES[2]).await?.swap_remove(0);
+        anyhow::ensure!(
+            std::fs::read_to_string(&worker.log_file)?.contains("no two of 2 workers"),
+            "no sum has failed"
+        );
+        let Err(SumError::Failed(text)) = total else { anyhow::bail!("the answer is {total:?}") };
+        Ok(text)
+    };
+    let expected = "the sum has failed; the cause is in the log of the operator that computes it";
+    assert_eq!(wait_until_ok(request_total).await, expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]

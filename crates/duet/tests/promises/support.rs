@@ -6,10 +6,13 @@ use anyhow::{Context, ensure};
 use duet_client::{Connection, ConnectionOptions, Error, Phone, PhoneOptions, RetryPolicy, Storage, VerifiedAck};
 use duet_config::PARTIES;
 use duet_dpf::{Backend, Evaluator, KeyShares, Row};
-use duet_local::{LocalCluster, LocalOptions};
+use duet_local::{LocalCluster, LocalOptions, Node};
 use duet_protocol::{
     OpeningKey, OperatorSecret, Parameters, Party, Request, Round, Secret, SigningKey, UploadId, Version,
 };
+use duet_server::MemoryFault;
+use duet_server::api::SetMemoryFault;
+use duet_transport::{Role, Side};
 use rand::RngExt;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -47,6 +50,16 @@ impl TestCluster {
         cluster
     }
 
+    /// Starts a cluster whose workers accept [`Self::set_memory_fault`].
+    pub async fn start_with_memory_faults(round_size: u32, workers_per_operator: usize) -> Self {
+        let cluster = Self::create(round_size, |options| options.workers_per_operator = workers_per_operator);
+        for node in cluster.nodes.list_nodes() {
+            cluster.nodes.extend_environment(node.id, [("DUET_ALLOW_MEMORY_FAULTS", "true".into())]);
+        }
+        cluster.start_nodes().await;
+        cluster
+    }
+
     /// Does the same as [`Self::start`], but starts no node.
     pub fn create(round_size: u32, configure: impl FnOnce(&mut LocalOptions)) -> Self {
         let directory = TempDir::new().unwrap();
@@ -63,6 +76,12 @@ impl TestCluster {
     pub async fn start_nodes(&self) {
         self.nodes.start_all().unwrap();
         self.nodes.wait_until_ready().await.unwrap();
+    }
+
+    /// Returns the number of bits that `worker` has flipped.
+    pub async fn set_memory_fault(&self, worker: &Node, fault: Option<MemoryFault>) -> u64 {
+        let client = self.nodes.get_rpc_client(worker.id.party, Role::Admin).unwrap();
+        client.call(Side::Own, &worker.rpc.advertised.to_string(), SetMemoryFault { fault }, TIMEOUT).await.unwrap()
     }
 
     pub fn create_device(&self) -> Device {

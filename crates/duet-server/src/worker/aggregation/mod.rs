@@ -4,13 +4,17 @@
 //! |---|---|
 //! | `first_pass` | Evaluates every upload, with each row at its predicted width |
 //! | `further_passes` | Evaluates the uploads again for the rows whose totals fail their checksum |
+//! | `reads` | Requests shards of other workers' accumulators, in batches |
 //! | `reduce` | Adds up the accumulators of one pass |
 //! | `totals` | Releases this operator's total of one shard |
-//! | `build` | Opens and verifies both operators' totals, and stores the next version's shard |
+//! | `exchange` | Opens and verifies both operators' totals |
+//! | `build` | Computes and stores the next version's shard |
 
 mod build;
+mod exchange;
 mod first_pass;
 mod further_passes;
+mod reads;
 mod reduce;
 mod segment_keys;
 mod sum;
@@ -26,6 +30,7 @@ use duet_protocol::{Round, Version};
 use duet_transport::Router;
 
 use self::build::Builder;
+use self::exchange::Exchange;
 pub(crate) use self::first_pass::FirstPass;
 use self::further_passes::FurtherPasses;
 use self::reduce::Reducer;
@@ -54,8 +59,8 @@ impl Aggregator {
         let first_pass = Arc::new(FirstPass::new(shared, loader.clone()));
         let further_passes = Arc::new(FurtherPasses::new(shared, loader, first_pass.clone()));
         let reducer = Arc::new(Reducer::new(shared, network.clone(), first_pass.clone(), further_passes.clone()));
-        let totals = Arc::new(Totals::new(shared, network.clone(), reducer.clone(), further_passes.clone()));
-        let builder = Arc::new(Builder::new(shared, network, storage, totals.clone()));
+        let totals = Arc::new(Totals::new(shared, network, reducer.clone(), further_passes.clone()));
+        let builder = Arc::new(Builder::new(shared, storage, Exchange::new(shared, totals.clone())));
         Self { view: shared.view.clone(), first_pass, further_passes, reducer, totals, builder }
     }
 
@@ -63,6 +68,7 @@ impl Aggregator {
         route(&self.totals, Totals::handle_get_total)
             .merge(route(&self.totals, Totals::handle_compute_total))
             .merge(route(&self.reducer, Reducer::handle_sum_accumulators))
+            .merge(route(&self.reducer, Reducer::handle_read_accumulators))
     }
 
     /// Takes the rounds' widths from each version in `tables`.

@@ -12,33 +12,34 @@ use duet_control::{Fault, WorkerId};
 use duet_dpf::{Sign, Width, combine_totals, count_total_bytes};
 use duet_protocol::{Digest, hash_bytes};
 use duet_transport::Side;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
 
 use super::first_pass::FirstPass;
 use super::further_passes::FurtherPasses;
+use super::reads::AccumulatorReader;
 use super::sum::Sum;
-use crate::api::{PartialSum, SumAccumulators, SumError};
+use crate::api::{PartialSum, ReadAccumulators, SumAccumulators, SumError};
+use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::network::Network;
 use crate::worker::{Identity, Shared};
 
-/// The partial sums that one summation has in transit.
-const FAN_IN: usize = 8;
-/// The accumulator bytes that a worker has requested and not yet received. More would only queue in the network, ahead of
-/// the calls that keep sessions alive.
-const READ_BUDGET_BYTES: usize = 12 << 20;
+/// The size of the partial sums that one summation has in transit, which is 8 shards of 2,000,000 narrow rows.
+const FAN_IN_BYTES: usize = 3 << 20;
+const MIN_FAN_IN: usize = 2;
 pub(super) const SUM_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Reducer {
     identity: Arc<Identity>,
+    compute: Arc<Compute>,
     events: Arc<EventQueue>,
     faults: Arc<MemoryFaults>,
     network: Arc<Network>,
     first_pass: Arc<FirstPass>,
     further_passes: Arc<FurtherPasses>,
-    read_budget: Semaphore,
+    reader: Arc<AccumulatorReader>,
 }
 
 /// A query together with its unpacked widths.
@@ -46,17 +47,28 @@ pub(super) struct ShardQuery {
     pub(super) query: TotalQuery,
     pub(super) rows: std::ops::Range<u32>,
     pub(super) widths: Vec<Option<Width>>,
+    /// The size of the totals.
+    size_bytes: usize,
 }
 
 impl ShardQuery {
-    pub(super) fn new(identity: &Identity, query: TotalQuery) -> Self {
+    pub(super) fn new(identity: &Identity, query: TotalQuery) -> Arc<Self> {
         let rows = identity.deployment.get_parameters().get_shard_rows(query.shard_index);
-        Self { widths: query.widths.unpack(rows.len()), rows, query }
+        let widths = query.widths.unpack(rows.len());
+        Arc::new(Self { size_bytes: count_total_bytes(&widths), widths, rows, query })
     }
 
     /// Returns the hash of `totals` if the pass is replicated.
     pub(super) fn hash_totals(&self, totals: &[u8]) -> Option<Digest> {
         (self.query.kind == PassKind::Replicated).then(|| hash_bytes(totals))
+    }
+
+    fn read_sum(&self, sum: &Sum) -> Result<PartialSum, SumError> {
+        if sum.get_widths(self.rows.clone()) != self.widths {
+            return Err(SumError::OtherWidths);
+        }
+        let totals = sum.accumulator.read_totals(self.rows.clone());
+        Ok(PartialSum { multiset_hash: sum.multiset_hash, hash: self.hash_totals(&totals), totals: totals.into() })
     }
 }
 
@@ -69,12 +81,13 @@ impl Reducer {
     ) -> Self {
         Self {
             identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
             events: shared.events.clone(),
             faults: shared.faults.clone(),
+            reader: Arc::new(AccumulatorReader::new(network.clone())),
             network,
             first_pass,
             further_passes,
-            read_budget: Semaphore::new(READ_BUDGET_BYTES),
         }
     }
 
@@ -82,75 +95,76 @@ impl Reducer {
         self: Arc<Self>,
         SumAccumulators { query, sources }: SumAccumulators,
     ) -> anyhow::Result<Result<PartialSum, SumError>> {
-        let shard = ShardQuery::new(&self.identity, query);
-        Ok(match sources[..] {
-            [source] if source.worker == self.identity.id => self.read_own_accumulator(&shard, source).await,
-            _ => self.sum_sources(&shard, &sources).await,
-        })
+        Ok(self.sum_sources(&ShardQuery::new(&self.identity, query), &sources).await)
+    }
+
+    pub(super) async fn handle_read_accumulators(
+        self: Arc<Self>,
+        ReadAccumulators { reads }: ReadAccumulators,
+    ) -> anyhow::Result<Vec<Result<PartialSum, SumError>>> {
+        let read = |(query, digest)| self.read_own_accumulator(ShardQuery::new(&self.identity, query), digest);
+        Ok(join_all(reads.into_iter().map(read)).await)
     }
 
     /// Returns the sum of `inputs`, and the hash of each in a replicated pass.
     pub(super) async fn sum_inputs(
         &self,
-        shard: &ShardQuery,
+        shard: &Arc<ShardQuery>,
         inputs: &[SumNode],
     ) -> Result<(PartialSum, Vec<Option<Digest>>), SumError> {
-        let sum_input = async |SumNode { adder, sources }: &SumNode| match *adder == self.identity.id {
-            true => self.sum_sources(shard, sources).await,
-            false => self.request_sum(*adder, shard, sources.clone()).await,
+        let sum_input = async |SumNode { adder, sources }: &SumNode| {
+            if *adder == self.identity.id {
+                return self.sum_sources(shard, sources).await;
+            }
+            let request = SumAccumulators { query: shard.query.clone(), sources: sources.clone() };
+            let sum = self.network.call_worker(Side::Own, *adder, request, SUM_TIMEOUT).await;
+            self.verify_hash(*adder, shard, sum.map_err(anyhow::Error::from)??)
         };
         self.add_sums(shard, inputs.iter().map(sum_input).collect()).await
     }
 
-    async fn sum_sources(&self, shard: &ShardQuery, sources: &[Source]) -> Result<PartialSum, SumError> {
-        let byte_count = READ_BUDGET_BYTES.min(count_total_bytes(&shard.widths)) as u32;
+    async fn sum_sources(&self, shard: &Arc<ShardQuery>, sources: &[Source]) -> Result<PartialSum, SumError> {
         let read_source = async |source: &Source| {
             if source.worker == self.identity.id {
-                return self.read_own_accumulator(shard, *source).await;
+                return self.read_own_accumulator(shard.clone(), source.digest).await;
             }
-            // Only the last hop takes from a read budget, so two workers never wait for each other's.
-            let _permit = self.read_budget.acquire_many(byte_count).await.context("the worker is stopping")?;
-            self.request_sum(source.worker, shard, vec![*source]).await
+            let sum = self.reader.read_accumulator(shard.query.clone(), *source, shard.size_bytes).await?;
+            self.verify_hash(source.worker, shard, sum)
         };
         Ok(self.add_sums(shard, sources.iter().map(read_source).collect()).await?.0)
     }
 
-    async fn request_sum(
-        &self,
-        callee: WorkerId,
-        shard: &ShardQuery,
-        sources: Vec<Source>,
-    ) -> Result<PartialSum, SumError> {
-        let request = SumAccumulators { query: shard.query.clone(), sources };
-        let sum =
-            self.network.call_worker(Side::Own, callee, request, SUM_TIMEOUT).await.map_err(anyhow::Error::from)??;
+    fn verify_hash(&self, sender: WorkerId, shard: &ShardQuery, sum: PartialSum) -> Result<PartialSum, SumError> {
         if shard.hash_totals(&sum.totals) != sum.hash {
-            self.events.report_fault(callee, Fault::TaskFailed);
-            return Err(anyhow!("the partial sum from {callee:?} does not have its hash").into());
+            self.events.report_fault(sender, Fault::TaskFailed);
+            return Err(anyhow!("the partial sum from {sender:?} does not have its hash").into());
         }
         Ok(sum)
     }
 
-    async fn read_own_accumulator(&self, shard: &ShardQuery, source: Source) -> Result<PartialSum, SumError> {
-        let read_sum = |sum: &Sum| {
-            if sum.get_widths(shard.rows.clone()) != shard.widths {
-                return Err(SumError::OtherWidths);
-            }
-            let totals = sum.accumulator.read_totals(shard.rows.clone());
-            Ok(PartialSum { multiset_hash: sum.multiset_hash, hash: shard.hash_totals(&totals), totals: totals.into() })
-        };
-        let Some(digest) = source.digest else {
+    /// Reads the part `digest` of a further pass or, with `None`, the accumulator of the first pass.
+    async fn read_own_accumulator(
+        &self,
+        shard: Arc<ShardQuery>,
+        digest: Option<Digest>,
+    ) -> Result<PartialSum, SumError> {
+        let Some(digest) = digest else {
             let sum = self.first_pass.wait_for_sum(shard.query.round).await?;
-            let sum = sum.try_read().context("this worker has been assigned further batches")?;
-            return read_sum(sum.as_ref().context("the accumulator is empty")?);
+            let read = move || {
+                let sum = sum.try_read().context("this worker has been assigned further batches")?;
+                shard.read_sum(sum.as_ref().context("the accumulator is empty")?)
+            };
+            return self.compute.run(Priority::Publication, read).await;
         };
         let part = self.further_passes.get_part(digest)?;
         if !part.pass.answers_query(&shard.query) {
             return Err(anyhow!("the part with digest {digest} belongs to another pass").into());
         }
-        let expected = (part.id.multiset_hash, part.shard_hashes.get(&shard.query.shard_index));
-        let sum = read_sum(&part.sum).ok().filter(|sum| (sum.multiset_hash, sum.hash.as_ref()) == expected);
-        sum.ok_or_else(|| {
+        let read = move || {
+            let expected = (part.id.multiset_hash, part.shard_hashes.get(&shard.query.shard_index));
+            shard.read_sum(&part.sum).ok().filter(|sum| (sum.multiset_hash, sum.hash.as_ref()) == expected)
+        };
+        self.compute.run(Priority::Publication, read).await.ok_or_else(|| {
             self.further_passes.discard_damaged_part(digest);
             anyhow!("the part with digest {digest} has changed in memory").into()
         })
@@ -159,7 +173,7 @@ impl Reducer {
     /// Returns the sum of `sums`, and the hash of each.
     async fn add_sums(
         &self,
-        shard: &ShardQuery,
+        shard: &Arc<ShardQuery>,
         sums: Vec<impl Future<Output = Result<PartialSum, SumError>>>,
     ) -> Result<(PartialSum, Vec<Option<Digest>>), SumError> {
         let mut hashes = vec![None; sums.len()];
@@ -167,7 +181,8 @@ impl Reducer {
         // Different summations start at different workers.
         let offset = rand::random_range(0..sums.len().max(1));
         sums.rotate_left(offset);
-        let mut sums = stream::iter(sums).buffer_unordered(FAN_IN).map_ok(|(index, sum): (usize, PartialSum)| {
+        let fan_in = MIN_FAN_IN.max(FAN_IN_BYTES / shard.size_bytes.max(1));
+        let mut sums = stream::iter(sums).buffer_unordered(fan_in).map_ok(|(index, sum): (usize, PartialSum)| {
             hashes[index] = sum.hash;
             sum
         });
@@ -175,7 +190,9 @@ impl Reducer {
         let PartialSum { mut multiset_hash, totals, .. } = first?.context("the sum has no inputs")?;
         let mut totals = Vec::from(totals.0);
         while let Some(sum) = sums.try_next().await? {
-            combine_totals(&shard.widths, &mut totals, Sign::Plus, &sum.totals).map_err(anyhow::Error::from)?;
+            let shard = shard.clone();
+            let add = move || combine_totals(&shard.widths, &mut totals, Sign::Plus, &sum.totals).map(|()| totals);
+            totals = self.compute.run(Priority::Publication, add).await.map_err(anyhow::Error::from)?;
             multiset_hash += sum.multiset_hash;
         }
         drop(sums);

@@ -47,8 +47,15 @@ pub(super) struct Totals {
     further_passes: Arc<FurtherPasses>,
     /// The primary sends a plan only for a round whose seal both operators have signed.
     pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
-    /// The totals that this worker was asked for, which both operators need.
-    cells: Mutex<BTreeMap<TotalQuery, Arc<OnceCell<Total>>>>,
+    cache: Mutex<BTreeMap<TotalQuery, CachedTotal>>,
+}
+
+/// A total that is kept until both operators have got it. A later request has it computed again, with the same noise.
+#[derive(Default)]
+struct CachedTotal {
+    cell: Arc<OnceCell<Total>>,
+    /// The operator that has got it so far.
+    recipient: Option<Side>,
 }
 
 impl Totals {
@@ -70,7 +77,7 @@ impl Totals {
             reducer,
             further_passes,
             plan: watch::Sender::default(),
-            cells: Mutex::default(),
+            cache: Mutex::default(),
         }
     }
 
@@ -85,7 +92,7 @@ impl Totals {
             shard.query.shard_index
         );
         let (round, shard_index) = (shard.query.round, shard.query.shard_index);
-        Ok(self.get_total(shard.query).await.map_err(|error| match error {
+        Ok(self.get_total(shard.query.clone(), Side::Peer).await.map_err(|error| match error {
             // The cause can hold the hash of a partial sum, against which the other operator could test guesses.
             SumError::Failed(error) => {
                 tracing::info!(%round, shard_index, error, "cannot give the other operator a total");
@@ -103,7 +110,7 @@ impl Totals {
     }
 
     pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
-        self.cells.lock().retain(|query, _| !predicate(query.round));
+        self.cache.lock().retain(|query, _| !predicate(query.round));
     }
 
     pub(super) async fn wait_for_plan(&self, round: Round) -> Arc<ReducePlan> {
@@ -111,12 +118,21 @@ impl Totals {
     }
 
     /// Returns the total that `query` asks for, or [`SumError::Pending`] while its pass has not ended.
-    pub(super) async fn get_total(self: &Arc<Self>, query: TotalQuery) -> Result<Total, SumError> {
-        if let Some(total) = self.find_intact_total(&query) {
-            return Ok(total);
+    pub(super) async fn get_total(self: &Arc<Self>, query: TotalQuery, recipient: Side) -> Result<Total, SumError> {
+        let total = match self.find_intact_total(&query) {
+            Some(total) => total,
+            None => self.cache_total(query.clone()).await?,
+        };
+        let mut cache = self.cache.lock();
+        if cache.get_mut(&query).is_some_and(|cached| *cached.recipient.get_or_insert(recipient) != recipient) {
+            cache.remove(&query);
         }
+        Ok(total)
+    }
+
+    async fn cache_total(self: &Arc<Self>, query: TotalQuery) -> Result<Total, SumError> {
         let sources = timeout(PLAN_TIMEOUT, self.wait_for_sources(&query)).await.map_err(|_| SumError::Pending)??;
-        let cell = self.cells.lock().entry(query.clone()).or_default().clone();
+        let cell = self.cache.lock().entry(query.clone()).or_default().cell.clone();
         // The task outlives its caller, so that the other caller and a retry find the result.
         let totals = self.clone();
         let task = async move { cell.get_or_try_init(|| totals.sum_sources(&query, &sources)).await.cloned() };
@@ -124,10 +140,10 @@ impl Totals {
     }
 
     fn find_intact_total(&self, query: &TotalQuery) -> Option<Total> {
-        let total = self.cells.lock().get(query)?.get()?.clone();
+        let total = self.cache.lock().get(query)?.cell.get()?.clone();
         if !total.is_intact() {
             self.events.report_fault(self.identity.id, Fault::WrongResult);
-            self.cells.lock().remove(query);
+            self.cache.lock().remove(query);
             return None;
         }
         Some(total)

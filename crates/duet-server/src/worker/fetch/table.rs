@@ -78,7 +78,7 @@ impl Table {
             *shard.hash.lock() = hash;
             Ok(rows.iter().map(ServingRow::get_annotations).collect())
         };
-        compute.run_with(self, Priority::Check, write).await
+        compute.run_with(self, Priority::Publication, write).await
     }
 
     /// Hashes the rows once all shards are stored. Each job has one range for each thread, so no ack waits long behind it.
@@ -108,7 +108,7 @@ impl Table {
             let Shard { rows, hash, .. } = &table.shards[index as usize];
             hash_bytes(&encode_rows(memory.read_rows(rows.clone()))) == *hash.lock()
         };
-        compute.run_with(self, Priority::Check, verify).await
+        compute.run_with(self, Priority::Publication, verify).await
     }
 
     /// Returns whether the hashes at `positions` are those of the rows there.

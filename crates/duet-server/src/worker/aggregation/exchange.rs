@@ -1,0 +1,145 @@
+//! Obtains both operators' totals of one shard, pass after pass, until every row's change is verified.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use duet_control::TIMING;
+use duet_control::aggregation::{PassKind, RowWidths, ShardVerifier, TotalQuery};
+use duet_dpf::Width;
+use duet_io::Backoff;
+use duet_protocol::{Party, Round};
+use duet_transport::Side;
+use tokio::sync::Semaphore;
+
+use super::reduce::SUM_TIMEOUT;
+use super::totals::Totals;
+use crate::api::{GetTotal, SumError, Total};
+use crate::monitor::WorkerMetrics;
+use crate::worker::compute::{Compute, Priority};
+use crate::worker::network::Network;
+use crate::worker::view::View;
+use crate::worker::{Identity, Shared};
+
+/// The shards whose predicted totals are in transit at once. With the fan-in of a sum, this bounds the memory of a reduce.
+const MAX_PREDICTED_EXCHANGES: usize = 8;
+/// How long one of the other operator's workers may fail to give a total before another is asked.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds the time in which the primary replaces a faulty worker in the plan.
+const SUM_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub(super) struct Exchange {
+    identity: Arc<Identity>,
+    compute: Arc<Compute>,
+    view: Arc<View>,
+    metrics: Arc<WorkerMetrics>,
+    network: Arc<Network>,
+    totals: Arc<Totals>,
+    predicted_slots: Semaphore,
+}
+
+impl Exchange {
+    pub(super) fn new(shared: &Shared, totals: Arc<Totals>) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
+            view: shared.view.clone(),
+            metrics: shared.metrics.clone(),
+            network: shared.network.clone(),
+            totals,
+            predicted_slots: Semaphore::new(MAX_PREDICTED_EXCHANGES),
+        }
+    }
+
+    /// Returns the verified changes of the shard in `round`, whose first pass had the `predicted_widths`.
+    pub(super) async fn verify_totals(
+        &self,
+        round: Round,
+        shard_index: u32,
+        predicted_widths: Vec<Width>,
+    ) -> Result<ShardVerifier> {
+        let mut verifier = match self.totals.wait_for_plan(round).await.holds_legacy_uploads {
+            true => ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; predicted_widths.len()]),
+            false => ShardVerifier::new(PassKind::Predicted, predicted_widths),
+        };
+        while let Some((kind, widths)) = verifier.get_next_pass() {
+            self.metrics.record_rows(kind, widths);
+            let query = TotalQuery { round, shard_index, kind, widths: RowWidths::new(widths) };
+            // A further pass starts only when every shard has had its first, so a wait for one must not hold a slot.
+            let _slot = self.predicted_slots.acquire_many((kind == PassKind::Predicted).into()).await?;
+            let (own, peer) = match tokio::try_join!(self.get_own_total(&query), self.request_peer_total(&query)) {
+                Err(SumError::OtherWidths) if kind == PassKind::Predicted => {
+                    tracing::warn!(%round, shard_index, "an accumulator has other widths than the version records");
+                    verifier.skip_predicted_pass();
+                    continue;
+                }
+                result => result?,
+            };
+            let [leader, helper] = if self.identity.party == Party::Leader { [own, peer] } else { [peer, own] };
+            let open_totals = move || {
+                verifier.handle_totals(&leader.totals, &helper.totals)?;
+                // Both operators use these bytes, so only an error in them would make both build a wrong shard.
+                ensure!(
+                    kind != PassKind::Replicated
+                        || [leader, helper].iter().all(|total| total.hash.is_some() && total.is_intact()),
+                    "a replicated total of round {round} does not have its hash"
+                );
+                Ok(verifier)
+            };
+            verifier = self.compute.run(Priority::Publication, open_totals).await?;
+        }
+        Ok(verifier)
+    }
+
+    /// Fails after [`SUM_RETRY_TIMEOUT`] of failures under one plan. The loss of a member changes the plan sooner, so the
+    /// cause is then likely this worker or one of its adders, which another owner of the shard does not need.
+    async fn get_own_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
+        let mut plan = self.totals.plan.subscribe();
+        let mut backoff = create_backoff(SUM_RETRY_TIMEOUT);
+        loop {
+            match self.totals.get_total(query.clone(), Side::Own).await {
+                Err(SumError::Pending) => backoff = create_backoff(SUM_RETRY_TIMEOUT),
+                Err(SumError::Failed(error)) => {
+                    tracing::info!(round = %query.round, query.shard_index, error, "a sum has failed");
+                    tokio::select! {
+                        biased;
+                        _ = plan.changed() => backoff = create_backoff(SUM_RETRY_TIMEOUT),
+                        is_in_time = backoff.wait(Duration::ZERO) => if !is_in_time {
+                            return Err(SumError::Failed(error));
+                        }
+                    }
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits for the other operator for as long as it takes: nothing is published from one side alone.
+    async fn request_peer_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
+        // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
+        let (mut attempt, mut backoff) = (0, create_backoff(OWNER_TIMEOUT));
+        loop {
+            match self.call_peer_owner(query, attempt).await {
+                Err(SumError::Pending) => backoff = create_backoff(OWNER_TIMEOUT),
+                Err(SumError::Failed(_)) if backoff.wait(Duration::ZERO).await => {}
+                Err(SumError::Failed(error)) => {
+                    tracing::info!(round = %query.round, query.shard_index, error, "waiting for the other operator's total");
+                    (attempt, backoff) = (attempt + 1, create_backoff(OWNER_TIMEOUT));
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn call_peer_owner(&self, query: &TotalQuery, attempt: u32) -> Result<Total, SumError> {
+        let directory = self.view.get_directory(Side::Peer);
+        let owner = directory.get_shard_owner(query.shard_index, attempt).context("it has no active workers")?;
+        let request = GetTotal { query: query.clone() };
+        self.network.call_worker(Side::Peer, owner.id, request, 3 * SUM_TIMEOUT).await.map_err(anyhow::Error::from)?
+    }
+}
+
+fn create_backoff(timeout: Duration) -> Backoff {
+    Backoff::new(TIMING.retry_delay, MAX_RETRY_DELAY).with_timeout(timeout)
+}
