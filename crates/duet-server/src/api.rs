@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery};
+use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
     AddressInUse, Admission, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session, WorkerCommand,
     WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
@@ -179,6 +179,8 @@ define_methods! {
         bulk: true;
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.
     Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
+    /// Returns the widths of this worker's newest serving table, or `None` if that stays older than `min_version` for a while.
+    Worker ReadWidths { min_version: Version } -> Option<VersionWidths>, callers: [WORKER], bulk: true;
     /// Looks for an upload in the list of a published round.
     Worker SearchList { round: Round, list_hash: Digest, upload_id: UploadId } -> Option<InclusionProof>, callers: [WORKER];
 }

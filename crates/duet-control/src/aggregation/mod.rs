@@ -24,7 +24,7 @@ pub use prediction::WidthHistory;
 pub use sum_tree::{SumNode, SumTrees};
 pub use verification::ShardVerifier;
 pub use vote::Vote;
-pub use widths::{PassKind, RowWidths, TotalQuery};
+pub use widths::{PassKind, RowWidths, TotalQuery, VersionWidths};
 
 /// A worker keeps the keys of a new segment for this long, which outlasts its submission. If the ledger lists it later, its
 /// batches are loaded from disk like those of a lost accumulator.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Width;
-use duet_protocol::Round;
+use duet_protocol::{Round, Version};
 
 const BITS_PER_ROW: usize = 2;
 const ROWS_PER_BYTE: usize = u8::BITS as usize / BITS_PER_ROW;
@@ -37,7 +37,16 @@ pub enum PassKind {
     Replicated,
 }
 
-/// The width of each row of one shard, or `None` for a row that is not evaluated. It is cheap to clone.
+/// The widths that a published version fixes, for all rows of the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VersionWidths {
+    /// The version N.
+    pub version: Version,
+    /// The widths in rounds N and N + 1.
+    pub rounds: [RowWidths; 2],
+}
+
+/// The width of each of some consecutive rows, or `None` for a row that is not evaluated. It is cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct RowWidths(Arc<[u8]>);
 
@@ -48,6 +57,11 @@ impl RowWidths {
         let pack_byte =
             |widths: &[_]| widths.iter().rev().fold(0, |byte, width| byte << BITS_PER_ROW | get_code(width));
         Self(widths.chunks(ROWS_PER_BYTE).map(pack_byte).collect())
+    }
+
+    /// Joins the widths of consecutive shards, of which all but the last consist of whole tiles.
+    pub fn concatenate<'a>(shards: impl IntoIterator<Item = &'a Self>) -> Self {
+        Self(Vec::from_iter(shards.into_iter().map(|shard| &shard.0[..])).concat().into())
     }
 
     /// Returns the widths of the first `row_count` rows. Rows beyond those that were packed are not evaluated.
@@ -91,6 +105,8 @@ mod tests {
             prop_assert_eq!(packed.are_all_32_bits(), widths.iter().flatten().all(|width| *width == Width::Bits32));
             prop_assert_eq!(packed.unpack(widths.len() + 5), [&widths[..], &[None; 5]].concat());
             prop_assert_eq!(packed.unpack(widths.len() / 2), &widths[..widths.len() / 2]);
+            let shards = Vec::from_iter(widths.chunks(2 * ROWS_PER_BYTE).map(RowWidths::new));
+            prop_assert_eq!(RowWidths::concatenate(&shards), packed);
         }
     }
 }

@@ -229,7 +229,7 @@ impl Worker {
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
         let tables = Arc::new(ServingTables::new(shared));
         let loader = Arc::new(TableLoader::new(shared, network.clone(), storage.clone(), tables.clone()));
-        let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone()));
+        let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), aggregator.first_pass.clone()));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
         let session = PrimarySession::new(shared, network.clone(), storage.clone(), tables.clone(), aggregator.clone());
@@ -270,7 +270,7 @@ impl Worker {
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
         loops.spawn(aggregator.first_pass.clone().run_passes());
-        loops.spawn(aggregator.run_layouts(tables.clone()));
+        loops.spawn(aggregator.widths.clone().run_loader());
         loops.spawn(loader.clone().run_loader());
         loops.spawn(loader.run_repairs());
         loops.spawn(storage::run_scrubber(storage.store.clone()));

@@ -2,6 +2,7 @@
 //!
 //! | Component | Job |
 //! |---|---|
+//! | `widths` | Obtains the predicted width of each row in each round |
 //! | `first_pass` | Evaluates every upload, with each row at its predicted width |
 //! | `further_passes` | Evaluates the uploads again for the rows whose totals fail their checksum |
 //! | `reads` | Requests shards of other workers' accumulators, in batches |
@@ -20,6 +21,7 @@ mod segment_keys;
 mod sum;
 mod throughput;
 mod totals;
+mod widths;
 
 use std::sync::Arc;
 
@@ -37,6 +39,7 @@ use self::reduce::Reducer;
 use self::segment_keys::KeyLoader;
 pub(crate) use self::segment_keys::SegmentKeys;
 use self::totals::Totals;
+use self::widths::WidthLoader;
 use crate::worker::fetch::ServingTables;
 use crate::worker::network::Network;
 use crate::worker::storage::Storage;
@@ -46,6 +49,7 @@ use crate::worker::{Shared, route};
 /// Passes the primary's commands to the components that evaluate uploads, sum them and build the next version.
 pub(crate) struct Aggregator {
     view: Arc<View>,
+    pub(crate) widths: Arc<WidthLoader>,
     pub(crate) first_pass: Arc<FirstPass>,
     further_passes: Arc<FurtherPasses>,
     reducer: Arc<Reducer>,
@@ -54,14 +58,20 @@ pub(crate) struct Aggregator {
 }
 
 impl Aggregator {
-    pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>) -> Self {
+    pub(crate) fn new(
+        shared: &Shared,
+        network: Arc<Network>,
+        storage: Arc<Storage>,
+        tables: Arc<ServingTables>,
+    ) -> Self {
         let loader = Arc::new(KeyLoader::new(shared, storage.clone()));
         let first_pass = Arc::new(FirstPass::new(shared, loader.clone()));
         let further_passes = Arc::new(FurtherPasses::new(shared, loader, first_pass.clone()));
         let reducer = Arc::new(Reducer::new(shared, network.clone(), first_pass.clone(), further_passes.clone()));
         let totals = Arc::new(Totals::new(shared, network, reducer.clone(), further_passes.clone()));
         let builder = Arc::new(Builder::new(shared, storage, Exchange::new(shared, totals.clone())));
-        Self { view: shared.view.clone(), first_pass, further_passes, reducer, totals, builder }
+        let widths = Arc::new(WidthLoader::new(shared, tables, first_pass.clone()));
+        Self { view: shared.view.clone(), widths, first_pass, further_passes, reducer, totals, builder }
     }
 
     pub(crate) fn create_router(&self) -> Router {
@@ -69,18 +79,7 @@ impl Aggregator {
             .merge(route(&self.totals, Totals::handle_compute_total))
             .merge(route(&self.reducer, Reducer::handle_sum_accumulators))
             .merge(route(&self.reducer, Reducer::handle_read_accumulators))
-    }
-
-    /// Takes the rounds' widths from each version in `tables`.
-    pub(crate) async fn run_layouts(self: Arc<Self>, tables: Arc<ServingTables>) -> Result<()> {
-        let mut tables = tables.subscribe();
-        loop {
-            let table = tables.borrow_and_update().clone();
-            if let Some((version, annotations)) = table.map(|table| (table.get_version(), table.list_annotations())) {
-                self.first_pass.prepare_layouts(version, annotations).await;
-            }
-            tables.changed().await?;
-        }
+            .merge(route(&self.widths, WidthLoader::handle_read_widths))
     }
 
     pub(crate) fn handle_command(&self, command: AggregationCommand) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use duet_control::aggregation::RowWidths;
 use duet_control::{ModelLocations, WorkerId};
 use duet_dpf::ServingTable;
 use duet_io::Backoff;
@@ -168,16 +169,16 @@ impl TableLoader {
     }
 
     async fn load_shard(&self, table: &Arc<Table>, index: u32, relay: Option<WorkerId>) -> Result<()> {
-        table.get_shard(index)?.annotations.get_or_try_init(|| self.copy_shard(table, index, relay)).await.map(drop)
+        table.get_shard(index)?.widths.get_or_try_init(|| self.copy_shard(table, index, relay)).await.map(drop)
     }
 
-    /// Reads a shard into `table`, whether or not it is there already, and returns its annotations.
+    /// Reads a shard into `table`, whether or not it is there already, and returns its widths.
     pub(super) async fn copy_shard(
         &self,
         table: &Arc<Table>,
         index: u32,
         relay: Option<WorkerId>,
-    ) -> Result<Vec<[u8; 3]>> {
+    ) -> Result<[RowWidths; 2]> {
         let bytes = self.read_source(table, index, relay).await?;
         table.write_shard(&self.compute, index, bytes).await
     }

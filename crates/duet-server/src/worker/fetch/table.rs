@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::ModelLocations;
+use duet_control::aggregation::{RowWidths, WidthHistory};
 use duet_dpf::{FETCH_RANGE_ROWS, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable};
 use duet_ledger::BlobId;
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
@@ -30,8 +31,8 @@ pub(super) struct Shard {
     rows: Range<u32>,
     /// The hash of the serving rows that were stored last.
     hash: Mutex<Digest>,
-    /// Set once the shard is in memory.
-    pub(super) annotations: OnceCell<Vec<[u8; 3]>>,
+    /// The widths of its rows in the version's two rounds. They are set once the shard is in memory.
+    pub(super) widths: OnceCell<[RowWidths; 2]>,
 }
 
 impl Table {
@@ -48,7 +49,7 @@ impl Table {
             source,
             rows: parameters.get_shard_rows(index),
             hash: Mutex::default(),
-            annotations: OnceCell::new(),
+            widths: OnceCell::new(),
         };
         let shards = (0..).zip(sources).map(create_shard).collect();
         Self { record_hash: record.compute_hash(), locations, memory, shards, _lease: lease }
@@ -62,13 +63,13 @@ impl Table {
         self.shards.get(index as usize).with_context(|| format!("there is no shard {index}"))
     }
 
-    /// Stores the rows of a shard, given the verified `bytes` of its source. Returns their annotations.
+    /// Stores the rows of a shard, given the verified `bytes` of its source. Returns their widths.
     pub(super) async fn write_shard(
         self: &Arc<Self>,
         compute: &Compute,
         index: u32,
         bytes: Payload,
-    ) -> Result<Vec<[u8; 3]>> {
+    ) -> Result<[RowWidths; 2]> {
         let mut memory = self.memory.clone().write_owned().await;
         let write = move |table: &Self| {
             let shard = table.get_shard(index)?;
@@ -76,7 +77,10 @@ impl Table {
             let rows: &[ServingRow] = bytemuck::cast_slice(&serving_bytes);
             memory.write_rows(shard.rows.start, rows);
             *shard.hash.lock() = hash;
-            Ok(rows.iter().map(ServingRow::get_annotations).collect())
+            let get_width =
+                |row: &ServingRow, offset: usize| WidthHistory::decode(row.get_annotations()).widths[offset];
+            Ok([0, 1]
+                .map(|offset| RowWidths::new(&Vec::from_iter(rows.iter().map(|row| Some(get_width(row, offset)))))))
         };
         compute.run_with(self, Priority::Publication, write).await
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_control::ModelLocations;
+use duet_control::aggregation::{RowWidths, VersionWidths};
 use duet_dpf::FetchEvaluator;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{SignedVersion, Version};
@@ -27,24 +28,8 @@ pub(crate) struct ServingTables {
     /// The complete tables, oldest first.
     pub(super) loaded: watch::Sender<Vec<Arc<Table>>>,
     pub(super) repair_signal: Notify,
-    newest: watch::Sender<Option<Arc<LoadedVersion>>>,
-}
-
-/// What other components need of a completely loaded table. Holding it does not keep the table in memory.
-pub(crate) struct LoadedVersion {
-    version: Version,
-    annotations: Vec<[u8; 3]>,
-}
-
-impl LoadedVersion {
-    pub(crate) fn get_version(&self) -> Version {
-        self.version
-    }
-
-    /// Returns the annotations of each row, in order.
-    pub(crate) fn list_annotations(&self) -> Vec<[u8; 3]> {
-        self.annotations.clone()
-    }
+    /// Those of the newest complete table.
+    widths: watch::Sender<Option<VersionWidths>>,
 }
 
 impl ServingTables {
@@ -54,7 +39,7 @@ impl ServingTables {
             announced: watch::Sender::default(),
             loaded: watch::Sender::default(),
             repair_signal: Notify::new(),
-            newest: watch::Sender::default(),
+            widths: watch::Sender::default(),
         }
     }
 
@@ -75,12 +60,12 @@ impl ServingTables {
     }
 
     pub(crate) fn get_loaded_version(&self) -> Option<Version> {
-        self.newest.borrow().as_ref().map(|newest| newest.get_version())
+        self.loaded.borrow().last().map(|table| table.get_version())
     }
 
-    /// Returns a channel with the newest completely loaded version.
-    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<LoadedVersion>>> {
-        self.newest.subscribe()
+    /// Returns the widths of the newest loaded version, once that is `min_version` or a later one.
+    pub(crate) async fn wait_for_widths(&self, min_version: Version) -> VersionWidths {
+        wait_for_value(&self.widths, |widths| widths.clone().filter(|widths| widths.version >= min_version)).await
     }
 
     /// Waits a little until `min_version` or a later one is loaded.
@@ -108,11 +93,10 @@ impl ServingTables {
 
     /// Starts to answer from `table`, which is complete and newer than the others.
     pub(super) fn add_table(&self, table: Arc<Table>) {
-        let shards = table.shards.iter().filter_map(|shard| shard.annotations.get());
-        let annotations = shards.map(Vec::as_slice).collect::<Vec<_>>().concat();
-        let newest = LoadedVersion { version: table.get_version(), annotations };
+        let shards = Vec::from_iter(table.shards.iter().filter_map(|shard| shard.widths.get()));
+        let rounds = [0, 1].map(|offset| RowWidths::concatenate(shards.iter().map(|widths| &widths[offset])));
+        self.widths.send_replace(Some(VersionWidths { version: table.get_version(), rounds }));
         self.loaded.send_modify(|loaded| loaded.push(table));
-        self.newest.send_replace(Some(Arc::new(newest)));
     }
 
     /// Drops all tables but the newest.

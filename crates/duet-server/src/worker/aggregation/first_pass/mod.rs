@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use duet_control::Event;
 use duet_control::aggregation::{
     AccumulatorReport, AccumulatorState, AggregationEvent, Assignment, CLAIM_LIFETIME, MultisetHash, UploadSet,
-    WidthHistory,
+    VersionWidths,
 };
 use duet_dpf::{Challenge, CheckState, Evaluator, Layout};
 use duet_ledger::SegmentId;
@@ -127,13 +127,12 @@ impl FirstPass {
         self.state.lock().throughput.get_rate()
     }
 
-    /// Takes the widths of the rounds `version` and `version + 1` from the `annotations` of that version's serving table.
-    pub(super) async fn prepare_layouts(self: &Arc<Self>, version: Version, annotations: Vec<[u8; 3]>) {
+    /// Plans the passes of the two rounds whose widths a version fixes.
+    pub(super) async fn prepare_layouts(self: &Arc<Self>, VersionWidths { version, rounds }: VersionWidths) {
         let create_layouts = move |first_pass: &Self| {
-            for (offset, round) in [version.0, version.0 + 1].map(Round).into_iter().enumerate() {
+            for (round, widths) in (version.0..).map(Round).zip(rounds) {
                 if !first_pass.state.lock().layouts.contains_key(&round) {
-                    let widths =
-                        annotations.iter().map(|row| Some(WidthHistory::decode(*row).widths[offset])).collect();
+                    let widths = widths.unpack(first_pass.evaluator.catalog().row_count() as usize);
                     let layout = Arc::new(first_pass.evaluator.create_layout(widths));
                     first_pass.state.lock().layouts.insert(round, layout);
                 }
