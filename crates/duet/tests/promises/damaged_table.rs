@@ -8,7 +8,7 @@ use duet_local::{Node, NodeRole};
 use duet_protocol::{Party, Version};
 use duet_server::{MemoryFault, MemoryRegion};
 
-use crate::support::{CATALOG_ROWS, TIMEOUT, TestCluster, wait_until_ok};
+use crate::support::{CATALOG_ROWS, TestCluster, wait_until_ok};
 
 const LOG_MESSAGE: &str = "is damaged in memory";
 
