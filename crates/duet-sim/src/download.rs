@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use crate::check::{Download, Evidence, SourceRound};
+use crate::distributed::shorten_id;
 use crate::fingerprint::FingerprintKey;
 use crate::history::History;
 use crate::operators::{Operators, retry_request};
@@ -39,12 +40,13 @@ impl Scope {
     pub async fn find(operators: &Operators, history: &History) -> Result<Self> {
         let fetched_versions = history.fetches.iter().map(|fetch| fetch.version);
         let (first_fetched, last_fetched) = fetched_versions.minmax().into_option().context("there is no fetch")?;
-        let ids: HashSet<_> = history.uploads.iter().map(|upload| upload.id).collect();
+        let ids: HashSet<_> = history.uploads.iter().map(|upload| shorten_id(upload.id)).collect();
         let mut rounds: Vec<_> = history.list_acks().map(|(_, round)| round).dedup().collect();
         let admin = operators.get_admin(Party::Leader);
         for round in (first_fetched.0..get_head(admin).await?.0).map(Round) {
             let list = retry_request(|| admin.download_list(round)).await;
-            if list.with_context(|| format!("cannot download list {round}"))?.iter().any(|id| ids.contains(id)) {
+            let list = list.with_context(|| format!("cannot download list {round}"))?;
+            if list.into_iter().any(|id| ids.contains(&shorten_id(id))) {
                 rounds.push(round);
             }
         }
@@ -106,7 +108,11 @@ impl Downloader<'_> {
             let describe = || format!("cannot download version {version} from {party:?}");
             let signed = retry_request(|| admin.get_version(version)).await.with_context(describe)?;
             let record = signed.verify(deployment).with_context(describe)?.clone();
-            let rows = retry_request(|| admin.download_model(version)).await.with_context(describe)?;
+            let needs_rows = self.needs_rows(party, version);
+            let mut rows = Vec::new();
+            if needs_rows {
+                rows = retry_request(|| admin.download_model(version)).await.with_context(describe)?;
+            }
             let mut source = None;
             if let Some(round) = version.get_source_round().filter(|round| self.scope.rounds.contains(round)) {
                 let list = retry_request(|| admin.download_list(round)).await.with_context(describe)?;
@@ -123,12 +129,20 @@ impl Downloader<'_> {
             let model_hash = block_in_place(|| {
                 inspect_model(version, &rows);
                 writer.iter().try_for_each(|writer| writer.write_model(version, &rows))?;
-                anyhow::Ok(hash_model(deployment.get_parameters(), &rows))
+                anyhow::Ok(if needs_rows { hash_model(deployment.get_parameters(), &rows) } else { record.model_hash })
             })?;
             downloads.insert(version, Download { record, model_hash, source });
             previous_rows = rows;
         }
         Ok(downloads)
+    }
+
+    /// The check of a load takes only the last model from the helper, which halves its downloads. For the other
+    /// versions, the helper's record has the hash of the leader's rows.
+    fn needs_rows(&self, party: Party, version: Version) -> bool {
+        party == Party::Leader
+            || self.record_directory.is_some()
+            || self.scope.last_version.is_none_or(|last_version| version == last_version)
     }
 }
 

@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use crate::fingerprint::Fingerprint;
 use crate::scenario::Action;
 
-/// Everything that the checkers know from outside the cluster. A session takes about 180 bytes when serialized.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Everything that the checkers know from outside the cluster.
+#[derive(Clone, Default)]
 pub(crate) struct History {
     pub fetches: Vec<Fetch>,
+    pub failed_fetches: Vec<FailedFetch>,
     pub uploads: Vec<Upload>,
     pub attempts: Vec<Attempt>,
     /// When each version was first seen to be published.
@@ -23,31 +24,26 @@ pub(crate) struct History {
     /// The largest session with no retry.
     pub traffic: Traffic,
     /// The rounds that were sealed on request, and when.
-    #[serde(skip)]
     pub requested_seals_us: BTreeMap<Round, u64>,
     /// The CPU time that had been used when each version was seen to be published.
-    #[serde(skip)]
     pub cpu_samples: BTreeMap<Version, CpuSample>,
-    #[serde(skip)]
     pub faults: Vec<FaultInterval>,
-    #[serde(skip)]
     pub cordons: Vec<Cordon>,
-    #[serde(skip)]
     pub heads: Vec<Head>,
 }
 
 /// Identifies a phone among all machines of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(crate) struct PhoneId(pub u32);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub(crate) struct Interval {
     pub start_us: u64,
     pub end_us: u64,
 }
 
 /// A successful fetch of all the phone's rated rows. The interval includes its retries.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fetch {
     pub phone: PhoneId,
     pub interval: Interval,
@@ -57,19 +53,20 @@ pub(crate) struct Fetch {
     pub crc32: u32,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+/// One attempt of a fetch that returned no rows.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct FailedFetch {
+    pub end_us: u64,
+    pub result: AttemptResult,
+}
+
+#[derive(Clone)]
 pub(crate) struct Upload {
     pub phone: PhoneId,
-    #[serde(with = "UploadIdBytes")]
     pub id: UploadId,
     pub fingerprint: Fingerprint,
     pub kind: UploadKind,
 }
-
-/// Serializes an ID as 16 bytes instead of 32 hex digits.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "UploadId")]
-struct UploadIdBytes([u8; 16]);
 
 /// Only a valid upload may be acked or listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +77,7 @@ pub(crate) enum UploadKind {
     OneSided,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Attempt {
     /// The index in [`History::uploads`].
     pub upload_index: usize,
@@ -151,20 +148,16 @@ pub(crate) struct Head {
 }
 
 impl History {
-    /// Appends the history of another machine, whose times lag `offset_us` behind.
-    pub fn merge(&mut self, other: Self, offset_us: u64) {
-        let shift =
-            |Interval { start_us, end_us }| Interval { start_us: start_us + offset_us, end_us: end_us + offset_us };
-        self.fetches.extend(other.fetches.into_iter().map(|fetch| Fetch { interval: shift(fetch.interval), ..fetch }));
-        self.attempts.extend(other.attempts.into_iter().map(|attempt| Attempt {
-            upload_index: attempt.upload_index + self.uploads.len(),
-            interval: shift(attempt.interval),
-            ..attempt
-        }));
+    /// Appends the history of another machine.
+    pub fn merge(&mut self, other: Self) {
+        self.fetches.extend(other.fetches);
+        self.failed_fetches.extend(other.failed_fetches);
+        let shift = |attempt: Attempt| Attempt { upload_index: attempt.upload_index + self.uploads.len(), ..attempt };
+        self.attempts.extend(other.attempts.into_iter().map(shift));
         self.uploads.extend(other.uploads);
         for (version, time_us) in other.publications_us {
             let earliest_us = self.publications_us.entry(version).or_insert(u64::MAX);
-            *earliest_us = (time_us + offset_us).min(*earliest_us);
+            *earliest_us = time_us.min(*earliest_us);
         }
         self.traffic.keep_maximum(other.traffic);
     }

@@ -35,6 +35,6 @@ pub use ledger_bench::{CoordinatorSample, LedgerBenchmark, LedgerSample, run_led
 pub use load::{LoadTarget, OneSidedSender, Shard};
 pub use network::run_proxy;
 pub use operators::Operators;
-pub use report::{Percentiles, Report, RoundReport, ServerUsage, SteadyState};
+pub use report::{LoadUsage, Percentiles, Report, RoundReport, ServerUsage, SteadyState};
 pub use scenario::Scenario;
 pub use simulation::{SimulationOptions, simulate};

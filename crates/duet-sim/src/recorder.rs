@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
 use duet_client::TrainingInput;
@@ -20,6 +20,8 @@ use crate::served::compute_crc32;
 
 pub(crate) struct Recorder {
     origin: Instant,
+    /// The reading of the history's clock at `origin`.
+    origin_us: u64,
     round_size: u32,
     fingerprint_key: FingerprintKey,
     history: Mutex<History>,
@@ -42,6 +44,7 @@ impl Recorder {
     pub fn new(scenario: &Scenario, writer: Option<HistoryWriter>) -> Self {
         Self {
             origin: Instant::now(),
+            origin_us: 0,
             round_size: scenario.phones_per_round,
             fingerprint_key: FingerprintKey::new(scenario.seed),
             history: Mutex::default(),
@@ -55,13 +58,21 @@ impl Recorder {
         }
     }
 
+    /// Starts the clock at the Unix time, so that the histories of several machines can be merged. It stays monotonic.
+    pub fn with_unix_clock(self) -> Result<Self> {
+        Ok(Self { origin: Instant::now(), origin_us: SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64, ..self })
+    }
+
     pub fn get_time_us(&self) -> u64 {
-        self.origin.elapsed().as_micros() as u64
+        self.convert_instant(Instant::now())
+    }
+
+    fn convert_instant(&self, instant: Instant) -> u64 {
+        self.origin_us + (instant - self.origin).as_micros() as u64
     }
 
     pub fn convert_interval(&self, started_at: Instant, ended_at: Instant) -> Interval {
-        let [start_us, end_us] = [started_at, ended_at].map(|instant| (instant - self.origin).as_micros() as u64);
-        Interval { start_us, end_us }
+        Interval { start_us: self.convert_instant(started_at), end_us: self.convert_instant(ended_at) }
     }
 
     pub fn lock_history(&self) -> MutexGuard<'_, History> {

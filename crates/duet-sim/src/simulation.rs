@@ -178,11 +178,16 @@ async fn sample_cpu_time(cluster: &LocalCluster, recorder: &Recorder) -> Infalli
 /// Records the CPU time so far for each published version that has none yet, and returns the latest version.
 fn record_cpu_time(cluster: &LocalCluster, recorder: &Recorder) -> Version {
     let version = *recorder.published_version.borrow();
-    let simulator_seconds = NodeUsage::read(std::process::id()).unwrap_or_default().cpu_seconds;
+    let simulator_seconds = read_own_cpu_seconds();
     let sample = CpuSample { server_seconds: cluster.get_usage().cpu_seconds, simulator_seconds };
     let samples = &mut recorder.lock_history().cpu_samples;
     samples.extend((samples.len() as u64..=version.0).map(|number| (Version(number), sample)));
     version
+}
+
+/// Returns the user and system time of this process.
+pub(crate) fn read_own_cpu_seconds() -> f64 {
+    NodeUsage::read(std::process::id()).unwrap_or_default().cpu_seconds
 }
 
 /// Prints each publication, and returns when nothing is acked or published for too long.

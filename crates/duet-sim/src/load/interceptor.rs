@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::plan::SessionPlan;
-use crate::history::{Attempt, AttemptResult, Traffic, UploadKind};
+use crate::history::{Attempt, AttemptResult, FailedFetch, Traffic, UploadKind};
 use crate::network::describe_exhausted_limit;
 use crate::recorder::Recorder;
 
@@ -94,7 +94,6 @@ impl Interceptor for SessionInterceptor {
             state.traffic.sent_bytes += attempt.sent_bytes;
             state.traffic.received_bytes += attempt.received_bytes;
         }
-        let Some(upload_index) = state.upload_index else { return };
         let code = attempt.error.and_then(duet_client::Error::get_code);
         let result = match attempt.result {
             Ok(Some(round)) => AttemptResult::Acked(round),
@@ -103,6 +102,12 @@ impl Interceptor for SessionInterceptor {
             Ok(None) | Err(Outcome::Unknown) => AttemptResult::Unknown,
         };
         let interval = self.recorder.convert_interval(attempt.started_at, attempt.ended_at);
+        let Some(upload_index) = state.upload_index else {
+            if attempt.result.is_err() {
+                self.recorder.lock_history().failed_fetches.push(FailedFetch { end_us: interval.end_us, result });
+            }
+            return;
+        };
         self.recorder.lock_history().attempts.push(Attempt { upload_index, interval, result });
         if let AttemptResult::Acked(round) = result
             && !std::mem::replace(&mut state.is_acked, true)

@@ -117,7 +117,7 @@ impl Load {
     /// The phones have their own threads, no more than there are cores, so they delay neither the caller's timers nor
     /// the servers on the same machine.
     pub async fn run(self, deadline: Option<Instant>) -> Result<bool> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = count_cores();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(core_count.div_ceil(2)).max_blocking_threads(core_count).thread_name("phones");
         let runtime = BackgroundRuntime(Some(builder.enable_all().build()?));
@@ -191,6 +191,10 @@ impl Load {
             Some(_) => self.target.first_round.max(*self.recorder.open_round.borrow()),
         }
     }
+}
+
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// A runtime that may be dropped inside another.

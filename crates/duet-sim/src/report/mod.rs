@@ -3,7 +3,7 @@
 mod steady_state;
 mod text;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +13,7 @@ use serde::Serialize;
 
 pub use self::steady_state::SteadyState;
 use crate::check::{Evidence, Violation, estimate_seals_us};
-use crate::history::{History, Interval};
+use crate::history::{AttemptResult, History, Interval};
 
 /// The contents of `report.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -29,13 +29,15 @@ pub struct Report {
     /// What the servers used. Only a local cluster is measured.
     #[serde(flatten)]
     pub usage: Option<ServerUsage>,
+    /// What the load machines used. Only `duet check` reports it.
+    pub load: Option<LoadUsage>,
     /// The time from the start of a session to its rows, retries included.
     pub fetch_ms: Percentiles,
     /// The time from the first attempt of an upload to its first ack.
     pub upload_ms: Percentiles,
     /// The time from the ack that shows a round to be sealed until its version is seen.
     pub seal_to_publish_ms: Percentiles,
-    /// The figures without the first two rounds and the last, if the run has more.
+    /// The figures without the first three rounds and the last, if the run has more.
     pub steady_state: Option<SteadyState>,
     /// The most sessions that were at once between the end of their fetch and their ack.
     pub peak_session_count: usize,
@@ -45,6 +47,8 @@ pub struct Report {
     pub phone_received_bytes: u64,
     /// The number of upload attempts with each result.
     pub attempts: BTreeMap<String, usize>,
+    /// The number of fetch attempts that failed, with each result.
+    pub failed_fetches: BTreeMap<String, usize>,
     /// The number of faults that fired.
     pub fault_count: usize,
     /// Each worker that was cordoned, with the reasons in their order.
@@ -62,6 +66,15 @@ pub struct ServerUsage {
     pub server_cpu_seconds: f64,
     /// The peak resident memory of the largest worker.
     pub peak_worker_rss_bytes: u64,
+}
+
+/// The CPU time of the load machines while their sessions ran.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LoadUsage {
+    /// The user and system time of all machines, divided by the sessions.
+    pub cpu_ms_per_session: f64,
+    /// The largest fraction of its cores that the load used on one machine.
+    pub max_utilization: f64,
 }
 
 /// The figures of one round. Times count from the first fetch of the run.
@@ -85,6 +98,10 @@ pub struct RoundReport {
     pub fetch_ms: Percentiles,
     /// The uploads that it holds.
     pub upload_ms: Percentiles,
+    /// The fetch attempts that were refused while it was open.
+    pub refused_fetch_count: usize,
+    /// The upload attempts that were refused while it was open.
+    pub refused_upload_count: usize,
 }
 
 /// The waits that belong to one round.
@@ -118,9 +135,15 @@ impl Report {
         let indices = evidence.index_uploads();
         let seals_us = estimate_seals_us(evidence);
         let mut samples = vec![RoundSamples::default(); seals_us.len()];
+        let find_open_round = |time_us| seals_us.partition_point(|&seal_us| seal_us < time_us);
+        let find_refusal =
+            |(time_us, result)| matches!(result, AttemptResult::Refused(_)).then(|| find_open_round(time_us));
+        let fetch_results = history.failed_fetches.iter().map(|fetch| (fetch.end_us, fetch.result));
+        let upload_results = history.attempts.iter().map(|attempt| (attempt.interval.end_us, attempt.result));
+        let refused_fetch_counts = fetch_results.filter_map(find_refusal).counts();
+        let refused_upload_counts = upload_results.filter_map(find_refusal).counts();
         for fetch in &history.fetches {
-            if let Some(samples) = samples.get_mut(seals_us.partition_point(|&seal_us| seal_us < fetch.interval.end_us))
-            {
+            if let Some(samples) = samples.get_mut(find_open_round(fetch.interval.end_us)) {
                 samples.fetches_us.push(fetch.interval.get_duration_us());
             }
         }
@@ -142,6 +165,8 @@ impl Report {
                 server_cpu_seconds: start_cpu_seconds.zip(end_cpu_seconds).map(|(start, end)| end - start),
                 fetch_ms: Percentiles::new(samples.fetches_us.iter().copied()),
                 upload_ms: Percentiles::new(samples.uploads_us.iter().copied()),
+                refused_fetch_count: refused_fetch_counts.get(&rounds.len()).copied().unwrap_or(0),
+                refused_upload_count: refused_upload_counts.get(&rounds.len()).copied().unwrap_or(0),
             });
         }
         let cordons = history.cordons.iter().map(|cordon| (cordon.node.to_string(), cordon.reason.clone()));
@@ -151,6 +176,7 @@ impl Report {
             published_updates: rounds.iter().map(|round| round.update_count).sum(),
             wall_seconds: rounds.iter().filter_map(|round| round.published_seconds).fold(0.0, f64::max),
             usage,
+            load: None,
             fetch_ms: Percentiles::new(history.fetches.iter().map(|fetch| fetch.interval.get_duration_us())),
             upload_ms: Percentiles::new((0..history.uploads.len()).filter_map(get_upload_us)),
             seal_to_publish_ms: Percentiles::new(samples.iter().filter_map(|samples| samples.seal_to_publish_us)),
@@ -158,7 +184,8 @@ impl Report {
             peak_session_count: count_peak_overlap(list_sessions(history)),
             phone_sent_bytes: history.traffic.sent_bytes,
             phone_received_bytes: history.traffic.received_bytes,
-            attempts: count_attempts(history),
+            attempts: count_results(history.attempts.iter().map(|attempt| attempt.result)),
+            failed_fetches: count_results(history.failed_fetches.iter().map(|fetch| fetch.result)),
             fault_count: history.faults.len(),
             cordons: cordons.into_group_map().into_iter().collect(),
             rounds,
@@ -212,11 +239,8 @@ fn count_peak_overlap(intervals: impl Iterator<Item = Interval>) -> usize {
     counts.max().unwrap_or(0).unsigned_abs()
 }
 
-fn count_attempts(history: &History) -> BTreeMap<String, usize> {
-    let mut counts = HashMap::new();
-    for attempt in &history.attempts {
-        *counts.entry((attempt.result.get_name(), attempt.result.get_code())).or_default() += 1;
-    }
+fn count_results(results: impl Iterator<Item = AttemptResult>) -> BTreeMap<String, usize> {
+    let counts = results.map(|result| (result.get_name(), result.get_code())).counts();
     let describe = |(name, code): (&str, Option<_>)| code.map_or(name.into(), |code| format!("{name} ({code:?})"));
     counts.into_iter().map(|(result, count)| (describe(result), count)).collect()
 }
@@ -225,7 +249,6 @@ fn count_attempts(history: &History) -> BTreeMap<String, usize> {
 mod tests {
     use super::*;
     use crate::check::tests::build_evidence;
-    use crate::history::AttemptResult;
     use crate::scenario::tests::parse_tables;
 
     #[test]

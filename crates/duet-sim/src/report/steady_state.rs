@@ -15,6 +15,8 @@ const WARMUP_ROUND_COUNT: usize = 3;
 pub struct SteadyState {
     /// The number of rounds.
     pub round_count: usize,
+    /// The mean time from one publication to the next.
+    pub round_seconds: f64,
     /// Their updates, divided by the time.
     pub updates_per_second: f64,
     /// Their updates, divided by the CPU time of all servers. Only a local cluster is measured.
@@ -27,6 +29,10 @@ pub struct SteadyState {
     pub upload_ms: Percentiles,
     /// The time from each one's seal to its publication.
     pub seal_to_publish_ms: Percentiles,
+    /// The fetch attempts that were refused while one of them was open.
+    pub refused_fetch_count: usize,
+    /// The upload attempts that were refused while one of them was open.
+    pub refused_upload_count: usize,
 }
 
 impl SteadyState {
@@ -46,6 +52,7 @@ impl SteadyState {
         let cpu_samples = get_cpu_sample(previous).zip(get_cpu_sample(last));
         Some(Self {
             round_count: steady_rounds.len(),
+            round_seconds: seconds / steady_rounds.len() as f64,
             updates_per_second: update_count / seconds,
             updates_per_server_cpu_second: cpu_samples
                 .map(|(start, end)| update_count / (end.server_seconds - start.server_seconds)),
@@ -54,6 +61,8 @@ impl SteadyState {
             fetch_ms: Percentiles::new(samples.iter().flat_map(|samples| samples.fetches_us.iter().copied())),
             upload_ms: Percentiles::new(samples.iter().flat_map(|samples| samples.uploads_us.iter().copied())),
             seal_to_publish_ms: Percentiles::new(samples.iter().filter_map(|samples| samples.seal_to_publish_us)),
+            refused_fetch_count: steady_rounds.iter().map(|round| round.refused_fetch_count).sum(),
+            refused_upload_count: steady_rounds.iter().map(|round| round.refused_upload_count).sum(),
         })
     }
 }
@@ -84,6 +93,8 @@ mod tests {
                 server_cpu_seconds: None,
                 fetch_ms: Percentiles::new([]),
                 upload_ms: Percentiles::new([]),
+                refused_fetch_count: round.0 as usize,
+                refused_upload_count: 1,
             });
         }
         SteadyState::new(&rounds, &samples, &history, 100)
@@ -99,6 +110,7 @@ mod tests {
                 (Some(200.0 / 48.0), Some(30.0))
             );
             assert_eq!((state.upload_ms.p50, state.upload_ms.max), (3.0, 4.0));
+            assert_eq!((state.round_seconds, state.refused_fetch_count, state.refused_upload_count), (6.0, 7, 2));
         }
         assert!((0..=4).all(|round_count| measure_rounds(&vec![100; round_count]).is_none()));
     }

@@ -30,13 +30,17 @@ pub struct Arguments {
     /// Receives report.json
     #[arg(long, value_name = "DIR")]
     output_dir: Option<PathBuf>,
+    /// Also write both operators' lists and models, which complete the histories of `duet load --record`
+    #[arg(long, requires = "output_dir")]
+    record: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let scenario = Scenario::load(&arguments.scenario)?;
     let operators =
         Operators::connect(&Operator::open(&arguments.leader_config)?, &Operator::open(&arguments.helper_config)?)?;
-    let check = duet_sim::check_records(&scenario, &arguments.records, &operators, arguments.output_dir.as_deref());
+    let output_directory = arguments.output_dir.as_deref();
+    let check = duet_sim::check_records(&scenario, &arguments.records, &operators, output_directory, arguments.record);
     let report = runtime::block_on(check)?;
     print!("{report}");
     report.ensure_passed()

@@ -1,10 +1,13 @@
 //! `duet load`, `duet seal` and `duet check` on an existing cluster.
 
 use std::fs;
+use std::io::Read;
 use std::process::{Command, Output};
 
 use duet_local::{LocalCluster, LocalOptions};
 use duet_protocol::{Parameters, Party, Round};
+use flate2::Compression;
+use flate2::read::{GzDecoder, GzEncoder};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -131,10 +134,16 @@ async fn an_ack_that_no_list_holds_fails_the_check() {
     let admin = fixture.cluster.get_admin(Party::Leader).unwrap();
     let upload_id = admin.download_list(Round(1)).await.unwrap()[0];
     let path = fixture.directory.path().join(&records[0]);
-    let mut bytes = fs::read(&path).unwrap();
-    let offset = bytes.array_windows().position(|window| *window == upload_id.0).unwrap();
+    let file = fs::read(&path).unwrap();
+    let (format_version, compressed) = file.split_at(1);
+    let mut bytes = Vec::new();
+    GzDecoder::new(compressed).read_to_end(&mut bytes).unwrap();
+    let short_id: [u8; 8] = std::array::from_fn(|index| upload_id.0[index] ^ upload_id.0[index + 8]);
+    let offset = bytes.array_windows().position(|window| *window == short_id).unwrap();
     bytes[offset] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    let mut file = format_version.to_vec();
+    GzEncoder::new(&bytes[..], Compression::fast()).read_to_end(&mut file).unwrap();
+    fs::write(&path, file).unwrap();
     assert!(!fixture.run_check(&records).status.success());
     let expected = ["p1_acked_uploads_are_listed", "p1_only_valid_uploads_are_listed", "p2_sums_are_exact"];
     assert_eq!(fixture.list_report_values("violations", "check"), expected);

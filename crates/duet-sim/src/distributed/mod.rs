@@ -1,31 +1,34 @@
 //! A scenario's load on many machines against an existing cluster, and the check of their merged records.
 
+mod compact;
+mod file;
+
 use std::convert::Infallible;
 use std::fs;
+use std::future::pending;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use duet_client::Connection;
-use duet_config::files::check_format_version;
-use duet_protocol::{Digest, Party, Round, Version};
+use duet_protocol::{Party, Round, Version};
 use duet_server::MissingVersionError;
-use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+pub(crate) use self::compact::shorten_id;
+use self::compact::{CompactHistory, restore_ids};
+use self::file::LoadRecord;
 use crate::download::{Scope, collect_evidence};
 use crate::history::History;
-use crate::load::{Load, LoadTarget, Shard};
+use crate::load::{Load, LoadTarget, Shard, count_cores};
 use crate::operators::{Operators, PROGRESS_TIMEOUT, retry_request};
+use crate::record::HistoryWriter;
 use crate::recorder::{Recorder, wait_until};
-use crate::report::Report;
+use crate::report::{LoadUsage, Report};
 use crate::scenario::Scenario;
-use crate::simulation::create_directory;
+use crate::simulation::{create_directory, read_own_cpu_seconds};
 
-/// The first value in a record file. A [`LoadRecord`] follows it, both in the postcard format.
-const RECORD_FORMAT_VERSION: u32 = 2;
 /// All shards together ask the leader's workers for the latest version this often, on average. The earliest answer of
 /// all shards is the publication time.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -40,27 +43,26 @@ pub struct LoadOptions {
     pub shard: Shard,
     /// Receives the record.
     pub record_path: PathBuf,
-    /// Sessions that still run after this time are cancelled.
+    /// Receives the whole history and the plaintext updates, as a simulation records them.
+    pub history_directory: Option<PathBuf>,
+    /// No session starts before this time.
+    pub start_time: SystemTime,
+    /// Sessions that still run this long after the start are cancelled.
     pub timeout: Duration,
     /// How long the machine waits after its last ack to see the last full round published.
     pub publication_timeout: Duration,
 }
 
-/// What one load machine saw.
-#[derive(Serialize, Deserialize)]
-struct LoadRecord {
-    deployment_id: Digest,
-    seed: u64,
-    shard: Shard,
-    /// The Unix time at which the history's clock was 0.
-    origin_us: u64,
-    history: History,
-}
-
 /// Runs one shard of the phones of `scenario`, writes its record, and returns the number of acked uploads.
 ///
 /// The record is also written if the load fails or times out. The scenario's cluster and faults are not used.
-pub async fn run_load(scenario: &Scenario, target: LoadTarget, options: &LoadOptions) -> Result<u64> {
+/// With `operators`, the history directory also receives their heads.
+pub async fn run_load(
+    scenario: &Scenario,
+    target: LoadTarget,
+    operators: Option<&Operators>,
+    options: &LoadOptions,
+) -> Result<u64> {
     let (deployment_id, row_count) = (target.deployment.get_id(), target.deployment.get_parameters().catalog_rows);
     ensure!(
         scenario.catalog_rows <= row_count,
@@ -81,46 +83,70 @@ pub async fn run_load(scenario: &Scenario, target: LoadTarget, options: &LoadOpt
     }
 
     let last_version = Version(target.first_round.0 + u64::from(scenario.rounds));
-    let recorder = Arc::new(Recorder::new(scenario, None));
-    let origin_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
-    let deadline = Instant::now() + options.timeout;
+    let create_writer = |directory| create_directory(directory).and_then(|()| HistoryWriter::create(directory));
+    let writer = options.history_directory.as_deref().map(create_writer).transpose()?;
+    let recorder = Arc::new(Recorder::new(scenario, writer).with_unix_clock()?);
     let load = Load::new(scenario, options.shard, target, recorder.clone())?;
     let connection = load.get_connection().clone();
+    sleep(options.start_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+
+    let (started_at, start_cpu_seconds) = (Instant::now(), read_own_cpu_seconds());
+    let deadline = started_at + options.timeout;
+    let mut core_seconds = 0.0;
     let run = async {
-        ensure!(load.run(Some(deadline)).await?, "the load was not complete within {:?}", options.timeout);
+        let is_complete = load.run(Some(deadline)).await;
+        core_seconds = started_at.elapsed().as_secs_f64() * count_cores() as f64;
+        ensure!(is_complete?, "the load was not complete within {:?}", options.timeout);
         let publication = wait_until(&recorder.published_version, |published| *published >= last_version);
         let _ = timeout_at(deadline.min(Instant::now() + options.publication_timeout), publication).await;
         Ok(*recorder.acked_count.borrow())
     };
+    let poll_heads = async {
+        match operators.filter(|_| options.history_directory.is_some()) {
+            Some(operators) => operators.poll_heads(&recorder).await,
+            None => pending().await,
+        }
+    };
     let result = tokio::select! {
         result = run => result,
         never = poll_versions(&connection, options.shard, &recorder) => match never {},
+        never = poll_heads => match never {},
     };
-    let record =
-        LoadRecord { deployment_id, seed: scenario.seed, shard: options.shard, origin_us, history: recorder.finish()? };
-    write_record(postcard::to_vec(&(RECORD_FORMAT_VERSION, record))?)?;
+    let (seed, shard, cpu_seconds) = (scenario.seed, options.shard, read_own_cpu_seconds() - start_cpu_seconds);
+    let history = CompactHistory::new(recorder.finish()?, shard);
+    write_record(LoadRecord { deployment_id, seed, shard, cpu_seconds, core_seconds, history }.encode()?)?;
     result
 }
 
 /// Merges the records of all shards, has their last round published, and checks their rounds against both operators.
 ///
-/// It must be called on a multi-threaded Tokio runtime. The report lists any broken promise.
+/// It must be called on a multi-threaded Tokio runtime. The report lists any broken promise. If `is_recorded`,
+/// `output_directory` also receives both operators' lists and models.
 pub async fn check_records(
     scenario: &Scenario,
     record_paths: &[PathBuf],
     operators: &Operators,
     output_directory: Option<&Path>,
+    is_recorded: bool,
 ) -> Result<Report> {
-    let read = |path: &PathBuf| {
-        read_record(path, scenario, operators).with_context(|| format!("cannot use the record {}", path.display()))
-    };
-    let history = merge_records(record_paths.iter().map(read).collect::<Result<_>>()?)?;
+    let records = LoadRecord::read_all(record_paths, operators.deployment.get_id(), scenario.seed)?;
+    let cpu_seconds: f64 = records.iter().map(|record| record.cpu_seconds).sum();
+    let max_utilization = records.iter().map(|record| record.cpu_seconds / record.core_seconds).fold(0.0, f64::max);
+    let mut history = History::default();
+    for record in records {
+        history.merge(record.history.expand(record.shard)?);
+    }
+    let load = LoadUsage { cpu_ms_per_session: cpu_seconds * 1e3 / history.fetches.len() as f64, max_utilization };
     let last_round = history.list_acks().map(|(_, round)| round).max().context("the records hold no ack")?;
     publish_round(scenario, operators, last_round).await?;
     let explain = |error| explain_retention(error, scenario);
     let scope = Scope::find(operators, &history).await.map_err(explain)?;
-    let evidence = collect_evidence(operators, scenario, history, scope, None).await.map_err(explain)?;
-    let report = Report::new(scenario, &evidence, None);
+    let record_directory = output_directory.filter(|_| is_recorded);
+    let mut evidence =
+        collect_evidence(operators, scenario, history, scope, record_directory).await.map_err(explain)?;
+    let listed_ids: Vec<_> = evidence.list_rounds().flat_map(|source| source.list.iter().copied()).collect();
+    restore_ids(&mut evidence.history.uploads, &listed_ids);
+    let report = Report { load: Some(load), ..Report::new(scenario, &evidence, None) };
     if let Some(directory) = output_directory {
         create_directory(directory)?;
         report.save(directory)?;
@@ -159,39 +185,4 @@ async fn poll_versions(connection: &Connection, shard: Shard, recorder: &Recorde
             recorder.record_publication(signed.record.version);
         }
     }
-}
-
-fn read_record(path: &Path, scenario: &Scenario, operators: &Operators) -> Result<LoadRecord> {
-    let bytes = fs::read(path)?;
-    ensure!(!bytes.is_empty(), "it is empty: its `duet load` is still running, was killed or failed to start");
-    let (format_version, bytes) = postcard::take_from_bytes(&bytes)?;
-    check_format_version(format_version, RECORD_FORMAT_VERSION)?;
-    let record: LoadRecord = postcard::from_bytes(bytes).context("it is truncated or corrupt")?;
-    ensure!(
-        record.deployment_id == operators.deployment.get_id(),
-        "it is from the deployment {}",
-        record.deployment_id
-    );
-    ensure!(record.seed == scenario.seed, "it has seed={}, but the scenario has seed={}", record.seed, scenario.seed);
-    let upload_count = record.history.uploads.len();
-    ensure!(
-        record.history.attempts.iter().all(|attempt| attempt.upload_index < upload_count),
-        "an attempt has no upload"
-    );
-    Ok(record)
-}
-
-fn merge_records(mut records: Vec<LoadRecord>) -> Result<History> {
-    records.sort_by_key(|record| record.shard);
-    let count = records.len() as u32;
-    let shards = || records.iter().map(|record| record.shard);
-    ensure!(
-        shards().eq((0..count).map(|index| Shard { index, count })),
-        "expected one record for each shard, but the records are those of the shards {}",
-        shards().map(|Shard { index, count }| format!("{index}/{count}")).join(", ")
-    );
-    let origin_us = records.iter().map(|record| record.origin_us).min().unwrap_or_default();
-    let mut history = History::default();
-    records.into_iter().for_each(|record| history.merge(record.history, record.origin_us - origin_us));
-    Ok(history)
 }
