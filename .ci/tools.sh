@@ -1,23 +1,28 @@
 # shellcheck shell=bash
-# Installs the programs that the checks need. Source it from the repository's root.
+# Installs the programs that the checks need. Source it from the repository's root. Several checks may run at once.
 
 TARGET_DIRECTORY="${CARGO_TARGET_DIR:-$PWD/target}"
 TOOL_DIRECTORY="$TARGET_DIRECTORY/ci-tools"
-PATH="$TOOL_DIRECTORY/python/bin:$TOOL_DIRECTORY/conda/bin:$PATH"
+PYTHON_DIRECTORY="$TOOL_DIRECTORY/python-${0##*/}"
+PATH="$PYTHON_DIRECTORY/bin:$TOOL_DIRECTORY/conda/bin:$PATH"
 
 # Installs Debian packages, unless all of them are installed.
 install_debian_packages() {
-    dpkg --status "$@" >/dev/null 2>&1 && return
     local as_root=(env)
     ((EUID == 0)) || as_root=(sudo env)
-    "${as_root[@]}" apt-get update -qq
-    "${as_root[@]}" DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null
+    {
+        # apt fails instead of waiting for another installation.
+        flock 9
+        dpkg --status "$@" >/dev/null 2>&1 && return
+        "${as_root[@]}" apt-get update -qq 9<&-
+        "${as_root[@]}" DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null 9<&-
+    } 9<.ci/tools.sh
 }
 
-# Installs Python packages into a virtual environment that is first on PATH.
+# Installs Python packages into this check's virtual environment, which is first on PATH.
 install_python_packages() {
-    [[ -x $TOOL_DIRECTORY/python/bin/pip ]] || python3 -m venv "$TOOL_DIRECTORY/python"
-    "$TOOL_DIRECTORY/python/bin/pip" install --quiet --disable-pip-version-check "$@"
+    [[ -x $PYTHON_DIRECTORY/bin/pip ]] || python3 -m venv "$PYTHON_DIRECTORY"
+    "$PYTHON_DIRECTORY/bin/pip" install --quiet --disable-pip-version-check "$@"
 }
 
 # Installs the conda-forge package that is named after the program $1, unless that program is on PATH.
@@ -28,8 +33,8 @@ install_conda_program() {
     micromamba "$action" --yes --quiet --prefix "$TOOL_DIRECTORY/conda" --channel conda-forge "$1"
 }
 
-# Builds the executable that `cargo test --workspace` builds, and puts it on PATH.
+# Builds every target, unless .ci/run has done so, and puts the executable on PATH. `cargo test --workspace` reuses the build.
 build_duet() {
-    cargo test --workspace --locked --no-run --quiet
+    [[ -n ${DUET_IS_BUILT:-} ]] || cargo build --workspace --all-targets --locked --quiet
     PATH="$TARGET_DIRECTORY/debug:$PATH"
 }
