@@ -1,115 +1,126 @@
-"""Reads the output directory of `duet simulate --record`."""
+"""A whole run: the clients' history, and the lists and versions that the operators published."""
 
 import json
+import math
 from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
-OPERATORS = ("leader", "helper")
-LANE_COUNT = 68
+from history import LANE_COUNT, OPERATORS, Attempt, History, RecordError, Rows, Update
 
-Event = dict[str, Any]
-Rows = NDArray[np.int32]
+KeyT = TypeVar("KeyT")
+ValueT = TypeVar("ValueT")
 
 
-class RecordError(Exception):
-    """A file of the record is missing or has the wrong format."""
+@dataclass
+class Publications:
+    """What one operator serves, by round or version in ascending order. Round N turns version N into N + 1."""
+
+    lists: dict[int, list[str]]
+    models: dict[int, Rows]
+    noise: dict[int, Rows]
 
 
 @dataclass
 class Record:
-    """What the phones sent and received, and what the operators published. Round N yields version N + 1."""
-
-    # The lines of history.jsonl, by their type.
-    events: dict[str, list[Event]]
+    history: History
     report: dict[str, Any]
-    update_rows: Rows
-    # The next three map an operator to a list that is indexed by round or version.
-    lists: dict[str, list[list[str]]]
-    models: dict[str, list[Rows]]
-    noise: dict[str, list[Rows]]
-    served: list[Rows]
+    leader: Publications
+    helper: Publications
+    # Each version's rows as a phone decodes them.
+    served: dict[int, Rows]
+    # The longest time for which uploads may wait without any ack while no fault hits a whole operator.
+    max_stall_seconds: float = math.inf
 
     @cached_property
-    def updates(self) -> dict[str, Event]:
-        """The `update` events by upload ID."""
-        return {update["upload_id"]: update for update in self.events["update"]}
+    def updates(self) -> dict[str, Update]:
+        return {update.upload_id: update for update in self.history.updates}
 
     @cached_property
-    def attempts(self) -> dict[str, list[Event]]:
-        """The `attempt` events by upload ID."""
-        attempts = defaultdict(list)
-        for attempt in self.events["attempt"]:
-            attempts[attempt["upload_id"]].append(attempt)
-        return dict(attempts)
+    def attempts(self) -> dict[str, list[Attempt]]:
+        return group_by(self.history.attempts, lambda attempt: attempt.upload_id)
 
     @cached_property
-    def listed_rounds(self) -> dict[str, list[int]]:
-        """The rounds in which the leader lists each upload ID, with repetitions."""
-        rounds = defaultdict(list)
-        for round_index, upload_ids in enumerate(self.lists["leader"]):
-            for upload_id in upload_ids:
-                rounds[upload_id].append(round_index)
-        return dict(rounds)
+    def listed_updates(self) -> dict[int, list[Update]]:
+        """The recorded updates in each of the leader's lists."""
+        return {
+            round_index: [self.updates[upload_id] for upload_id in upload_ids if upload_id in self.updates]
+            for round_index, upload_ids in self.leader.lists.items()
+        }
 
-    def list_acks(self) -> list[Event]:
-        return [attempt for attempt in self.events["attempt"] if attempt["result"] == "acked"]
+    @cached_property
+    def submissions_us(self) -> dict[str, float]:
+        """For each upload, the start of its first attempt that was not refused. It cannot be committed earlier."""
+        return {
+            upload_id: min(starts_us)
+            for upload_id, attempts in self.attempts.items()
+            if (starts_us := [attempt.start_us for attempt in attempts if attempt.result != "refused"])
+        }
 
+    @cached_property
+    def earliest_publications_us(self) -> dict[int, float]:
+        """For each version, the time before which it cannot exist: the last submission of an upload that it holds."""
+        times_us: dict[int, float] = {}
+        for round_index, upload_ids in self.leader.lists.items():
+            submissions_us = (self.submissions_us.get(upload_id, -math.inf) for upload_id in upload_ids)
+            times_us[round_index + 1] = max([times_us.get(round_index, -math.inf), *submissions_us])
+        return times_us
 
-def list_numbered_files(directory: Path, prefix: str, suffix: str) -> list[Path]:
-    """Returns the files `PREFIX-N.SUFFIX` in order, and requires that N counts from 0 without a gap."""
-    file_count = len(list(directory.glob(f"{prefix}-*.{suffix}")))
-    paths = [directory / f"{prefix}-{index}.{suffix}" for index in range(file_count)]
-    for path in paths:
-        if not path.exists():
-            raise RecordError(f"{path} is missing, but a file with a higher number exists")
-    return paths
-
-
-def load_tables(directory: Path, prefix: str) -> list[Rows]:
-    tables = []
-    for path in list_numbered_files(directory, prefix, "npy"):
-        table = np.load(path, mmap_mode="r")
-        if table.dtype != np.dtype("<i4") or table.shape[1:] != (LANE_COUNT,):
-            raise RecordError(f"{path} has dtype={table.dtype} and shape={table.shape}, expected <i4 and (rows, 68)")
-        tables.append(table)
-    return tables
+    def list_acks(self) -> list[Attempt]:
+        return [attempt for attempt in self.history.attempts if attempt.result == "acked"]
 
 
-def load_record(directory: Path) -> Record:
-    events: dict[str, list[Event]] = {kind: [] for kind in ("fetch", "update", "attempt", "fault", "head")}
-    for line in (directory / "history.jsonl").read_text().splitlines():
-        event = json.loads(line)
-        events[event["type"]].append(event)
-    record = Record(
-        events=events,
-        report=json.loads((directory / "report.json").read_text()),
-        update_rows=np.fromfile(directory / "updates.bin", dtype="<i4").reshape(-1, LANE_COUNT),
-        lists={
-            operator: [path.read_text().split() for path in list_numbered_files(directory / operator, "round", "txt")]
-            for operator in OPERATORS
-        },
-        models={operator: load_tables(directory / operator, "model") for operator in OPERATORS},
-        noise={operator: load_tables(directory / operator, "noise") for operator in OPERATORS},
-        served=load_tables(directory / "leader", "served"),
-    )
-    validate_file_counts(record)
+def group_by(values: Iterable[ValueT], get_key: Callable[[ValueT], KeyT]) -> dict[KeyT, list[ValueT]]:
+    groups = defaultdict(list)
+    for value in values:
+        groups[get_key(value)].append(value)
+    return dict(groups)
+
+
+def load_record(directory: Path, history_paths: Sequence[Path] = (), clock_error_us: float = 0) -> Record:
+    """Reads the output `directory` of `duet simulate` or `duet check`, and the further events in `history_paths`."""
+    history = History()
+    for path in [*directory.glob("history.jsonl"), *history_paths]:
+        history.read_file(path, clock_error_us)
+    leader, helper = (load_publications(directory / operator) for operator in OPERATORS)
+    report = json.loads((directory / "report.json").read_text())
+    record = Record(history, report, leader, helper, load_tables(directory / "leader", "served"))
+    validate_file_numbers(record)
     return record
 
 
-def validate_file_counts(record: Record) -> None:
-    round_count = len(record.lists["leader"])
-    noise_count = round_count if any(record.noise.values()) else 0
-    counts = {"leader/served": (len(record.served), round_count + 1)}
-    for operator in OPERATORS:
-        counts[f"{operator}/round"] = (len(record.lists[operator]), round_count)
-        counts[f"{operator}/model"] = (len(record.models[operator]), round_count + 1)
-        counts[f"{operator}/noise"] = (len(record.noise[operator]), noise_count)
-    for prefix, (file_count, expected_count) in counts.items():
-        if file_count != expected_count:
-            raise RecordError(f"there are {file_count} files {prefix}-*, expected {expected_count}")
+def load_publications(directory: Path) -> Publications:
+    lists = {number: path.read_text().split() for number, path in list_numbered_files(directory, "round-*.txt")}
+    return Publications(lists, load_tables(directory, "model"), load_tables(directory, "noise"))
+
+
+def load_tables(directory: Path, prefix: str) -> dict[int, Rows]:
+    tables = {}
+    for number, path in list_numbered_files(directory, f"{prefix}-*.npy"):
+        table = tables[number] = np.asarray(np.load(path, mmap_mode="r"))
+        if table.dtype != np.dtype("<i4") or table.shape[1:] != (LANE_COUNT,):
+            raise RecordError(f"{path} has dtype={table.dtype} and shape={table.shape}, expected <i4 and (rows, 68)")
+    return tables
+
+
+def list_numbered_files(directory: Path, pattern: str) -> list[tuple[int, Path]]:
+    return sorted((int(path.stem.rpartition("-")[2]), path) for path in directory.glob(pattern))
+
+
+def validate_file_numbers(record: Record) -> None:
+    """Requires that both operators have every version from the first to the last, and every list between them."""
+    numbers = record.leader.models.keys() | record.helper.models.keys()
+    versions = range(min(numbers, default=0), max(numbers, default=0) + 1)
+    files = [("leader/served", set(record.served), versions)]
+    for operator, publications in zip(OPERATORS, (record.leader, record.helper), strict=True):
+        files.append((f"{operator}/model", set(publications.models), versions))
+        files.append((f"{operator}/round", set(publications.lists), versions[:-1]))
+    for prefix, actual, expected in files:
+        for number in sorted(actual.symmetric_difference(expected)):
+            problem = "missing" if number in expected else "unexpected"
+            raise RecordError(f"{prefix}-{number} is {problem} in a record of versions {versions[0]} to {versions[-1]}")

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use duet_config::get_party_name;
 use duet_local::NodeId;
 use duet_model::{LANE_COUNT, Rating, Row};
+use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Party, Round, UploadId, Version};
 use duet_server::MemoryRegion;
 use npyz::WriterBuilder;
@@ -50,6 +51,8 @@ enum Line<'a> {
         rows: Vec<u32>,
         offset: usize,
         malformed: bool,
+        incomplete: bool,
+        hostile: bool,
     },
     Attempt {
         upload_id: UploadId,
@@ -58,6 +61,8 @@ enum Line<'a> {
         result: &'a str,
         #[serde(skip_serializing_if = "Option::is_none")]
         round: Option<Round>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        code: Option<ErrorCode>,
     },
     Fault {
         action: Action,
@@ -93,14 +98,23 @@ impl HistoryWriter {
         self.write_line(Line::Fetch { phone, interval, version, rows, crc32 })
     }
 
-    pub fn write_update(&mut self, upload: &Upload, rows: &[(u32, Row)]) -> Result<()> {
+    pub fn write_update(&mut self, upload: &Upload, hostile: bool, rows: &[(u32, Row)]) -> Result<()> {
         let offset = self.update_row_count;
         self.update_row_count += rows.len();
         for (_, lanes) in rows {
             self.updates.write_all(bytemuck::cast_slice(lanes)).context("cannot write updates.bin")?;
         }
         let (rows, malformed) = (rows.iter().map(|(row, _)| *row).collect(), upload.kind == UploadKind::Malformed);
-        self.write_line(Line::Update { phone: upload.phone, upload_id: upload.id, rows, offset, malformed })
+        let incomplete = matches!(upload.kind, UploadKind::Truncated | UploadKind::OneSided);
+        self.write_line(Line::Update {
+            phone: upload.phone,
+            upload_id: upload.id,
+            rows,
+            offset,
+            malformed,
+            incomplete,
+            hostile,
+        })
     }
 
     /// Writes the attempts, faults and heads of `history`, and flushes both files.
@@ -111,6 +125,7 @@ impl HistoryWriter {
                 interval: attempt.interval,
                 result: attempt.result.get_name(),
                 round: if let AttemptResult::Acked(round) = attempt.result { Some(round) } else { None },
+                code: attempt.result.get_code(),
             })?;
         }
         for fault in &history.faults {

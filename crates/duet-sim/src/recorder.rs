@@ -103,10 +103,17 @@ impl Recorder {
     }
 
     /// Records an upload before it is first sent, and returns its index.
-    pub fn record_upload(&self, phone: PhoneId, id: UploadId, kind: UploadKind, rows: &[(u32, Row)]) -> Result<usize> {
+    pub fn record_upload(
+        &self,
+        phone: PhoneId,
+        id: UploadId,
+        kind: UploadKind,
+        is_hostile: bool,
+        rows: &[(u32, Row)],
+    ) -> Result<usize> {
         let upload = Upload { phone, id, fingerprint: self.fingerprint_key.hash_update(rows), kind };
         if let Some(writer) = &self.writer {
-            writer.lock().write_update(&upload, rows)?;
+            writer.lock().write_update(&upload, is_hostile, rows)?;
         }
         let uploads = &mut self.lock_history().uploads;
         uploads.push(upload);

@@ -85,7 +85,7 @@ impl Load {
             }
         }
         let (upload_id, rows) = Box::pin(self.prepare_upload(&mut phone, plan, input, rng)).await?;
-        let upload_index = self.recorder.record_upload(idle.id, upload_id, kind, &rows)?;
+        let upload_index = self.recorder.record_upload(idle.id, upload_id, kind, plan.has_hostile_values, &rows)?;
         drop(rows);
         interceptor.set_upload_index(upload_index);
         let round = match kind {

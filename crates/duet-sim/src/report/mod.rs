@@ -14,6 +14,7 @@ use serde::Serialize;
 pub use self::steady_state::SteadyState;
 use crate::check::{Evidence, Violation, estimate_seals_us};
 use crate::history::{AttemptResult, History, Interval};
+use crate::scenario::UpdateSource;
 
 /// The contents of `report.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -22,6 +23,10 @@ pub struct Report {
     pub name: String,
     /// The scenario's seed.
     pub seed: u64,
+    /// The size at which a round is sealed.
+    pub phones_per_round: u32,
+    /// Where the phones' values come from.
+    pub update_source: UpdateSource,
     /// The number of uploads in published lists.
     pub published_updates: usize,
     /// The time from the first fetch to the last publication.
@@ -173,6 +178,8 @@ impl Report {
         Self {
             name: scenario.name.clone(),
             seed: scenario.seed,
+            phones_per_round: scenario.phones_per_round,
+            update_source: scenario.updates.source,
             published_updates: rounds.iter().map(|round| round.update_count).sum(),
             wall_seconds: rounds.iter().filter_map(|round| round.published_seconds).fold(0.0, f64::max),
             usage,

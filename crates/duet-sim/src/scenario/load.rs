@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_model::MAX_RATING_COUNT;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{MAX_SECONDS, check_range};
 
@@ -51,7 +51,7 @@ pub struct Updates {
 }
 
 /// A source of update values. All but the training rule update every rated row.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UpdateSource {
     /// The SDK's training rule.

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::Path;
 use std::process::{Command, Output};
 
 use duet_local::{LocalCluster, LocalOptions};
-use duet_protocol::{Parameters, Party, Round};
+use duet_protocol::{Parameters, Party, Round, UploadId};
 use flate2::Compression;
 use flate2::read::{GzDecoder, GzEncoder};
 use serde_json::Value;
@@ -132,21 +133,29 @@ async fn an_ack_that_no_list_holds_fails_the_check() {
     let fixture = Fixture::start("").await;
     let records = fixture.run_load(0, 1);
     let admin = fixture.cluster.get_admin(Party::Leader).unwrap();
-    let upload_id = admin.download_list(Round(1)).await.unwrap()[0];
-    let path = fixture.directory.path().join(&records[0]);
-    let file = fs::read(&path).unwrap();
-    let (format_version, compressed) = file.split_at(1);
-    let mut bytes = Vec::new();
-    GzDecoder::new(compressed).read_to_end(&mut bytes).unwrap();
-    let short_id: [u8; 8] = std::array::from_fn(|index| upload_id.0[index] ^ upload_id.0[index + 8]);
-    let offset = bytes.array_windows().position(|window| *window == short_id).unwrap();
-    bytes[offset] ^= 1;
-    let mut file = format_version.to_vec();
-    GzEncoder::new(&bytes[..], Compression::fast()).read_to_end(&mut file).unwrap();
-    fs::write(&path, file).unwrap();
-    assert!(!fixture.run_check(&records).status.success());
+    let list = admin.download_list(Round(1)).await.unwrap();
+    let find_violations = |changed_ids| {
+        change_upload_ids(&fixture.directory.path().join(&records[0]), changed_ids);
+        assert!(!fixture.run_check(&records).status.success());
+        fixture.list_report_values("violations", "check")
+    };
     let expected = ["p1_acked_uploads_are_listed", "p1_only_valid_uploads_are_listed", "p2_sums_are_exact"];
-    assert_eq!(fixture.list_report_values("violations", "check"), expected);
+    assert_eq!(find_violations(&list[..1])[..2], expected[..2]);
+    // One of the uploads holds the sum of the round's fingerprints.
+    assert_eq!(find_violations(&list[1..]), expected);
+}
+
+/// Flips a bit in each of `upload_ids` in the record at `path`.
+fn change_upload_ids(path: &Path, upload_ids: &[UploadId]) {
+    let (mut file, mut bytes) = (fs::read(path).unwrap(), Vec::new());
+    GzDecoder::new(&file.split_off(1)[..]).read_to_end(&mut bytes).unwrap();
+    for UploadId(id) in upload_ids {
+        let short_id: [u8; 8] = std::array::from_fn(|index| id[index] ^ id[index + 8]);
+        let offset = bytes.array_windows().position(|window| *window == short_id).unwrap();
+        bytes[offset] ^= 1;
+    }
+    GzEncoder::new(&bytes[..], Compression::fast()).read_to_end(&mut file).unwrap();
+    fs::write(path, file).unwrap();
 }
 
 #[tokio::test]

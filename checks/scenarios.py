@@ -1,13 +1,10 @@
-#!/usr/bin/env python3
-"""Writes the fault campaign's scenario files: generate_scenarios.py OUTPUT_DIRECTORY.
+"""The fault campaign's scenarios.
 
 Every scenario runs a closed loop that saturates a few cores, so each fault fires at peak traffic.
 """
 
 import json
-import sys
 import zlib
-from pathlib import Path
 from typing import Any
 
 Table = dict[str, Any]
@@ -35,6 +32,11 @@ PRIVATE: Table = {
     "differential_privacy": {"noise_multiplier": 1.5, "max_session_count": 1000},
     "phones": UNRELIABLE_PHONES | {"malformed": 0.0},
 }
+# About every second round has a hostile upload, which the next round reverses.
+HOSTILE: Table = RULE | {"phones": UNRELIABLE_PHONES | {"hostile_values": 0.004}}
+# Workers either serve or evaluate, and sum in two stages. Every worker owns a shard.
+ROLE_CLUSTER: Table = {"workers_per_operator": 12, "min_workers_for_roles": 8}
+ROLE_CATALOG_ROWS = 30000
 WORKLOADS = {"gaussian": GAUSSIAN, "uniform": UNIFORM, "false-checksums": FALSE_CHECKSUMS, "rule": RULE}
 
 
@@ -190,6 +192,40 @@ def create_random_scenarios() -> dict[str, Table]:
     return scenarios
 
 
+def create_guard_scenarios() -> dict[str, Table]:
+    """Loses the nodes that hold a reversal, or are building one."""
+    return {
+        f"hostile-{action}": HOSTILE
+        | {
+            "faults": [
+                create_fault(0.2, action, "leader.coordinator.primary", at_phase="spread"),
+                create_fault(0.45, action, "helper.worker.all", at_phase="spread"),
+                create_fault(0.8, action, "leader.worker.1", at_phase="seal"),
+            ]
+        }
+        for action in ("pause", "wipe", "power_loss")
+    }
+
+
+def create_large_scenarios() -> dict[str, Table]:
+    """Hits several workers at once, in operators that have roles, and in ones that have gateways too."""
+    scenarios = {}
+    for name, cluster in [("roles", ROLE_CLUSTER), ("gateways", {"workers_per_operator": 34})]:
+        for action in ("pause", "partition", "power_loss", "hang_disk"):
+            faults = [create_fault(0.5, action, "leader.coordinator.primary", None, at_phase="seal")]
+            for progress, operator, seconds in [(0.25, "helper", 6), (0.5, "leader", None)]:
+                target, *others = (f"{operator}.worker.{index}" for index in range(0, 12, 2))
+                faults.append(create_fault(progress, action, target, seconds, other_targets=others, at_phase="seal"))
+            settings = {"catalog_rows": ROLE_CATALOG_ROWS, "cluster": cluster, "faults": faults}
+            scenarios[f"{name}-six-workers-{action}"] = GAUSSIAN | settings
+    return scenarios
+
+
+def add_roles(settings: Table) -> Table:
+    """A flip targets a fixed worker, whose role may lack that memory, so `settings` must have none."""
+    return settings | {"catalog_rows": ROLE_CATALOG_ROWS, "cluster": settings.get("cluster", {}) | ROLE_CLUSTER}
+
+
 def format_entries(table: Table) -> str:
     return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
 
@@ -214,14 +250,13 @@ def format_scenario(name: str, settings: Table) -> str:
     return text
 
 
-def write_scenarios(output_directory: Path) -> None:
-    output_directory.mkdir(parents=True, exist_ok=True)
+def create_scenarios() -> dict[str, str]:
+    """Returns the TOML text of each scenario by its name."""
     scenarios = create_action_scenarios() | create_flip_scenarios() | create_mixed_scenarios()
-    for name, settings in (scenarios | create_random_scenarios()).items():
-        (output_directory / f"{name}.toml").write_text(format_scenario(name, settings))
-
-
-if __name__ == "__main__":
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
-    write_scenarios(Path(sys.argv[1]))
+    scenarios |= create_random_scenarios() | create_guard_scenarios()
+    scenarios |= {
+        f"roles-{name}": add_roles(settings)
+        for name, settings in scenarios.items()
+        if all(fault["action"] != "flip_bit" for fault in settings.get("faults", []))
+    }
+    return {name: format_scenario(name, settings) for name, settings in (scenarios | create_large_scenarios()).items()}

@@ -1,0 +1,54 @@
+"""The plausibility guard reverses hostile values with operator updates, and leaves honest traffic alone."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from history import RowIndices, Rows, Update
+from record import Record
+
+
+def check_operator_updates_are_reversals(record: Record) -> Iterator[str]:
+    """An operator update follows a hostile upload, and cancels exactly what the latest rounds added to its rows."""
+    has_hostile_upload = False
+    for round_index, updates in record.listed_updates.items():
+        for update in list_operator_updates(record, round_index):
+            description = f"operator update {update.upload_id} in round {round_index}"
+            if not (has_guard(record) and has_hostile_upload):
+                yield f"{description} follows no hostile upload to a guarded deployment"
+            remainders = update.values.copy()
+            is_cancelled = np.zeros(len(remainders), dtype=bool)
+            for earlier_round in reversed(range(min(record.listed_updates), round_index)):
+                remainders += compute_phone_sums(record, earlier_round, update.row_indices)
+                is_cancelled |= ~remainders.any(axis=1)
+            if (wrong_rows := update.row_indices[~is_cancelled]).size:
+                yield f"{description} cancels no sum of phones in {wrong_rows.size} rows, first {wrong_rows[:5]}"
+        has_hostile_upload |= any(update.is_hostile for update in updates)
+
+
+def check_hostile_values_are_reversed(record: Record) -> Iterator[str]:
+    """In a guarded deployment, the round after a hostile upload has an operator update for each of its rows."""
+    for round_index, updates in record.listed_updates.items():
+        if not has_guard(record) or round_index + 1 not in record.listed_updates:
+            continue
+        rows = {row for update in updates if update.is_hostile for row in update.row_indices.tolist()}
+        for update in list_operator_updates(record, round_index + 1):
+            rows.difference_update(update.row_indices.tolist())
+        if rows:
+            yield f"{len(rows)} rows keep the hostile values of round {round_index}, first {sorted(rows)[:5]}"
+
+
+def has_guard(record: Record) -> bool:
+    return bool(record.report["update_source"] == "rule")
+
+
+def list_operator_updates(record: Record, round_index: int) -> list[Update]:
+    return [update for update in record.listed_updates[round_index] if update.phone is None]
+
+
+def compute_phone_sums(record: Record, round_index: int, row_indices: RowIndices) -> Rows:
+    """Returns what the round added to the rows at `row_indices`, apart from its operator updates."""
+    sums = record.leader.models[round_index + 1] - record.leader.models[round_index]
+    for update in list_operator_updates(record, round_index):
+        sums[update.row_indices] -= update.values
+    return sums[row_indices]
