@@ -188,8 +188,13 @@ impl Load {
         let assigned_count = self.quota.load(Ordering::Relaxed) - unassigned_count;
         match self.extra_round {
             None => Round(self.target.first_round.0 + assigned_count / u64::from(self.scenario.phones_per_round)),
-            Some(_) => self.target.first_round.max(*self.recorder.open_round.borrow()),
+            Some(_) => self.get_open_round(),
         }
+    }
+
+    /// Returns the first round that is not known to be sealed.
+    fn get_open_round(&self) -> Round {
+        self.target.first_round.max(*self.recorder.open_round.borrow())
     }
 }
 

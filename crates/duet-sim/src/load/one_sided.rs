@@ -40,7 +40,6 @@ struct CachedStatus {
 
 struct Status {
     epoch: u64,
-    open_round: Round,
     /// Starts with this shard's workers. A worker is removed when a call to it fails.
     worker_addresses: Vec<String>,
 }
@@ -59,11 +58,17 @@ impl OneSidedSender {
         tokio::try_join!(load(Party::Leader), load(Party::Helper)).map(drop)
     }
 
-    /// Has a worker of `party` store `request` durably, and returns the start of the call that succeeded. Any earlier
-    /// calls waited for an outage to end, which is no part of the phone's attempt.
-    pub(super) async fn store_upload(&self, party: Party, token: &str, request: &Request) -> Result<Instant> {
+    /// Has a worker of `party` store `request` durably for `round`, and returns the start of the call that succeeded.
+    /// Any earlier calls waited for an outage to end, which is no part of the phone's attempt.
+    pub(super) async fn store_upload(
+        &self,
+        party: Party,
+        round: Round,
+        token: &str,
+        request: &Request,
+    ) -> Result<Instant> {
         let store = async || {
-            let (epoch, round, address) = self.choose_worker(party).await?;
+            let (epoch, address) = self.choose_worker(party).await?;
             let started_at = Instant::now();
             let result = self.send_segment(party, &address, (Segment::new(epoch, [request]), round), token).await;
             if result.is_err() {
@@ -97,8 +102,8 @@ impl OneSidedSender {
         Ok(())
     }
 
-    /// Returns the current epoch, the open round and the address of one of this shard's workers of `party`.
-    async fn choose_worker(&self, party: Party) -> Result<(u64, Round, String)> {
+    /// Returns the current epoch and the address of one of this shard's workers of `party`.
+    async fn choose_worker(&self, party: Party) -> Result<(u64, String)> {
         let mut cache = self.statuses[party as usize].lock().await;
         let cached = match &mut *cache {
             Some(cached) if cached.is_usable(self.shard) => cached,
@@ -111,11 +116,7 @@ impl OneSidedSender {
         let addresses = &status.worker_addresses;
         let count = addresses.len().div_ceil(self.shard.count as usize).max(MIN_WORKER_COUNT).min(addresses.len());
         let address = addresses[..count].choose(&mut rand::rng()).context("no worker is running")?;
-        Ok((
-            status.epoch + cached.received_at.elapsed().as_secs() / EPOCH_DURATION.as_secs(),
-            status.open_round,
-            address.clone(),
-        ))
+        Ok((status.epoch + cached.received_at.elapsed().as_secs() / EPOCH_DURATION.as_secs(), address.clone()))
     }
 
     async fn query_status(&self, party: Party) -> Result<Status> {
@@ -123,7 +124,7 @@ impl OneSidedSender {
         let mut worker_addresses: Vec<_> = status.workers.into_iter().map(|worker| worker.info.address).collect();
         let first_index = worker_addresses.len() * self.shard.index as usize / self.shard.count as usize;
         worker_addresses.rotate_left(first_index);
-        Ok(Status { epoch: status.epoch, open_round: status.open_round, worker_addresses })
+        Ok(Status { epoch: status.epoch, worker_addresses })
     }
 
     async fn remove_worker(&self, party: Party, address: &str) {

@@ -116,7 +116,7 @@ impl Load {
     /// Returns the open round and counts one more phone as waiting for its seal, unless it is the last round or the
     /// other sessions could then no longer fill it.
     fn join_late_phones(&self) -> Option<Round> {
-        let open_round = self.target.first_round.max(*self.recorder.open_round.borrow());
+        let open_round = self.get_open_round();
         let filled_count = (open_round.0 - self.target.first_round.0 + 1) * u64::from(self.scenario.phones_per_round);
         let needed_count = self.shard.get_part(filled_count) + count_reserved_sessions(&self.scenario, self.shard);
         let max_count = self.quota.load(Ordering::Relaxed).saturating_sub(needed_count);
@@ -135,7 +135,9 @@ impl Load {
     async fn send_one_sided(&self, phone: &Phone, plan: SessionPlan, upload_index: usize) -> Result<()> {
         let sender =
             self.target.one_sided_sender.as_ref().context("one-sided uploads need the leader's credentials")?;
-        let started_at = sender.store_upload(plan.storing_party, phone.get_token()?, &get_outbox(phone).await?).await?;
+        let started_at = sender
+            .store_upload(plan.storing_party, self.get_open_round(), phone.get_token()?, &get_outbox(phone).await?)
+            .await?;
         let interval = self.recorder.convert_interval(started_at, Instant::now());
         self.recorder.lock_history().attempts.push(Attempt { upload_index, interval, result: AttemptResult::Unknown });
         Ok(())
