@@ -70,6 +70,7 @@ def add_reversal(record: Record) -> tuple[Update, Update]:
     append_to_lists(record, "bb", 3)
     for publications in (record.leader, record.helper):
         add_to_last_version(publications.models, slice(None), reversal.values[0])
+    record.served[4] = models[4]
     return hostile, reversal
 
 

@@ -1,18 +1,27 @@
 """Runs the scripts on a simulation, and on a load from two processes against a running cluster."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 OPERATOR_OPTIONS = ["--leader-config=cluster/leader/duet.toml", "--helper-config=cluster/helper/duet.toml"]
 START_TIMEOUT_SECONDS = 120
-SCENARIO = Path(__file__).with_name("scenario.toml")
+SCENARIO = """name = "sharded"
+seed = 5
+catalog_rows = 2003
+phones_per_round = 40
+rounds = 4
+arrival.concurrency = 8
+phones.one_sided = 0.1
+"""
 
 
 def run_script(name: str, *arguments: str | Path) -> tuple[int, str]:
@@ -22,10 +31,8 @@ def run_script(name: str, *arguments: str | Path) -> tuple[int, str]:
     return result.returncode, result.stdout + result.stderr
 
 
-@pytest.fixture
-def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
-    """Runs both operators in the directory `cluster` of a new working directory."""
-    monkeypatch.chdir(tmp_path)
+@contextmanager
+def run_cluster() -> Iterator[None]:
     options = ["--data-dir=cluster", "--rows=2003", "--round-size=40", "--round-deadline-ms=1000000"]
     with subprocess.Popen(["duet", "local", *options]) as process:
         try:
@@ -39,18 +46,31 @@ def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
             process.terminate()
 
 
+@pytest.fixture
+def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """Runs both operators in the directory `cluster` of a new working directory, and has them keep every model."""
+    monkeypatch.chdir(tmp_path)
+    Path("scenario.toml").write_text(SCENARIO)
+    config_path = Path("cluster/leader/duet.toml")
+    with run_cluster():
+        config = config_path.read_text()
+    config_path.write_text(re.sub(r"retained_models = \d+", "retained_models = 100", config))
+    with run_cluster():
+        yield
+
+
 def record_load(first_round: int) -> list[str]:
     """Runs the scenario in two shards, and returns the directories of `duet check` and of both shards."""
     directories = [f"{name}-{first_round}" for name in ("check", "first", "second")]
     options = ["--deployment=cluster/deployment.json", "--token-issuer=cluster/token-issuer.key", *OPERATOR_OPTIONS]
-    command = ["duet", "load", str(SCENARIO), f"--first-round={first_round}", *options]
+    command = ["duet", "load", "scenario.toml", f"--first-round={first_round}", *options]
     loads = [
         subprocess.Popen([*command, f"--shard={index}/2", f"--record={directory}", f"--output={index}.record"])
         for index, directory in enumerate(directories[1:])
     ]
     assert [load.wait() for load in loads] == [0, 0]
     options = ["--record", f"--output-dir={directories[0]}", *OPERATOR_OPTIONS]
-    subprocess.run(["duet", "check", SCENARIO, "0.record", "1.record", *options], check=True)
+    subprocess.run(["duet", "check", "scenario.toml", "0.record", "1.record", *options], check=True)
     return directories
 
 
