@@ -144,8 +144,10 @@ impl<T> Proposer<T> {
         let has_minimum = chain.get_open_upload_count() >= chain.get_min_round_size();
         let cannot_grow = self.are_disks_full && now - self.submission_time >= FULL_DISK_TIMEOUT;
         let precedes_change = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
+        // Behind an unpublished round, a small one would take the last slot for sealed rounds and stop all uploads.
+        let is_next_to_publish = chain.get_next_version() >= round.get_output_version();
         let is_due = match has_minimum {
-            true => precedes_change || !is_paused && (cannot_grow || is_overdue),
+            true => precedes_change || !is_paused && (cannot_grow || is_overdue && is_next_to_publish),
             false => is_overdue && chain.has_reversal_only(),
         };
         is_due.then_some(round)

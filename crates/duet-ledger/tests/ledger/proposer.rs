@@ -93,7 +93,7 @@ fn a_full_queue_returns_the_responder() {
 }
 
 #[test]
-fn a_round_with_the_minimum_size_is_sealed_at_its_deadline() {
+fn a_round_with_the_minimum_size_is_sealed_at_its_deadline_once_the_previous_round_is_published() {
     let mut pair = LedgerPair::with_initial_version(10);
     let mut proposer = create_idle_proposer(&pair);
     pair.submit_uploads(&[create_upload(0, 0)]);
@@ -104,8 +104,16 @@ fn a_round_with_the_minimum_size_is_sealed_at_its_deadline() {
     pair.commit_block(body);
     pair.submit_uploads(&[create_upload(2, 0), create_upload(3, 0)]);
     assert!(poll_block(&mut proposer, &pair, 5000).is_none());
+    pair.publish_version();
     assert!(poll_block(&mut proposer, &pair, 9999).is_none());
-    assert_eq!(poll_block(&mut proposer, &pair, 10_000).unwrap().body.seal, Some(Round(1)));
+    let body = poll_block(&mut proposer, &pair, 10_000).unwrap().body;
+    assert_eq!(body.seal, Some(Round(1)));
+    pair.commit_block(body);
+    pair.submit_uploads(&[create_upload(4, 1), create_upload(5, 1)]);
+    assert!(poll_block(&mut proposer, &pair, 10_000).is_none());
+    assert!(poll_block(&mut proposer, &pair, 19_000).is_none());
+    pair.publish_version();
+    assert_eq!(poll_block(&mut proposer, &pair, 19_000).unwrap().body.seal, Some(Round(2)));
 }
 
 #[test]

@@ -103,6 +103,7 @@ fn a_development_deployment_has_only_its_fixed_minimum() {
 fn the_deadline_full_disks_and_an_administrator_wait_for_the_minimum() {
     for (round_deadline, are_disks_full) in [(Duration::from_secs(1), false), (Duration::MAX, true)] {
         let mut pair = create_pair(1000, Rules::LATEST);
+        pair.publish_version();
         let mut proposer = Proposer::<()>::new(Policy { round_deadline, ..pair.policy.clone() }, Duration::ZERO);
         proposer.set_disks_full(are_disks_full);
         proposer.poll_block(Duration::ZERO, pair.get_chain(), None, false);
