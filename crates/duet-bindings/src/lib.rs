@@ -5,6 +5,7 @@
 mod calls;
 mod options;
 
+use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -16,6 +17,9 @@ pub use self::calls::Cancellation;
 pub use self::options::PhoneOptions;
 
 uniffi::setup_scaffolding!();
+
+#[cfg(panic = "abort")]
+compile_error!("the SDK needs panic = \"unwind\", or a panic would crash its app");
 
 /// One device. Concurrent calls run one after another, and any call may be cancelled.
 #[derive(uniffi::Object)]
@@ -43,17 +47,8 @@ impl Phone {
         state_directory: &str,
         options: Option<PhoneOptions>,
     ) -> Result<Arc<Self>, DuetError> {
-        let deployment = serde_json::from_str(deployment_json)
-            .map_err(|error| Error::InvalidArgument(format!("deployment_json: {error}")))?;
-        let options = options.unwrap_or_default();
-        let connection =
-            Connection::new_with_proxy(deployment, options.build_connection_options(), options.proxy_url.as_deref())?;
-        let (calls, storage) = Calls::open_storage(state_directory.as_ref()).map_err(Error::Storage)?;
-        let phone = duet_client::Phone::open(connection, storage, options.build_phone_options())?;
-        let public_key = phone.get_public_key().to_string();
-        let device =
-            Device { phone: Mutex::new(phone), next_token: None.into(), next_session_delay_ms: AtomicU64::default() };
-        Ok(Arc::new(Self { device: Arc::new(device), calls, public_key }))
+        catch_unwind(|| Self::open(deployment_json, state_directory, options.unwrap_or_default()))
+            .unwrap_or_else(|_| Err(DuetError::Internal("opening the phone panicked".into())))
     }
 
     /// Returns the Ed25519 key that the device token must certify, in hex.
@@ -125,6 +120,19 @@ impl Phone {
 }
 
 impl Phone {
+    fn open(deployment_json: &str, state_directory: &str, options: PhoneOptions) -> Result<Arc<Self>, DuetError> {
+        let deployment = serde_json::from_str(deployment_json)
+            .map_err(|error| Error::InvalidArgument(format!("deployment_json: {error}")))?;
+        let connection =
+            Connection::new_with_proxy(deployment, options.build_connection_options(), options.proxy_url.as_deref())?;
+        let (calls, storage) = Calls::open_storage(state_directory.as_ref()).map_err(Error::Storage)?;
+        let phone = duet_client::Phone::open(connection, storage, options.build_phone_options())?;
+        let public_key = phone.get_public_key().to_string();
+        let device =
+            Device { phone: Mutex::new(phone), next_token: None.into(), next_session_delay_ms: AtomicU64::default() };
+        Ok(Arc::new(Self { device: Arc::new(device), calls, public_key }))
+    }
+
     /// Consumes the call's reference to this object.
     fn start_call<T: Send + 'static, F: Future<Output = Result<T, DuetError>> + Send + 'static>(
         self: Arc<Self>,

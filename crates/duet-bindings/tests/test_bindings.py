@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -24,9 +25,10 @@ from duet_sdk import (
     UnavailableError,
 )
 
+CRATE = Path(__file__).parents[1]
 JAVA_COMMAND = ["java", "-classpath", os.environ.get("DUET_KOTLIN_CLASSPATH", ".")]
 EXAMPLE_COMMANDS = {
-    "python": [sys.executable, str(Path(__file__).parents[1] / "examples" / "train.py")],
+    "python": [sys.executable, str(CRATE / "examples" / "train.py")],
     "kotlin": [*JAVA_COMMAND, "TrainKt"],
 }
 RATINGS = [Rating(row=row, value=1.0 + row % 5) for row in range(500, 560)]
@@ -125,6 +127,26 @@ def test_cancellation_ends_a_call_without_its_event_loop(cluster: Cluster, tmp_p
 def test_kotlin_reopens_a_phone_right_after_cancelling_and_closing_it(cluster: Cluster, tmp_path: Path) -> None:
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     subprocess.run([*JAVA_COMMAND, "ReopenKt", str(cluster.deployment), str(tmp_path), token], check=True)
+
+
+@pytest.mark.skipif(not shutil.which("swiftc"), reason="swiftc is not on PATH")
+def test_cancelling_a_swift_task_ends_its_session(cluster: Cluster, tmp_path: Path) -> None:
+    generated, library_directory = Path("swift").resolve(), os.environ["DUET_LIBRARY_DIRECTORY"]
+    sources = [generated / "DuetSdk.swift", CRATE / "swift/WithCancellation.swift", CRATE / "tests/Cancel.swift"]
+    options = ["-Xcc", f"-fmodule-map-file={generated}/DuetSdkFFI.modulemap", f"-L{library_directory}", "-lduet_sdk"]
+    subprocess.run(["swiftc", "-warnings-as-errors", *sources, *options, "-o", tmp_path / "cancel"], check=True)
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    command = [str(argument) for argument in (tmp_path / "cancel", cluster.deployment, tmp_path, token)]
+    output = subprocess.check_output(command, env=os.environ | {"LD_LIBRARY_PATH": library_directory}, text=True)
+    assert output == "is_resumed=true track_count=5\n"
+
+
+def test_panic_is_an_error_and_leaves_the_phone_usable(cluster: Cluster, tmp_path: Path) -> None:
+    library = tmp_path / "fail_getrandom.so"
+    subprocess.run(["cc", "-shared", "-fPIC", CRATE / "tests/fail_getrandom.c", "-o", library], check=True)
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    arguments = [str(argument) for argument in (CRATE / "tests/survive_panics.py", cluster.deployment, tmp_path, token)]
+    subprocess.run([sys.executable, *arguments], env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
 
 
 def test_outdated_deployment_file_has_its_own_error(cluster: Cluster, tmp_path: Path) -> None:

@@ -94,7 +94,10 @@ impl StateStore {
             let state = load_state(&mut *storage).map_err(Error::Storage)?;
             operation(&mut *storage, state)
         });
-        task.await.map_err(|error| Error::Storage(error.into()))?
+        task.await.unwrap_or_else(|error| match error.try_into_panic() {
+            Ok(payload) => std::panic::resume_unwind(payload),
+            Err(error) => Err(Error::Storage(error.into())),
+        })
     }
 }
 
