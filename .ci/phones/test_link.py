@@ -7,7 +7,8 @@ from conftest import Cluster
 from link import DEAD_ADDRESS, SERVER_ADDRESS, Conditions
 
 # The two requests of a session at 2,000,000 rows.
-SESSION_BYTES = 252_000
+SESSION_BYTES = 203_000
+MAX_SESSION_BYTES = 205_000
 MAX_CALL_BYTES = 300_000
 FIXED_UPLOAD_DELAY = "--upload-delay-seconds=1.5"
 
@@ -25,6 +26,7 @@ def test_session_needs_one_connection(cluster: Cluster, round_trip_seconds: floa
     conditions = Conditions(round_trip_seconds=round_trip_seconds)
     session = run_session(cluster, conditions, FIXED_UPLOAD_DELAY)
     assert (session["error"], session["attempt_count"], len(conditions.streams)) == (None, 2, 1)
+    assert SESSION_BYTES <= session["sent_bytes"] <= MAX_SESSION_BYTES
 
 
 @pytest.mark.parametrize(("loss_fraction", "queue_bytes"), [(0.0, 1 << 20), (0.02, 1 << 20), (0.02, 32 << 10)])

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Round, SealingKeys};
 
-/// `GET`, optionally with `?count=N` to limit the endpoints: a [`ServiceInfo`] in JSON.
+/// `GET`, optionally with a [`ServiceQuery`]: a [`ServiceInfo`] in JSON.
 pub const SERVICE_PATH: &str = "/v2/service";
 /// `POST` a fetch [`Request`](crate::Request) with a bearer token: an encoded [`FetchResponse`](crate::FetchResponse).
 pub const FETCH_PATH: &str = "/v2/fetch";
@@ -27,6 +27,16 @@ pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";
 pub const TREE_HEADER: &str = "duet-tree";
 /// The name for which every worker's certificate is valid, whatever its address.
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
+
+/// The query string of [`SERVICE_PATH`].
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct ServiceQuery {
+    /// The most endpoints to list.
+    pub count: Option<usize>,
+    /// Whether to list [`ServiceInfo::out_of_service_urls`].
+    pub out_of_service: bool,
+}
 
 /// What a phone needs before it sends a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]

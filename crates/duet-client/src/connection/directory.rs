@@ -134,6 +134,12 @@ impl Directory {
         self.dialer.options.max_worker_count
     }
 
+    /// Returns whether a worker may stay in use although service discovery no longer lists it among the endpoints.
+    pub(super) fn may_use_unlisted_workers(&self) -> bool {
+        let has_requests = |entry: &WeightedWorker| entry.worker.get_request_count() > 0;
+        !self.dialer.options.worker_retention.is_zero() || self.discovered.lock().iter().any(has_requests)
+    }
+
     pub(super) fn has_recent_failure(&self) -> bool {
         self.discovered.lock().iter().any(|entry| entry.worker.has_failed_recently())
     }

@@ -133,9 +133,8 @@ impl Connection {
         let is_awaited = !is_usable || (guard.is_ok() && !is_failing && !has_failure);
         if let Ok(guard) = guard {
             let connection = self.clone();
-            let order = if has_failure { ReadOrder::Random } else { ReadOrder::LastChoiceFirst };
             tokio::spawn(async move {
-                connection.refresh_service(order).await;
+                connection.refresh_service(has_failure).await;
                 drop(guard);
             });
         }
@@ -144,10 +143,13 @@ impl Connection {
         }
     }
 
-    async fn refresh_service(&self, order: ReadOrder) {
+    async fn refresh_service(&self, has_failure: bool) {
         let directory = self.get_directory(Party::Leader);
         let deployment = self.get_deployment();
-        let path = format!("{SERVICE_PATH}?count={}", directory.get_max_worker_count());
+        let order = if has_failure { ReadOrder::Random } else { ReadOrder::LastChoiceFirst };
+        // The list can take kilobytes, which a session without a failure has no use for.
+        let list_option = if has_failure || directory.may_use_unlisted_workers() { "&out_of_service=true" } else { "" };
+        let path = format!("{SERVICE_PATH}?count={}{list_option}", directory.get_max_worker_count());
         let result = directory.read(&path, order, MAX_SERVICE_BYTES, |body| {
             let info: ServiceInfo = serde_json::from_slice(&body)?;
             let (expected, actual) = (deployment.get_id(), info.deployment_id);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::routing::{get, post};
@@ -15,7 +15,7 @@ use duet_control::WorkerState;
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
-    TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH,
+    ServiceQuery, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
@@ -265,17 +265,19 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;
     let directory = api.view.get_directory(Side::Own);
-    let count = head.uri.query().and_then(|query| query.strip_prefix("count=")?.parse().ok());
+    let Query(ServiceQuery { count, out_of_service }) = Query::try_from_uri(&head.uri).unwrap_or_default();
     let count = count.unwrap_or(MAX_ENDPOINT_COUNT).min(MAX_ENDPOINT_COUNT);
     let endpoints = match find_balancer_url(&directory, &head).filter(|_| !api.identity.is_url_configured) {
         Some(url) => vec![Endpoint { url, weight: 1 }],
         None => sample_endpoints(&directory, api.identity.id, count),
     };
+    let out_of_service_urls =
+        if out_of_service { api.view.sample_out_of_service_urls(MAX_ENDPOINT_COUNT) } else { Vec::new() };
     Ok(Json(ServiceInfo {
         deployment_id: api.identity.deployment.get_id(),
         sealing_keys,
         endpoints,
-        out_of_service_urls: api.view.sample_out_of_service_urls(MAX_ENDPOINT_COUNT),
+        out_of_service_urls,
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
         pacing: api.pacer.advise_phone(),
     }))

@@ -7,13 +7,14 @@ use std::time::Duration;
 use std::{io, thread};
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use duet_protocol::http::{
-    ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
+    ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, ServiceInfo, ServiceQuery, TREE_HEADER, UPLOAD_PATH,
+    VERSIONS_PATH, Window,
 };
 use duet_protocol::{RequestKind, encode_list};
 use duet_transport::{Tls, serve_https};
@@ -37,7 +38,7 @@ pub struct MockWorker {
 impl MockWorker {
     pub(super) fn start(listener: TcpListener, tls: Tls, operators: Arc<Mutex<Operators>>) -> Self {
         let router = Router::new()
-            .route(SERVICE_PATH, get(async |State(operators): SharedOperators| Json(operators.lock().service.clone())))
+            .route(SERVICE_PATH, get(answer_service))
             .route(FETCH_PATH, post(|state, headers, body| answer_post(state, RequestKind::Fetch, headers, body)))
             .route(UPLOAD_PATH, post(|state, headers, body| answer_post(state, RequestKind::Upload, headers, body)))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(answer_version))
@@ -128,6 +129,12 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
         _ => {}
     }
     body.into_response()
+}
+
+async fn answer_service(State(operators): SharedOperators, Query(query): Query<ServiceQuery>) -> Json<ServiceInfo> {
+    let mut service = operators.lock().service.clone();
+    service.out_of_service_urls.retain(|_| query.out_of_service);
+    Json(service)
 }
 
 async fn answer_version(State(operators): SharedOperators, Path(name): Path<String>) -> Response {
