@@ -22,7 +22,7 @@ pub const LISTS_PATH: &str = "/v2/lists";
 /// A request header of an upload that was refused with [`ErrorCode::DeviceBusy`]: the problem's `open_round`. While
 /// that round is open, the worker refuses the upload again without reading it.
 pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";
-/// A request header of an upload whose body omits the levels that its session's fetch has sent: their
+/// A request header of an upload whose body omits bytes that the worker has from an earlier request: its
 /// [`TreeId`](crate::TreeId).
 pub const TREE_HEADER: &str = "duet-tree";
 /// The name for which every worker's certificate is valid, whatever its address.
@@ -152,7 +152,7 @@ pub enum ErrorCode {
     Unauthenticated,
     /// The request has a wire version that this worker does not accept. An earlier attempt may still have been committed.
     UnsupportedVersion,
-    /// The worker does not have the tree that [`TREE_HEADER`] names. Send the whole upload.
+    /// The worker does not have the bytes that a body with [`TREE_HEADER`] omits. Send the whole upload.
     UnknownTree,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
@@ -227,4 +227,7 @@ pub struct Problem {
     /// With [`ErrorCode::DeviceBusy`], the value for [`BUSY_ROUND_HEADER`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open_round: Option<Round>,
+    /// Whether the worker keeps the refused upload, so that a retry with [`TREE_HEADER`] may omit nearly all of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_upload: bool,
 }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use duet_dpf::Catalog;
 
 use crate::Request;
@@ -26,11 +25,5 @@ impl Request {
     pub fn get_tree_id(&self, catalog: &Catalog) -> TreeId {
         let head = &self.as_bytes()[..Self::locate_shared_levels(catalog).start];
         TreeId(*head.last_chunk().expect("the nonce precedes the levels"))
-    }
-
-    /// Returns the encoding in three parts, of which the second is the shared levels.
-    pub fn split_at_shared_levels(&self, catalog: &Catalog) -> [Bytes; 3] {
-        let (bytes, levels) = (self.as_bytes(), Self::locate_shared_levels(catalog));
-        [bytes.slice(..levels.start), bytes.slice(levels.clone()), bytes.slice(levels.end..)]
     }
 }

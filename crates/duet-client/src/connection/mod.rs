@@ -97,8 +97,8 @@ struct Shared {
 pub(crate) struct AttemptOptions {
     /// The upload is refused before its body while this round is open.
     pub busy_round: Option<Round>,
-    /// Whether the body omits the levels that the session's fetch has sent to the same worker.
-    pub omits_shared_levels: bool,
+    /// The body omits this many bytes from the start of the shared levels, because the worker has them.
+    pub omitted_bytes: usize,
 }
 
 /// An ack that both operators signed.
@@ -260,14 +260,14 @@ impl Connection {
             RequestKind::Fetch => (FETCH_PATH, FetchResponse::get_max_length(catalog)),
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
-        let parts = match request.split_at_shared_levels(catalog) {
-            [head, _, tail] if options.omits_shared_levels => vec![head, tail],
-            _ => vec![request.as_bytes().clone()],
+        let parts = match (request.as_bytes(), Request::locate_shared_levels(catalog).start) {
+            (bytes, _) if options.omitted_bytes == 0 => vec![bytes.clone()],
+            (bytes, offset) => vec![bytes.slice(..offset), bytes.slice(offset + options.omitted_bytes..)],
         };
         let length = parts.iter().map(Bytes::len).sum();
         let chunks = self.interceptor.wrap_body(request, stream::iter(parts).map(Ok).boxed());
         let mut message = create_post(path, token, length, chunks)?;
-        if options.omits_shared_levels {
+        if options.omitted_bytes > 0 {
             let id = request.get_tree_id(catalog).to_string();
             message.headers_mut().insert(TREE_HEADER, id.try_into().expect("hex digits are a valid value"));
         }

@@ -179,9 +179,10 @@ impl fmt::Debug for Worker {
     }
 }
 
-/// Returns whether another worker may give another answer than `error`.
+/// Returns whether another worker may give another answer than `error`, and the worker has not kept the upload.
 pub(crate) fn may_succeed_elsewhere(error: &Error) -> bool {
-    error.is_transient() && error.get_code() != Some(ErrorCode::DeviceBusy)
+    let has_upload = matches!(error, Error::Server { problem, .. } if problem.has_upload);
+    error.is_transient() && !has_upload && error.get_code() != Some(ErrorCode::DeviceBusy)
 }
 
 /// Counts a request as in progress until it is dropped.

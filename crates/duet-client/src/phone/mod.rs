@@ -1,5 +1,6 @@
 //! One device: its key, its token and its durable state.
 
+mod delivery;
 mod fetch;
 mod outbox;
 mod session;
@@ -127,19 +128,24 @@ impl Phone {
     }
 
     /// Repeats `attempt`, with another worker where that may help, until it succeeds or the retry policy ends it.
-    async fn retry_attempt<T, F>(&self, preferred: Option<&Worker>, attempt: impl Fn(Worker) -> F) -> Result<T, Error>
+    async fn retry_attempt<T, F>(
+        &self,
+        mut preferred: Option<Worker>,
+        attempt: impl Fn(Worker) -> F,
+    ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let mut backoff = Backoff::new(self.options.retry);
-        let mut previous_worker = None;
+        let mut excluded = None;
         loop {
-            let worker = self.connection.choose_worker_preferring(preferred, previous_worker.as_ref()).await?;
+            let worker = self.connection.choose_worker_preferring(preferred.as_ref(), excluded.as_ref()).await?;
             // Boxing keeps the future of a waiting phone small.
             match Box::pin(attempt(worker.clone())).await {
                 Ok(value) => return Ok(value),
                 Err(error) => {
-                    previous_worker = may_succeed_elsewhere(&error).then_some(worker);
+                    (preferred, excluded) =
+                        if may_succeed_elsewhere(&error) { (preferred, Some(worker)) } else { (Some(worker), None) };
                     backoff.wait_after(error).await?;
                 }
             }

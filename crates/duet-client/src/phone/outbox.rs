@@ -2,15 +2,14 @@
 
 use duet_dpf::{KeyShares, SessionTree};
 use duet_model::{Participation, PendingUpdate};
-use duet_protocol::http::{ErrorCode, Outcome};
+use duet_protocol::http::Outcome;
 use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::delivery::Delivery;
 use super::state::Outbox;
 use super::{FetchedTree, Phone, TrainingInput, create_secret_rng, wait_for_deadline};
-use crate::connection::AttemptOptions;
-use crate::{Connection, Error, Row, VerifiedAck, Worker};
+use crate::{Error, Row, VerifiedAck};
 
 /// An upload that is in the outbox. It names rated rows, so it has no `Debug` output.
 #[derive(Clone)]
@@ -99,14 +98,14 @@ impl Phone {
         };
         wait_for_deadline(self.resume_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
-        let delivery = &Delivery { busy_round: Mutex::default(), tree_holder: Mutex::new(self.tree_holder.clone()) };
+        let delivery = &Delivery::new(connection, self.tree_holder.clone());
         let send = |worker| async move {
             match request {
-                Some(request) => delivery.send_upload(connection, &worker, token, request).await,
+                Some(request) => delivery.send_upload(&worker, token, request).await,
                 None => connection.query_outcome(&worker, token, query).await,
             }
         };
-        let error = match self.retry_attempt(self.tree_holder.as_ref(), send).await {
+        let error = match self.retry_attempt(self.tree_holder.clone(), send).await {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),
             Err(error) => error,
         };
@@ -196,42 +195,6 @@ impl Phone {
             Ok(())
         });
         change.await
-    }
-}
-
-/// What the attempts of one upload have learned.
-struct Delivery {
-    /// The round in which the device has another upload.
-    busy_round: Mutex<Option<Round>>,
-    /// The worker that is believed to have the upload's shared levels.
-    tree_holder: Mutex<Option<Worker>>,
-}
-
-impl Delivery {
-    /// Sends `request` to `worker`, and at once again in full if the worker does not have the levels that it omitted.
-    async fn send_upload(
-        &self,
-        connection: &Connection,
-        worker: &Worker,
-        token: &str,
-        request: &Request,
-    ) -> Result<VerifiedAck, Error> {
-        loop {
-            let tree_holder = self.tree_holder.lock().take_if(|holder| holder == worker);
-            let options =
-                AttemptOptions { busy_round: *self.busy_round.lock(), omits_shared_levels: tree_holder.is_some() };
-            let result = connection.send_upload_with(worker, token, request, options).await;
-            let Err(Error::Server { problem, .. }) = &result else { return result };
-            if problem.code == ErrorCode::UnknownTree && options.omits_shared_levels {
-                continue;
-            }
-            *self.busy_round.lock() = options.busy_round.max(problem.open_round);
-            // Most refusals precede the body, and then the worker keeps the levels.
-            if problem.outcome == Outcome::Refused && options.omits_shared_levels {
-                *self.tree_holder.lock() = tree_holder;
-            }
-            return result;
-        }
     }
 }
 

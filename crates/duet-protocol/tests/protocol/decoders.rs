@@ -102,6 +102,7 @@ fn json_documents_survive_a_round_trip_or_are_refused() {
     fuzz_json(&fixture.create_acks(Round(0), &list, list[0]));
     let [type_uri, title, detail] = ["type", "title", "detail"].map(String::from);
     fuzz_json(&Problem {
+        has_upload: true,
         type_uri,
         status: code.get_status(),
         title,

@@ -15,14 +15,14 @@ use duet_control::WorkerState;
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
-    ServiceQuery, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH,
+    ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::admission::{AdmissionControl, RequestPermit};
+use super::admission::{AdmissionControl, RequestPermit, parse_header};
 use super::batching::create_overload_failure;
 use super::endpoints::{MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
@@ -140,13 +140,6 @@ impl PhoneApi {
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
 
-    /// Inserts the levels that the request omits, if it names the tree of an earlier fetch.
-    fn complete_body(&self, headers: &HeaderMap, token: &Token, body: Body) -> Result<Body, Failure> {
-        let Some(value) = headers.get(TREE_HEADER) else { return Ok(body) };
-        let id = value.to_str().ok().and_then(|text| text.parse().ok());
-        self.admission.trees.complete_body(self.identity.deployment.get_catalog(), &token.claims, id, body)
-    }
-
     /// Repeats a request that finds the rounds or a queue full, which is cheaper than having the phone send it again.
     async fn hold_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         let deadline = Instant::now() + ADMITTED_CAPACITY_TIMEOUT;
@@ -193,27 +186,29 @@ async fn post_request(
 ) -> Result<Vec<u8>, ProblemResponse> {
     // The ledger decides later, so it cannot find the device busy in an earlier round than this.
     let open_round = api.view.get_status().ok().map(|status| status.open_round);
+    let (trees, mut known_device) = (&api.admission.trees, None);
     let result = async {
         let deployment = &api.identity.deployment;
         let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_catalog(), kind))?;
+        let device = *known_device.insert(token.claims.get_subject());
         check_busy_round(&head.headers, open_round)?;
         let count_upload = || (kind == RequestKind::Upload).then(|| api.pacer.add_waiting_upload());
         let waiting_upload = count_upload();
         api.check_availability(kind, CAPACITY_TIMEOUT).await?;
         api.check_backlog(kind)?;
-        let body = api.complete_body(&head.headers, &token, body)?;
+        let body = trees.complete_body(deployment.get_catalog(), &token.claims, &head.headers, body)?;
         let mut read = pin!(permit.read_body(deployment, body));
         let early_result = timeout(FAST_BODY_TIME, &mut read).await;
         drop(waiting_upload);
         let bytes = if let Ok(result) = early_result { result? } else { read.await? };
         let _waiting_upload = count_upload();
         let start_time = Instant::now();
-        let (request, device) = (Request::decode(deployment, kind, bytes)?, token.claims.get_subject());
-        let response = api.hold_request(kind, request.clone(), token).await?;
-        if kind == RequestKind::Fetch {
-            api.admission.trees.insert_tree(deployment.get_catalog(), device, &request);
+        let request = Request::decode(deployment, kind, bytes)?;
+        let result = api.hold_request(kind, request.clone(), token).await;
+        if result.as_ref().map_or_else(|failure| awaits_capacity(kind, failure), |_| kind == RequestKind::Fetch) {
+            trees.insert_request(deployment.get_catalog(), device, &request);
         }
-        Ok::<_, Failure>((response, start_time.elapsed()))
+        Ok::<_, Failure>((result?, start_time.elapsed()))
     }
     .await;
     let kind_name = if kind == RequestKind::Fetch { "fetch" } else { "upload" };
@@ -225,14 +220,20 @@ async fn post_request(
     result.map(|(response, _)| response).map_err(|failure| ProblemResponse {
         retry_window: ((kind, failure.code) == (RequestKind::Fetch, ErrorCode::Overloaded))
             .then(|| api.pacer.refuse_fetch()),
+        has_upload: awaits_capacity(kind, &failure) && known_device.is_some_and(|device| trees.has_upload(device)),
         open_round: open_round.filter(|_| failure.code == ErrorCode::DeviceBusy),
         failure,
     })
 }
 
+/// Returns whether an upload was refused only until a queue or a round has room for it.
+fn awaits_capacity(kind: RequestKind, failure: &Failure) -> bool {
+    kind == RequestKind::Upload && matches!(failure.code, ErrorCode::Overloaded | ErrorCode::DeviceBusy)
+}
+
 /// Fails while the round in which the phone has found its device busy is still open.
 fn check_busy_round(headers: &HeaderMap, open_round: Option<Round>) -> Result<(), Failure> {
-    let busy_round = headers.get(BUSY_ROUND_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()).map(Round);
+    let busy_round = parse_header(headers, BUSY_ROUND_HEADER).map(Round);
     if busy_round.is_some() && open_round <= busy_round { Err(create_device_busy_failure()) } else { Ok(()) }
 }
 

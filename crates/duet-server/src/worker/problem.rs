@@ -14,17 +14,18 @@ pub(super) struct ProblemResponse {
     pub(super) failure: Failure,
     pub(super) retry_window: Option<Window>,
     pub(super) open_round: Option<Round>,
+    pub(super) has_upload: bool,
 }
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        ProblemResponse { failure: self, retry_window: None, open_round: None }.into_response()
+        ProblemResponse { failure: self, retry_window: None, open_round: None, has_upload: false }.into_response()
     }
 }
 
 impl IntoResponse for ProblemResponse {
     fn into_response(self) -> Response {
-        let Self { failure: Failure { code, detail }, retry_window, open_round } = self;
+        let Self { failure: Failure { code, detail }, retry_window, open_round, has_upload } = self;
         let name = get_code_name(code);
         let status = StatusCode::from_u16(code.get_status()).expect("every code has a valid status");
         let mut headers = HeaderMap::new();
@@ -44,6 +45,7 @@ impl IntoResponse for ProblemResponse {
             outcome: code.get_outcome(),
             retry_window,
             open_round,
+            has_upload,
         };
         (status, headers, Json(problem)).into_response()
     }

@@ -23,9 +23,9 @@ struct RefusalCounter {
 impl Interceptor for RefusalCounter {
     fn observe_attempt(&self, attempt: &Attempt<'_>) {
         let code = attempt.error.and_then(duet_client::Error::get_code);
-        if matches!(code, Some(ErrorCode::DeviceBusy | ErrorCode::Unavailable)) {
+        if attempt.result.is_ok() || matches!(code, Some(ErrorCode::DeviceBusy | ErrorCode::Unavailable)) {
             self.sent_bytes.fetch_add(attempt.sent_bytes, Ordering::SeqCst);
-            self.refusal_count.fetch_add(1, Ordering::SeqCst);
+            self.refusal_count.fetch_add(code.is_some().into(), Ordering::SeqCst);
         }
     }
 }
@@ -50,16 +50,17 @@ async fn wait_for_refusals(counter: &RefusalCounter) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_reinstalled_phone_sends_its_upload_again_only_in_the_next_round() {
+async fn a_reinstalled_phone_sends_its_upload_once_and_is_acked_in_the_next_round() {
     let cluster = TestCluster::start(2, |_| {}).await;
     install_phone(&cluster).await.0.flush_outbox().await.unwrap();
     let (mut phone, counter) = install_phone(&cluster).await;
     let upload_bytes = Request::get_length(cluster.nodes.get_deployment().get_catalog(), RequestKind::Upload) as u64;
     let fill_round = async {
-        assert!(wait_for_refusals(&counter).await < upload_bytes + OVERHEAD_BYTES);
+        wait_for_refusals(&counter).await;
         cluster.send_upload(&cluster.create_upload(&cluster.create_device(), 0).await).await;
     };
     assert_eq!(tokio::join!(phone.flush_outbox(), fill_round).0.unwrap().unwrap().get_round(), Round(1));
+    assert!(counter.sent_bytes.load(Ordering::SeqCst) < upload_bytes + upload_bytes / 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

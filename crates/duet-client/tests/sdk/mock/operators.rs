@@ -136,8 +136,9 @@ impl Operators {
         if let Some(id) = tree_id {
             let catalog = self.deployment.get_catalog();
             let fetch = self.requests.iter().find(|request| request.get_tree_id(catalog) == id);
-            let [head, levels, _] = fetch.ok_or(ErrorCode::UnknownTree)?.split_at_shared_levels(catalog);
-            body = [&body[..head.len()], &levels, &body[head.len()..]].concat().into();
+            let (fetch, levels) = (fetch.ok_or(ErrorCode::UnknownTree)?, Request::locate_shared_levels(catalog));
+            let (head, tail) = body.split_at(levels.start);
+            body = [head, &fetch.as_bytes()[levels], tail].concat().into();
         }
         let request = Request::decode(&self.deployment, kind, body).unwrap();
         request.verify_signature().unwrap();

@@ -162,6 +162,7 @@ fn create_problem_with_window(code: ErrorCode, retry_window: Option<Window>) -> 
         outcome: code.get_outcome(),
         retry_window,
         open_round: None,
+        has_upload: false,
     };
     let retry_after = code.get_retry_after_seconds().map(|seconds| [(header::RETRY_AFTER, seconds.to_string())]);
     (StatusCode::from_u16(status).unwrap(), retry_after, Json(problem)).into_response()

@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use self::body::BufferPool;
 use self::budget::{Budget, Reservation};
 use self::trees::TreeCache;
+pub(super) use self::trees::parse_header;
 use super::batching::create_overload_failure;
 use super::limits::Limits;
 use crate::Failure;

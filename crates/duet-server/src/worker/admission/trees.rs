@@ -1,15 +1,19 @@
-//! Keeps the upper levels of each answered fetch's tree, so that the session's upload need not repeat them.
+//! Keeps the bytes that a device's next upload would repeat: the upper levels of its fetch's tree, or all of an upload
+//! that was refused only for now.
 //!
-//! They are public words, and the upload's signature covers them. A lost or wrong entry therefore costs only a resend.
+//! They are public or sealed, and the upload's signature covers them. A lost or wrong entry therefore costs only a resend.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_LENGTH;
 use bytes::Bytes;
 use duet_dpf::Catalog;
-use duet_protocol::http::ErrorCode;
+use duet_protocol::http::{ErrorCode, TREE_HEADER};
 use duet_protocol::token::VerifiedToken;
-use duet_protocol::{DeviceId, PublicKey, Request, TreeId};
+use duet_protocol::{DeviceId, PublicKey, Request, RequestHeader, RequestKind, TreeId};
 use futures::{TryStreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -17,54 +21,99 @@ use tokio::time::Instant;
 
 use crate::Failure;
 
-/// An upload follows its fetch within seconds, also on a slow link. Older trees belong to fetches without an upload.
-const MAX_AGE: Duration = Duration::from_secs(60);
+/// A phone retries a request for this long by default.
+const MAX_AGE: Duration = Duration::from_secs(120);
 
-/// Holds one tree for each device, and drops the oldest beyond `max_bytes`.
+/// Holds one entry for each device, and drops the oldest beyond `max_bytes`.
 pub(in crate::worker) struct TreeCache {
     max_bytes: usize,
-    trees: Mutex<LruCache<DeviceId, CachedTree>>,
+    entries: Mutex<Entries>,
 }
 
-struct CachedTree {
+struct Entries {
+    by_device: LruCache<DeviceId, Entry>,
+    size_bytes: usize,
+}
+
+struct Entry {
     id: TreeId,
     device_key: PublicKey,
-    levels: Bytes,
+    kind: RequestKind,
+    /// The request from the start of its shared levels: to their end for a fetch, and to its own end for an upload.
+    bytes: Bytes,
     inserted_at: Instant,
 }
 
 impl TreeCache {
     pub(super) fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, trees: Mutex::new(LruCache::unbounded()) }
+        Self { max_bytes, entries: Mutex::new(Entries { by_device: LruCache::unbounded(), size_bytes: 0 }) }
     }
 
-    /// Keeps the tree of `fetch`, whose signature has been verified.
-    pub(in crate::worker) fn insert_tree(&self, catalog: &Catalog, device: DeviceId, fetch: &Request) {
-        let levels = Bytes::copy_from_slice(&fetch.as_bytes()[Request::locate_shared_levels(catalog)]);
-        let max_count = self.max_bytes / (levels.len() + size_of::<(DeviceId, CachedTree)>());
-        let (id, device_key) = (fetch.get_tree_id(catalog), fetch.get_header().device_key);
-        let mut trees = self.trees.lock();
-        trees.put(device, CachedTree { id, device_key, levels, inserted_at: Instant::now() });
-        while trees.len() > max_count || trees.peek_lru().is_some_and(|(_, tree)| tree.inserted_at.elapsed() > MAX_AGE)
+    /// Replaces the entry of `device`, whose token came with `request`.
+    pub(in crate::worker) fn insert_request(&self, catalog: &Catalog, device: DeviceId, request: &Request) {
+        let (RequestHeader { kind, device_key, .. }, levels) =
+            (request.get_header().clone(), Request::locate_shared_levels(catalog));
+        let end = if kind == RequestKind::Fetch { levels.end } else { request.as_bytes().len() };
+        let bytes = Bytes::copy_from_slice(&request.as_bytes()[levels.start..end]);
+        let entry = Entry { id: request.get_tree_id(catalog), device_key, kind, bytes, inserted_at: Instant::now() };
+        let mut entries = self.entries.lock();
+        entries.remove_entry(device);
+        entries.size_bytes += entry.count_bytes();
+        entries.by_device.put(device, entry);
+        while let Some((&oldest_device, oldest)) = entries.by_device.peek_lru()
+            && (entries.size_bytes > self.max_bytes || oldest.inserted_at.elapsed() > MAX_AGE)
         {
-            trees.pop_lru();
+            entries.remove_entry(oldest_device);
         }
     }
 
-    /// Removes the tree `id` of the key that `token` certifies, and returns `body` with that tree's levels inserted.
+    /// Returns whether the entry of `device` is a whole upload.
+    pub(in crate::worker) fn has_upload(&self, device: DeviceId) -> bool {
+        self.entries.lock().by_device.peek(&device).is_some_and(|entry| entry.kind == RequestKind::Upload)
+    }
+
+    /// If `headers` name a tree, removes the entry of the key that `token` certifies, and inserts the bytes that `body` omits.
     pub(in crate::worker) fn complete_body(
         &self,
         catalog: &Catalog,
         token: &VerifiedToken,
-        id: Option<TreeId>,
+        headers: &HeaderMap,
         body: Body,
     ) -> Result<Body, Failure> {
-        let tree = self.trees.lock().pop(&token.get_subject());
-        let tree = tree.filter(|tree| Some(tree.id) == id && token.authorize_key(&tree.device_key).is_ok());
-        let detail = "this worker does not have the tree that Duet-Tree names: send the whole upload";
-        let tree = tree.ok_or_else(|| Failure::new(ErrorCode::UnknownTree, detail))?;
-        Ok(insert_bytes(body, Request::locate_shared_levels(catalog).start, tree.levels))
+        if !headers.contains_key(TREE_HEADER) {
+            return Ok(body);
+        }
+        let find_omitted_bytes = || {
+            let entry = self.entries.lock().remove_entry(token.get_subject())?;
+            let body_length = parse_header(headers, CONTENT_LENGTH.as_str())?;
+            let length = Request::get_length(catalog, RequestKind::Upload).checked_sub(body_length)?;
+            let is_match = parse_header(headers, TREE_HEADER) == Some(entry.id)
+                && token.authorize_key(&entry.device_key).is_ok()
+                && length <= entry.bytes.len();
+            is_match.then(|| entry.bytes.slice(..length))
+        };
+        let detail =
+            "this worker does not have the bytes that the body omits: send the whole upload, without Duet-Tree";
+        let bytes = find_omitted_bytes().ok_or_else(|| Failure::new(ErrorCode::UnknownTree, detail))?;
+        Ok(insert_bytes(body, Request::locate_shared_levels(catalog).start, bytes))
     }
+}
+
+impl Entries {
+    fn remove_entry(&mut self, device: DeviceId) -> Option<Entry> {
+        self.by_device.pop(&device).inspect(|entry| self.size_bytes -= entry.count_bytes())
+    }
+}
+
+impl Entry {
+    fn count_bytes(&self) -> usize {
+        size_of::<(DeviceId, Self)>() + self.bytes.len()
+    }
+}
+
+/// Returns the value of the header `name`, unless it is absent or invalid.
+pub(in crate::worker) fn parse_header<T: FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// Returns `body` with `insertion` after its first `offset` bytes. A shorter body is unchanged.
@@ -102,11 +151,10 @@ mod tests {
     async fn the_cache_is_bounded_in_bytes_in_age_and_for_each_device() {
         let deployment = create_deployment();
         let (catalog, request) = (deployment.get_catalog(), create_upload(&deployment, 0));
-        let tree_bytes = Request::locate_shared_levels(catalog).len() + size_of::<(DeviceId, CachedTree)>();
-        let cache = TreeCache::new(4 * tree_bytes - 1);
+        let cache = TreeCache::new(request.as_bytes().len() * 7 / 2);
         let insert_and_list = |devices: &[u8]| {
-            devices.iter().for_each(|&byte| cache.insert_tree(catalog, DeviceId([byte; 16]), &request));
-            Vec::from_iter(cache.trees.lock().iter().map(|(device, _)| device.0[0]))
+            devices.iter().for_each(|&byte| cache.insert_request(catalog, DeviceId([byte; 16]), &request));
+            Vec::from_iter(cache.entries.lock().by_device.iter().map(|(device, _)| device.0[0]))
         };
         assert_eq!(insert_and_list(&[1, 2, 2, 2]), [2, 1]);
         assert_eq!(insert_and_list(&[3, 4]), [4, 3, 2]);
