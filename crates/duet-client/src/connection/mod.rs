@@ -65,7 +65,7 @@ impl Default for ConnectionOptions {
             probe_delay: Duration::from_millis(1500),
             response_timeout: Duration::from_secs(30),
             max_idle_connections: 512,
-            max_worker_count: 6,
+            max_worker_count: 3,
             worker_retention: Duration::ZERO,
             send_buffer_bytes: 32 << 10,
         }
