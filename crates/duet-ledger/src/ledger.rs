@@ -32,7 +32,8 @@ pub struct Ledger {
     chain: Chain,
     pending: Option<Arc<(Proposal, Block)>>,
     settings: Settings,
-    /// The block that [`Ledger::validate`] executed last, so that the helper's primary executes each block once.
+    /// The block that [`Ledger::validate`] executed last, so that a primary executes each block once, and without
+    /// excluding readers.
     validated_block: Arc<Mutex<Option<Block>>>,
     /// The helper's signatures of the blocks that entries of format 1 have committed.
     format_1_signatures: HashSet<Signature>,
@@ -89,7 +90,11 @@ impl Ledger {
                 Err(LedgerError::WrongParty(self.party))
             }
             Command::Append(_) if self.party == Party::Leader => Err(LedgerError::WrongParty(self.party)),
-            Command::Propose(_) => self.check_no_pending(),
+            Command::Propose(body) => {
+                self.check_no_pending()?;
+                *self.validated_block.lock() = Some(self.chain.execute(body));
+                Ok(())
+            }
             Command::Append(proposal) => {
                 let block = self.execute_proposal(proposal)?;
                 *self.validated_block.lock() = Some(block);
@@ -134,7 +139,7 @@ impl Ledger {
         checkpoint.verify_stored(self.chain.get_deployment()).map_err(diverge)?;
         let chain = self.chain.restore_checkpoint(checkpoint);
         let pending = pending.map(|(body, header)| {
-            let pending = self.sign_block(&chain, body);
+            let pending = self.sign_block(chain.execute(&body), body);
             header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
         });
         (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
@@ -145,7 +150,10 @@ impl Ledger {
         match command {
             Command::Propose(body) => {
                 self.check_no_pending()?;
-                self.pending = Some(self.sign_block(&self.chain, body));
+                let validated =
+                    self.validated_block.lock().take().filter(|block| self.chain.is_next_block(block, &body));
+                let block = validated.unwrap_or_else(|| self.chain.execute(&body));
+                self.pending = Some(self.sign_block(block, body));
             }
             Command::Append(proposal) => {
                 self.check_height(proposal.header.value.height)?;
@@ -197,9 +205,8 @@ impl Ledger {
         (self.apply_command(command), is_divergence)
     }
 
-    fn sign_block(&self, chain: &Chain, body: BlockBody) -> Arc<(Proposal, Block)> {
-        let block = chain.execute(&body);
-        let header = Signed::new(&self.identity_key, chain.get_deployment().get_id(), block.header.clone());
+    fn sign_block(&self, block: Block, body: BlockBody) -> Arc<(Proposal, Block)> {
+        let header = Signed::new(&self.identity_key, self.chain.get_deployment().get_id(), block.header.clone());
         Arc::new((Proposal { body, header }, block))
     }
 

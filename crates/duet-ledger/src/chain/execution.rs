@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use duet_protocol::{BlockHeader, DeviceId, Party, Round, UploadId, UploadTree, Version, VersionRecord};
+use duet_protocol::{BlockHeader, DeviceId, Digest, Party, Round, UploadId, UploadTree, Version, VersionRecord};
 use rayon::prelude::*;
 
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
@@ -67,7 +67,7 @@ impl Chain {
         let ack_tree = UploadTree::new(&acks);
         let header = BlockHeader {
             height: self.get_height() + 1,
-            previous_hash: self.get_head().map(|head| head.header.compute_hash()).unwrap_or_default(),
+            previous_hash: self.compute_head_hash(),
             body_hash: body.compute_hash(),
             state_hash: delta.summary.compute_hash(),
             ack_root: ack_tree.get_root(),
@@ -85,6 +85,15 @@ impl Chain {
             && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
             && endorsement.value.approval_hash == approval.compute_hash()
             && endorsement.verify(key, self.deployment.get_id()).is_ok()
+    }
+
+    /// Returns whether `block` is what [`Self::execute`] would now return for `body`.
+    pub(crate) fn is_next_block(&self, block: &Block, body: &BlockBody) -> bool {
+        block.header.previous_hash == self.compute_head_hash() && block.header.body_hash == body.compute_hash()
+    }
+
+    fn compute_head_hash(&self) -> Digest {
+        self.get_head().map(|head| head.header.compute_hash()).unwrap_or_default()
     }
 
     fn is_valid(&self, Submission { receipt, leader_shares }: &Submission) -> bool {
