@@ -7,10 +7,10 @@ use duet_control::{TIMING, WorkerDirectory, WorkerId};
 use duet_protocol::{encode, hash_bytes};
 use duet_transport::RpcError;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::batch::ForwardedMethod;
-use super::list_gateways;
+use super::{Forwarder, list_gateways};
 use crate::PrimaryClient;
 use crate::api::Forward;
 use crate::primary::retry_call;
@@ -28,6 +28,8 @@ const MAX_FORWARDED_BYTES: usize = duet_transport::MAX_CONTROL_MESSAGE_BYTES / 1
 /// Calls the primary through a gateway if the operator has a working one, and otherwise directly.
 pub(crate) struct Uplink {
     pub(crate) direct: Arc<PrimaryClient>,
+    /// Serves the workers whose gateway this one is, itself included.
+    pub(crate) forwarder: Arc<Forwarder>,
     network: Arc<Network>,
     id: WorkerId,
     /// This worker's gateways, best first, each with the time at which it last failed to pass a call on.
@@ -36,7 +38,7 @@ pub(crate) struct Uplink {
 
 impl Uplink {
     pub(crate) fn new(direct: Arc<PrimaryClient>, network: Arc<Network>, id: WorkerId) -> Self {
-        Self { direct, network, id, candidates: Mutex::default() }
+        Self { forwarder: Arc::new(Forwarder::new(direct.clone())), direct, network, id, candidates: Mutex::default() }
     }
 
     pub(crate) fn set_directory(&self, directory: &WorkerDirectory) {
@@ -85,8 +87,13 @@ impl Uplink {
     ) -> Option<Result<M::Output, RpcError>> {
         while let Some(gateway) = self.find_gateway() {
             borsh::object_length(request).ok().filter(|size_bytes| *size_bytes <= MAX_FORWARDED_BYTES)?;
-            let forward = Forward { call: request.clone().into_call() };
-            let result = self.network.call_once(gateway, forward, deadline - Instant::now()).await;
+            let call = request.clone().into_call();
+            let result = if gateway == self.id {
+                let create_error = |_| RpcError::NoAnswer(format!("{} timed out in this gateway's batch", M::NAME));
+                timeout_at(deadline, self.forwarder.forward(call)).await.map_err(create_error)
+            } else {
+                self.network.call_once(gateway, Forward { call }, deadline - Instant::now()).await
+            };
             if let Err(error) | Ok(Err(error @ RpcError::NotSent(_))) = &result {
                 self.record_failure(gateway, error);
             }

@@ -234,7 +234,7 @@ impl Worker {
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
         let session = PrimarySession::new(shared, network.clone(), storage.clone(), tables.clone(), aggregator.clone());
         let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone());
-        let forwarder = Arc::new(Forwarder::new(shared.uplink.direct.clone()));
+        let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
                 .merge(route(&shared.admission, |admission, GetBacklog {}| {
