@@ -1,10 +1,10 @@
 //! Changes to files and directories that survive a loss of power.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Seek};
 use std::path::Path;
 
-/// Replaces the file at `path` with what `write` writes, atomically and durably. Only its owner can read it, unless
+/// Replaces the file at `path` with what `write` writes in sequence, atomically and durably. Only its owner can read it, unless
 /// `write` changes that.
 ///
 /// The file is first written at `staging_path`, in the same directory, which no concurrent call may use. A crash can leave
@@ -17,9 +17,12 @@ pub fn replace_file(
     let mut options = File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    let mut file = options.write(true).create(true).truncate(true).open(staging_path)?;
+    // An existing file is truncated last, so that its blocks and cached pages are reused.
+    let mut file = options.write(true).create(true).truncate(false).open(staging_path)?;
     // On a full disk, the partial file would keep the space that a retry needs.
     write(&mut file)
+        .and_then(|()| file.stream_position())
+        .and_then(|size_bytes| file.set_len(size_bytes))
         .and_then(|()| file.sync_all())
         .and_then(|()| fs::rename(staging_path, path))
         .inspect_err(|_| _ = fs::remove_file(staging_path))?;

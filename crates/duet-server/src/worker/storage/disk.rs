@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,8 +10,12 @@ use anyhow::{Context, Result};
 use duet_protocol::{Digest, Payload};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use super::recycling::{SPARE_LIFETIME, SpareFile, SpareFiles};
 
 /// The name of the directory that holds the blobs of one deployment starts with this. The number is the format version.
 const DIRECTORY_PREFIX: &str = "blobs-v1-";
@@ -50,26 +54,45 @@ pub(crate) struct FileSystemDisk {
     /// Holds the lock on `path`.
     directory: File,
     operations: Arc<Semaphore>,
+    spare_files: Arc<Mutex<SpareFiles>>,
 }
 
 impl FileSystemDisk {
     pub(crate) fn open(data_directory: &Path, deployment_id: Digest) -> Result<Self> {
         let path = data_directory.join(format!("{DIRECTORY_PREFIX}{deployment_id}"));
         let directory = open_directory(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { path, directory, operations: Arc::new(Semaphore::new(MAX_OPERATIONS)) })
+        Ok(Self { path, directory, operations: Arc::new(Semaphore::new(MAX_OPERATIONS)), spare_files: Arc::default() })
     }
 
     fn run_operation<T: Send + 'static>(
         &self,
         name: String,
         operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
-    ) -> BoxFuture<'_, io::Result<T>> {
-        let path = self.path.join(name);
+    ) -> BoxFuture<'static, io::Result<T>> {
+        let (path, operations) = (self.path.join(name), self.operations.clone());
         async move {
-            let permit = self.operations.clone().acquire_owned().await;
+            let permit = operations.acquire_owned().await;
             tokio::task::spawn_blocking(move || (operation(&path), permit).0).await?
         }
         .boxed()
+    }
+
+    fn get_unallocated_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.directory).map_or(0, |status| status.f_bavail * status.f_frsize)
+    }
+
+    /// Deletes `file` at the end of its lifetime, unless a write has taken it by then.
+    fn schedule_expiry(&self, file: SpareFile) {
+        let (spare_files, deletion) =
+            (self.spare_files.clone(), self.run_operation(file.name.clone(), |path| fs::remove_file(path)));
+        tokio::spawn(async move {
+            sleep(SPARE_LIFETIME).await;
+            if spare_files.lock().remove_file(&file)
+                && let Err(error) = deletion.await
+            {
+                tracing::warn!(file.name, %error, "cannot delete a spare file");
+            }
+        });
     }
 }
 
@@ -80,15 +103,18 @@ impl Disk for FileSystemDisk {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.directory).map_or(0, |status| status.f_bavail * status.f_frsize)
+        self.get_unallocated_bytes() + self.spare_files.lock().get_total_bytes()
     }
 
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
-        self.run_operation(name, move |path| {
+        async move {
+            let (start_time, spare_name) = (Instant::now(), self.spare_files.lock().take_nearest(bytes.len() as u64));
             // Two hedged calls can write the same blob at once.
-            let staging_path = path.with_file_name(format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>()));
-            duet_io::replace_file(path, &staging_path, |file| file.write_all(&bytes))
-        })
+            let staging_path = self.path.join(spare_name.unwrap_or_else(generate_temporary_name));
+            let write = move |path: &Path| duet_io::replace_file(path, &staging_path, |file| file.write_all(&bytes));
+            self.run_operation(name, write).await.map(|()| self.spare_files.lock().record_sync(start_time))
+        }
+        .boxed()
     }
 
     fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
@@ -114,13 +140,32 @@ impl Disk for FileSystemDisk {
     }
 
     fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
-        self.run_operation(name, |path| fs::remove_file(path))
+        async move {
+            let rename = |path: &Path| {
+                let metadata = fs::metadata(path)?;
+                let file = SpareFile { size_bytes: metadata.len(), name: generate_temporary_name() };
+                fs::rename(path, path.with_file_name(&file.name)).map(|()| (file, metadata.nlink()))
+            };
+            let ((file, link_count), free_bytes) =
+                (self.run_operation(name, rename).await?, self.get_unallocated_bytes());
+            // Another link to the file may be a backup.
+            if link_count > 1 || !self.spare_files.lock().offer_file(&file, free_bytes) {
+                return self.run_operation(file.name, |path| fs::remove_file(path)).await;
+            }
+            self.schedule_expiry(file);
+            Ok(())
+        }
+        .boxed()
     }
 }
 
 /// Returns whether `error` means a bad sector, or a block that fails the file system's checksum.
 pub(super) fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+fn generate_temporary_name() -> String {
+    format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>())
 }
 
 fn salvage_pages(size_bytes: usize, read_page: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io::Result<Payload> {
@@ -150,6 +195,31 @@ fn open_directory(path: &Path) -> Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_removed_file_is_overwritten_by_a_later_write_or_expires() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileSystemDisk::open(directory.path(), Digest::default()).unwrap();
+        let write_file = async |name: &str, size_bytes: usize| {
+            let bytes = Payload::from(vec![size_bytes as u8; size_bytes]);
+            disk.write_file(name.into(), bytes.clone()).await.unwrap();
+            assert_eq!(disk.read_file(name.into()).await.unwrap(), bytes);
+            File::open(disk.path.join(name)).unwrap()
+        };
+        let (reused, _expired) = (write_file("reused", 9000).await, write_file("expired", 90_000).await);
+        write_file("linked", 5000).await;
+        fs::hard_link(disk.path.join("linked"), directory.path().join("backup")).unwrap();
+        for name in ["reused", "expired", "linked"] {
+            disk.remove_file(name.into()).await.unwrap();
+        }
+        sleep(SPARE_LIFETIME / 2).await;
+        // Only the first write's sync makes the removals durable.
+        write_file("first", 9000).await;
+        write_file("second", 5000).await;
+        assert_eq!((reused.metadata().unwrap().len(), disk.list_files().unwrap().len()), (5000, 3));
+        sleep(SPARE_LIFETIME).await;
+        assert_eq!(disk.list_files().unwrap().len(), 2);
+    }
 
     #[test]
     fn only_a_bad_page_is_replaced_with_zeros() {

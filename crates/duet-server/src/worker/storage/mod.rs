@@ -2,6 +2,7 @@
 
 pub(crate) mod disk;
 mod reconstruction;
+mod recycling;
 mod repair;
 mod scrubber;
 pub(crate) mod store;
