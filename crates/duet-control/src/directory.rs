@@ -110,6 +110,11 @@ impl Member {
         weight.clamp(Self::MEDIAN_WEIGHT / 4, Self::MEDIAN_WEIGHT * 2)
     }
 
+    /// Returns whether the worker has at most half the median speed.
+    pub fn is_slow(&self) -> bool {
+        self.weight <= Self::MEDIAN_WEIGHT / 2
+    }
+
     /// Returns whether the worker takes new work.
     pub fn is_active(&self) -> bool {
         self.state == WorkerState::Active

@@ -1,6 +1,6 @@
 //! What the scheduler and its workers tell each other about the sums of a round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -114,6 +114,13 @@ pub struct PartId {
     pub multiset_hash: MultisetHash,
 }
 
+impl PartId {
+    /// Returns the digest of the part's accumulator. Only a replicated pass has `shard_hashes`.
+    pub fn compute_digest(&self, shard_hashes: &BTreeMap<u32, Digest>) -> Digest {
+        hash_bytes(&encode(&(self, shard_hashes)))
+    }
+}
+
 /// Names one accumulator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Source {
@@ -123,7 +130,7 @@ pub struct Source {
     pub digest: Option<Digest>,
 }
 
-/// Names the accumulators that together hold each upload of a sealed round exactly once, for each finished pass.
+/// Names the accumulators that together hold each upload of a sealed round exactly once, for each pass.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReducePlan {
     /// The sealed round.
@@ -135,4 +142,6 @@ pub struct ReducePlan {
     pub holds_legacy_uploads: bool,
     /// The accumulators of each further pass by its ID, and those of the first pass under `None`.
     pub sources: BTreeMap<Option<Digest>, Vec<Source>>,
+    /// The passes among `sources` that are still being evaluated. Their sums start already, and wait for each accumulator.
+    pub running_passes: BTreeSet<Option<Digest>>,
 }

@@ -47,6 +47,8 @@ pub struct VersionWidths {
 }
 
 /// The width of each of some consecutive rows, or `None` for a row that is not evaluated. It is cheap to clone.
+///
+/// A further pass has few rows, and is sent to every worker. So each zero byte is followed by the number of its repetitions.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct RowWidths(Arc<[u8]>);
 
@@ -56,7 +58,15 @@ impl RowWidths {
         let get_code = |width: &Option<Width>| CODES.partition_point(|other| other < width) as u8;
         let pack_byte =
             |widths: &[_]| widths.iter().rev().fold(0, |byte, width| byte << BITS_PER_ROW | get_code(width));
-        Self(widths.chunks(ROWS_PER_BYTE).map(pack_byte).collect())
+        let packed: Vec<u8> = widths.chunks(ROWS_PER_BYTE).map(pack_byte).collect();
+        let mut bytes = Vec::with_capacity(packed.len());
+        for run in packed.chunk_by(|left, right| (*left == 0) == (*right == 0)) {
+            match run[0] {
+                0 => bytes.extend(run.chunks(1 << u8::BITS).flat_map(|zeros| [0, (zeros.len() - 1) as u8])),
+                _ => bytes.extend_from_slice(run),
+            }
+        }
+        Self(bytes.into())
     }
 
     /// Joins the widths of consecutive shards, of which all but the last consist of whole tiles.
@@ -66,22 +76,38 @@ impl RowWidths {
 
     /// Returns the widths of the first `row_count` rows. Rows beyond those that were packed are not evaluated.
     pub fn unpack(&self, row_count: usize) -> Vec<Option<Width>> {
-        let unpack_byte = |byte: &u8| -> [_; ROWS_PER_BYTE] {
-            std::array::from_fn(|index| CODES[usize::from(byte >> (BITS_PER_ROW * index)) % CODES.len()])
-        };
-        let mut widths: Vec<_> = self.0.iter().take(row_count.div_ceil(ROWS_PER_BYTE)).flat_map(unpack_byte).collect();
-        widths.resize(row_count, None);
+        let mut widths = vec![[None; ROWS_PER_BYTE]; row_count.div_ceil(ROWS_PER_BYTE)];
+        for (index, byte) in self.list_nonzero_bytes() {
+            let Some(widths) = widths.get_mut(index) else { break };
+            *widths = std::array::from_fn(|row| CODES[usize::from(byte >> (BITS_PER_ROW * row)) % CODES.len()]);
+        }
+        let mut widths = widths.into_flattened();
+        widths.truncate(row_count);
         widths
     }
 
     /// Returns whether every evaluated row has 32 bits.
     pub fn are_all_32_bits(&self) -> bool {
-        self.0.iter().all(|byte| (byte ^ byte >> 1) & 0b0101_0101 == 0)
+        self.list_nonzero_bytes().all(|(_, byte)| (byte ^ byte >> 1) & 0b0101_0101 == 0)
     }
 
     /// Returns the number of evaluated rows.
     pub fn count_rows(&self) -> usize {
-        self.0.iter().map(|byte| ((byte | byte >> 1) & 0b0101_0101).count_ones() as usize).sum()
+        self.list_nonzero_bytes().map(|(_, byte)| ((byte | byte >> 1) & 0b0101_0101).count_ones() as usize).sum()
+    }
+
+    /// Returns the packed bytes that have an evaluated row, each with its index.
+    fn list_nonzero_bytes(&self) -> impl Iterator<Item = (usize, u8)> {
+        let (mut bytes, mut byte_count) = (self.0.iter().copied(), 0);
+        std::iter::from_fn(move || {
+            loop {
+                byte_count += 1;
+                match bytes.next()? {
+                    0 => byte_count += usize::from(bytes.next()?),
+                    byte => return Some((byte_count - 1, byte)),
+                }
+            }
+        })
     }
 }
 
@@ -97,6 +123,17 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn few_rows_take_few_bytes_at_any_distance() {
+        for distance in [1, 1023, 1024, 1027, 1028, 1032, 4000] {
+            let mut widths = vec![None; 4096];
+            [widths[0], widths[distance]] = [Some(Width::Bits16); 2];
+            let packed = RowWidths::new(&widths);
+            assert_eq!(packed.unpack(widths.len()), widths);
+            assert!(packed.0.len() <= 12, "distance={distance}");
+        }
+    }
+
     proptest! {
         #[test]
         fn packed_widths_unpack_to_the_same(widths in prop::collection::vec(prop::sample::select(&CODES), 0..50)) {
@@ -106,7 +143,7 @@ mod tests {
             prop_assert_eq!(packed.unpack(widths.len() + 5), [&widths[..], &[None; 5]].concat());
             prop_assert_eq!(packed.unpack(widths.len() / 2), &widths[..widths.len() / 2]);
             let shards = Vec::from_iter(widths.chunks(2 * ROWS_PER_BYTE).map(RowWidths::new));
-            prop_assert_eq!(RowWidths::concatenate(&shards), packed);
+            prop_assert_eq!(RowWidths::concatenate(&shards).unpack(widths.len()), widths);
         }
     }
 }

@@ -121,7 +121,7 @@ impl Aggregation {
         }
     }
 
-    /// Returns whether the first pass of the sealed `round` has ended, or the round has none.
+    /// Returns whether all batches of the sealed `round` are assigned, or the round has no first pass.
     fn advance_passes(
         &mut self,
         now: Duration,
@@ -142,13 +142,19 @@ impl Aggregation {
 
     /// Sends the plan of the sealed `round` if it has changed, and returns it.
     fn update_plan(&mut self, round: Round, chain: &Chain, membership: &mut Membership) -> Arc<ReducePlan> {
+        let assignees = self.evaluation.list_assignees(round);
         let members = self.evaluation.list_members(round);
-        let first_pass = members.map(|members| members.keys().map(|&worker| Source { worker, digest: None }).collect());
+        let mut running_passes: BTreeSet<_> = self.passes.list_running_passes().map(|pass| Some(pass.id)).collect();
+        running_passes.extend(members.is_none().then_some(None));
+        let first_pass = assignees.map(|ids| ids.into_iter().map(|worker| Source { worker, digest: None }).collect());
         let further_passes = self.passes.list_sources().map(|(id, sources)| (Some(id), sources));
         let sources: BTreeMap<_, _> =
             first_pass.map(|sources| (None, sources)).into_iter().chain(further_passes).collect();
+        running_passes.retain(|pass| sources.contains_key(pass));
         let earlier = self.plan.take();
-        if let Some(plan) = earlier.as_ref().filter(|plan| plan.sources == sources) {
+        if let Some(plan) =
+            earlier.as_ref().filter(|plan| plan.sources == sources && plan.running_passes == running_passes)
+        {
             return self.plan.insert(plan.clone()).clone();
         }
         for (&worker, &multiset_hash) in members.into_iter().flatten() {
@@ -159,7 +165,7 @@ impl Aggregation {
         }
         let multiset_hash = earlier.map_or_else(|| list_batches(chain, round).collect(), |plan| plan.multiset_hash);
         let holds_legacy_uploads = chain.holds_legacy_uploads(round);
-        let plan = Arc::new(ReducePlan { round, multiset_hash, holds_legacy_uploads, sources });
+        let plan = Arc::new(ReducePlan { round, multiset_hash, holds_legacy_uploads, sources, running_passes });
         membership.broadcast_command(WorkerCommand::SetPlan(plan.clone()));
         self.plan.insert(plan).clone()
     }

@@ -130,6 +130,11 @@ impl Evaluation {
         work.members.as_ref()
     }
 
+    /// Returns the workers whose accumulators hold or will hold `round`, once every batch is assigned.
+    pub(super) fn list_assignees(&self, round: Round) -> Option<BTreeSet<WorkerId>> {
+        self.rounds.get(&round)?.batches.iter().map(BatchWork::get_worker).collect()
+    }
+
     /// Returns the worker that has the batch `index` of `round`.
     pub(super) fn find_worker(&self, round: Round, index: usize) -> Option<WorkerId> {
         self.rounds.get(&round)?.batches.get(index)?.get_worker()

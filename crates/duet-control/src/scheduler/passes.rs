@@ -100,9 +100,14 @@ impl Passes {
 
     /// Returns the shards that wait for a pass to start or to end.
     pub(super) fn list_waiting_shards(&self) -> BTreeSet<u32> {
-        let running = self.passes.iter().filter(|work| work.list_sources().is_none());
         let requested = self.requests.iter().map(|query| query.shard_index);
-        running.flat_map(|work| work.pass.shards.keys().copied()).chain(requested).collect()
+        self.list_running_passes().flat_map(|pass| pass.shards.keys().copied()).chain(requested).collect()
+    }
+
+    /// Returns the passes that have an undecided part.
+    pub(super) fn list_running_passes(&self) -> impl Iterator<Item = &FurtherPass> {
+        let is_running = |work: &&PassWork| work.parts.iter().any(|part| part.vote.find_winner().is_none());
+        self.passes.iter().filter(is_running).map(|work| &*work.pass)
     }
 
     /// Returns whether passes are due, given the shards that are not built yet.
@@ -167,7 +172,7 @@ impl Passes {
         }
     }
 
-    /// Returns the accumulators of each pass whose parts are all decided.
+    /// Returns the accumulators of each pass for which all are known.
     pub(super) fn list_sources(&self) -> impl Iterator<Item = (Digest, Vec<Source>)> {
         self.passes.iter().filter_map(|work| Some((work.pass.id, work.list_sources()?)))
     }
@@ -180,11 +185,17 @@ impl Passes {
 }
 
 impl PassWork {
+    /// A widened part needs no vote, so its digest is known while its first worker still evaluates it.
     fn list_sources(&self) -> Option<Vec<Source>> {
         let get_source = |part: &PartWork| {
-            let winner = part.vote.find_winner()?;
-            let (worker, _) = part.vote.list_results().iter().find(|(_, digest)| digest == winner)?;
-            Some(Source { worker: *worker, digest: Some(*winner) })
+            if let Some(winner) = part.vote.find_winner() {
+                let (worker, _) = part.vote.list_results().iter().find(|(_, digest)| digest == winner)?;
+                return Some(Source { worker: *worker, digest: Some(*winner) });
+            }
+            let (&worker, _) = part.start_times.iter().min_by_key(|(_, start_time)| **start_time)?;
+            let id = PartId { pass: self.pass.id, multiset_hash: part.multiset_hash };
+            (self.pass.kind == PassKind::Widened)
+                .then(|| Source { worker, digest: Some(id.compute_digest(&BTreeMap::new())) })
         };
         self.parts.iter().map(get_source).collect()
     }

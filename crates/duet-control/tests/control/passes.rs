@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use duet_control::aggregation::{
-    AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, TotalQuery,
+    AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, Source, TotalQuery,
 };
 use duet_control::{Event, Registration, Task, WorkerCommand};
 use duet_dpf::Width;
@@ -45,7 +45,8 @@ fn end_part(harness: &mut Harness, (number, id): (u64, PartId), digest: Option<u
 }
 
 fn count_finished_passes(harness: &Harness) -> usize {
-    harness.scheduler.get_plan().unwrap().sources.keys().flatten().count()
+    let plan = harness.scheduler.get_plan().unwrap();
+    plan.sources.keys().filter(|key| key.is_some() && !plan.running_passes.contains(key)).count()
 }
 
 #[test]
@@ -99,6 +100,19 @@ fn a_request_does_not_wait_for_ever_and_a_lost_part_moves_to_another_worker() {
     end_part(&mut harness, part, Some(1));
     assert_eq!(list_parts(&end_part(&mut harness, part, None)), [(1, part.1)]);
     assert_eq!(count_finished_passes(&harness), 0);
+}
+
+#[test]
+fn a_plan_names_a_running_part_unless_it_needs_a_vote() {
+    for kind in [PassKind::Widened, PassKind::Replicated] {
+        let mut harness = start_builds(2);
+        (0..2).for_each(|shard_index| request_total(&mut harness, shard_index, kind));
+        let (number, id) = list_parts(&harness.run_for(STEP_MS))[0];
+        let source =
+            Source { worker: harness.workers[&number].session.worker, digest: Some(id.compute_digest(&[].into())) };
+        let expected = (kind == PassKind::Widened).then(|| vec![source]);
+        assert_eq!(harness.scheduler.get_plan().unwrap().sources.get(&Some(id.pass)), expected.as_ref());
+    }
 }
 
 #[test]

@@ -129,12 +129,14 @@ pub fn list_builds(commands: &Commands) -> Vec<(u64, Task)> {
     commands.iter().filter_map(get_build).collect()
 }
 
+/// Returns the workers of the first pass in the last plan, if that pass has ended.
 pub fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
     let plan = commands.iter().rev().find_map(|(_, command)| match command {
         WorkerCommand::SetPlan(plan) => Some(plan),
         _ => None,
     })?;
-    Some(plan.sources.get(&None)?.iter().map(|source| source.worker).collect())
+    let sources = plan.sources.get(&None).filter(|_| !plan.running_passes.contains(&None))?;
+    Some(sources.iter().map(|source| source.worker).collect())
 }
 
 pub fn create_next_manifest() -> Manifest {
@@ -152,20 +154,22 @@ pub fn get_ids(numbers: &[u64]) -> Option<BTreeSet<WorkerId>> {
 }
 
 #[test]
-fn a_queue_is_bounded_and_the_plan_waits_for_every_batch() {
+fn a_queue_is_bounded_and_the_builds_start_once_every_batch_is_assigned() {
     let mut harness = Harness::new(5);
     harness.add_holder(0, &[]);
-    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0), (0, 1), (0, 2), (0, 3)]);
+    let commands = harness.run_for(SETTLING_MS);
+    assert_eq!((list_assignments(&commands), list_builds(&commands).len()), (vec![(0, 0), (0, 1), (0, 2), (0, 3)], 0));
     harness.report_events(
         0,
         (0..4).map(|index| Event::Aggregation(AggregationEvent::Evaluated(Round(0), index))).collect(),
     );
     let commands = harness.run_for(SETTLING_MS);
     assert_eq!((list_assignments(&commands), find_plan_members(&commands)), (vec![(0, 4)], None));
+    assert_eq!(list_builds(&commands).len(), 2);
     assert_eq!(harness.scheduler.get_progress(harness.pair.get_chain()).backlog_upload_count, 32);
     harness.report_events(0, vec![Event::Aggregation(AggregationEvent::Evaluated(Round(0), 4))]);
     let commands = harness.run_for(STEP_MS);
-    assert_eq!((find_plan_members(&commands), list_builds(&commands).len()), (get_ids(&[0]), 2));
+    assert_eq!((find_plan_members(&commands), list_builds(&commands).len()), (get_ids(&[0]), 0));
 }
 
 #[test]

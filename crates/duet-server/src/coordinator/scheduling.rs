@@ -46,7 +46,8 @@ impl PrimaryState {
                 if let Some(plan) = scheduler.get_plan().filter(|plan| logged_plan.as_ref() != Some(*plan)) {
                     tracing::info!(
                         round = plan.round.0,
-                        finished_pass_count = plan.sources.len(),
+                        pass_count = plan.sources.len(),
+                        running_pass_count = plan.running_passes.len(),
                         "planned a round's sums"
                     );
                     logged_plan = Some(plan.clone());

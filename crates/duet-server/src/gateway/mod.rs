@@ -24,7 +24,7 @@ const INTERVAL_PER_GATEWAY: Duration = Duration::from_millis(8);
 fn list_gateways(directory: &WorkerDirectory) -> Vec<&Member> {
     let worker_count = directory.members.len();
     let gateway_count = if worker_count < MIN_WORKER_COUNT { 0 } else { (worker_count / 2).isqrt() };
-    let is_fast = |member: &&Member| member.is_active() && member.weight > Member::MEDIAN_WEIGHT / 2;
+    let is_fast = |member: &&Member| member.is_active() && !member.is_slow();
     // A serving worker's network threads are its busiest.
     directory
         .members

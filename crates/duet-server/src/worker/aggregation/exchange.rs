@@ -12,6 +12,7 @@ use duet_protocol::{Party, Round};
 use duet_transport::Side;
 use tokio::sync::Semaphore;
 
+use super::plans::Plans;
 use super::reduce::SUM_TIMEOUT;
 use super::totals::Totals;
 use crate::api::{GetTotal, SumError, Total};
@@ -35,18 +36,20 @@ pub(super) struct Exchange {
     view: Arc<View>,
     metrics: Arc<WorkerMetrics>,
     network: Arc<Network>,
+    plans: Arc<Plans>,
     totals: Arc<Totals>,
     predicted_slots: Semaphore,
 }
 
 impl Exchange {
-    pub(super) fn new(shared: &Shared, totals: Arc<Totals>) -> Self {
+    pub(super) fn new(shared: &Shared, plans: Arc<Plans>, totals: Arc<Totals>) -> Self {
         Self {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
             view: shared.view.clone(),
             metrics: shared.metrics.clone(),
             network: shared.network.clone(),
+            plans,
             totals,
             predicted_slots: Semaphore::new(MAX_PREDICTED_EXCHANGES),
         }
@@ -59,7 +62,7 @@ impl Exchange {
         shard_index: u32,
         predicted_widths: Vec<Width>,
     ) -> Result<ShardVerifier> {
-        let mut verifier = match self.totals.wait_for_plan(round).await.holds_legacy_uploads {
+        let mut verifier = match self.plans.wait_for_plan(round).await.holds_legacy_uploads {
             true => ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; predicted_widths.len()]),
             false => ShardVerifier::new(PassKind::Predicted, predicted_widths),
         };
@@ -95,7 +98,7 @@ impl Exchange {
     /// Fails after [`SUM_RETRY_TIMEOUT`] of failures under one plan. The loss of a member changes the plan sooner, so the
     /// cause is then likely this worker or one of its adders, which another owner of the shard does not need.
     async fn get_own_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
-        let mut plan = self.totals.plan.subscribe();
+        let mut plan = self.plans.plan.subscribe();
         let mut backoff = create_backoff(SUM_RETRY_TIMEOUT);
         loop {
             match self.totals.get_total(query.clone(), Side::Own).await {

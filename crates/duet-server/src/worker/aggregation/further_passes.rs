@@ -10,19 +10,20 @@ use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::{AggregationEvent, FurtherPass, PartId, PassKind, UploadSet};
 use duet_control::{Event, Fault};
 use duet_dpf::{Evaluator, Layout, Sign, UPDATE_BATCH_SIZE, Width};
-use duet_protocol::{Digest, Round, encode, hash_bytes};
+use duet_protocol::{Digest, Round, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::watch;
 
 use super::first_pass::FirstPass;
+use super::plans::Plans;
 use super::segment_keys::{KeyLoader, LoadedKeys};
 use super::sum::Sum;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
+use crate::worker::view::wait_for_value;
 use crate::worker::{Identity, Shared};
 
 /// The segments that are read and opened while a batch of keys is evaluated.
@@ -37,10 +38,9 @@ pub(super) struct FurtherPasses {
     faults: Arc<MemoryFaults>,
     loader: Arc<KeyLoader>,
     first_pass: Arc<FirstPass>,
-    /// The passes that the primary has announced.
-    pub(super) passes: watch::Sender<Arc<Vec<Arc<FurtherPass>>>>,
+    plans: Arc<Plans>,
     /// The evaluated parts, by their digests.
-    parts: Mutex<BTreeMap<Digest, Arc<Part>>>,
+    parts: watch::Sender<BTreeMap<Digest, Arc<Part>>>,
 }
 
 /// An accumulator of a further pass.
@@ -53,7 +53,7 @@ pub(super) struct Part {
 }
 
 impl FurtherPasses {
-    pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>, first_pass: Arc<FirstPass>) -> Self {
+    pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>, first_pass: Arc<FirstPass>, plans: Arc<Plans>) -> Self {
         Self {
             identity: shared.identity.clone(),
             evaluator: shared.evaluator.clone(),
@@ -63,14 +63,14 @@ impl FurtherPasses {
             faults: shared.faults.clone(),
             loader,
             first_pass,
-            passes: watch::Sender::default(),
-            parts: Mutex::default(),
+            plans,
+            parts: watch::Sender::default(),
         }
     }
 
     /// Evaluates `batches` and reports the result, unless the pass is withdrawn first.
     pub(super) async fn run_part(self: Arc<Self>, id: PartId, batches: Arc<Vec<UploadSet>>) {
-        let mut passes = self.passes.subscribe();
+        let mut passes = self.plans.passes.subscribe();
         let pass = passes.borrow().iter().find(|pass| pass.id == id.pass).cloned();
         let evaluate = async { self.evaluate_part(id, pass.context("the pass is unknown")?, &batches).await };
         let result = tokio::select! {
@@ -82,27 +82,28 @@ impl FurtherPasses {
         self.events.push(Event::Aggregation(AggregationEvent::PartEnded(id, result.ok())), true);
     }
 
-    pub(super) fn get_part(&self, digest: Digest) -> Result<Arc<Part>> {
-        self.parts.lock().get(&digest).cloned().with_context(|| format!("this worker has no part with digest {digest}"))
+    /// Never resolves if the part is lost. The primary then replaces the plan, which ends the sums that read it.
+    pub(super) async fn wait_for_part(&self, digest: Digest) -> Arc<Part> {
+        wait_for_value(&self.parts, |parts| parts.get(&digest).cloned()).await
     }
 
     /// Drops a part whose memory has changed since it was evaluated.
-    pub(super) fn discard_damaged_part(&self, digest: Digest) {
-        if let Some(part) = self.parts.lock().remove(&digest) {
+    pub(super) fn discard_damaged_part(&self, id: PartId, digest: Digest) {
+        if self.parts.send_if_modified(|parts| parts.remove(&digest).is_some()) {
             self.events.report_fault(self.identity.id, Fault::WrongResult);
-            self.events.push(Event::Aggregation(AggregationEvent::PartEnded(part.id, None)), true);
+            self.events.push(Event::Aggregation(AggregationEvent::PartEnded(id, None)), true);
         }
     }
 
     /// Drops the parts of the rounds that satisfy `predicate`.
     pub(super) fn discard_parts(&self, predicate: impl Fn(Round) -> bool) {
-        self.parts.lock().retain(|_, part| !predicate(part.pass.round));
+        self.parts.send_modify(|parts| parts.retain(|_, part| !predicate(part.pass.round)));
     }
 
     /// Drops the passes of the rounds that satisfy `predicate`, with their parts.
     pub(super) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
         self.discard_parts(&predicate);
-        self.passes.send_if_modified(|passes| {
+        self.plans.passes.send_if_modified(|passes| {
             let is_discarded = passes.iter().any(|pass| predicate(pass.round));
             if is_discarded {
                 *passes = Arc::default();
@@ -183,8 +184,8 @@ impl FurtherPasses {
             |(&index, _)| (index, hash_bytes(&sum.accumulator.read_totals(parameters.get_shard_rows(index))));
         let shard_hashes =
             pass.shards.par_iter().filter(|_| pass.kind == PassKind::Replicated).map(hash_shard).collect();
-        let digest = hash_bytes(&encode(&(id, &shard_hashes)));
-        self.parts.lock().insert(digest, Arc::new(Part { id, pass, sum, shard_hashes }));
+        let digest = id.compute_digest(&shard_hashes);
+        self.parts.send_modify(|parts| _ = parts.insert(digest, Arc::new(Part { id, pass, sum, shard_hashes })));
         digest
     }
 
@@ -194,7 +195,7 @@ impl FurtherPasses {
         let contradicts_sum = |earlier: &Sum| {
             pass.shards.keys().any(|&index| sum.contradicts_sum(earlier, parameters.get_shard_rows(index)))
         };
-        let parts: Vec<_> = self.parts.lock().values().cloned().collect();
+        let parts: Vec<_> = self.parts.borrow().values().cloned().collect();
         let first_sum = self.first_pass.find_sum(pass.round);
         first_sum.is_some_and(|first| first.try_read().is_some_and(|first| first.as_ref().is_some_and(contradicts_sum)))
             || parts.iter().any(|part| contradicts_sum(&part.sum))

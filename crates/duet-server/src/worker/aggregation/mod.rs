@@ -5,6 +5,7 @@
 //! | `widths` | Obtains the predicted width of each row in each round |
 //! | `first_pass` | Evaluates every upload, with each row at its predicted width |
 //! | `further_passes` | Evaluates the uploads again for the rows whose totals fail their checksum |
+//! | `plans` | Knows which accumulators make up each pass |
 //! | `reads` | Requests shards of other workers' accumulators, in batches |
 //! | `reduce` | Adds up the accumulators of one pass |
 //! | `totals` | Releases this operator's total of one shard |
@@ -15,6 +16,7 @@ mod build;
 mod exchange;
 mod first_pass;
 mod further_passes;
+mod plans;
 mod reads;
 mod reduce;
 mod segment_keys;
@@ -35,6 +37,7 @@ use self::build::Builder;
 use self::exchange::Exchange;
 pub(crate) use self::first_pass::FirstPass;
 use self::further_passes::FurtherPasses;
+use self::plans::Plans;
 use self::reduce::Reducer;
 use self::segment_keys::KeyLoader;
 pub(crate) use self::segment_keys::SegmentKeys;
@@ -52,6 +55,7 @@ pub(crate) struct Aggregator {
     pub(crate) widths: Arc<WidthLoader>,
     pub(crate) first_pass: Arc<FirstPass>,
     further_passes: Arc<FurtherPasses>,
+    plans: Arc<Plans>,
     reducer: Arc<Reducer>,
     totals: Arc<Totals>,
     builder: Arc<Builder>,
@@ -66,12 +70,14 @@ impl Aggregator {
     ) -> Self {
         let loader = Arc::new(KeyLoader::new(shared, storage.clone()));
         let first_pass = Arc::new(FirstPass::new(shared, loader.clone()));
-        let further_passes = Arc::new(FurtherPasses::new(shared, loader, first_pass.clone()));
-        let reducer = Arc::new(Reducer::new(shared, network.clone(), first_pass.clone(), further_passes.clone()));
-        let totals = Arc::new(Totals::new(shared, network, reducer.clone(), further_passes.clone()));
-        let builder = Arc::new(Builder::new(shared, storage, Exchange::new(shared, totals.clone())));
+        let plans = Arc::<Plans>::default();
+        let further_passes = Arc::new(FurtherPasses::new(shared, loader, first_pass.clone(), plans.clone()));
+        let reducer =
+            Arc::new(Reducer::new(shared, network.clone(), plans.clone(), first_pass.clone(), further_passes.clone()));
+        let totals = Arc::new(Totals::new(shared, network, reducer.clone(), plans.clone()));
+        let builder = Arc::new(Builder::new(shared, storage, Exchange::new(shared, plans.clone(), totals.clone())));
         let widths = Arc::new(WidthLoader::new(shared, tables, first_pass.clone()));
-        Self { view: shared.view.clone(), widths, first_pass, further_passes, reducer, totals, builder }
+        Self { view: shared.view.clone(), widths, first_pass, further_passes, plans, reducer, totals, builder }
     }
 
     pub(crate) fn create_router(&self) -> Router {
@@ -95,11 +101,11 @@ impl Aggregator {
     }
 
     pub(crate) fn set_passes(&self, passes: Arc<Vec<Arc<FurtherPass>>>) {
-        self.further_passes.passes.send_replace(passes);
+        self.plans.passes.send_replace(passes);
     }
 
     pub(crate) fn set_plan(&self, plan: Arc<ReducePlan>) {
-        self.totals.plan.send_replace(Some(plan));
+        self.plans.plan.send_replace(Some(plan));
     }
 
     /// Drops everything of the rounds before `next_version`. Call it whenever the view has a new status.

@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
+use bytes::Bytes;
 use duet_control::WorkerId;
 use duet_control::aggregation::{Source, TotalQuery};
-use duet_protocol::Digest;
+use duet_protocol::{Digest, Payload};
 use duet_transport::Side;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::reduce::SUM_TIMEOUT;
 use crate::api::{PartialSum, ReadAccumulators, SumError};
@@ -21,15 +22,15 @@ use crate::worker::network::Network;
 
 /// The most that a call requests, unless a single read is larger.
 const MAX_BATCH_BYTES: usize = 1 << 20;
-/// The accumulator bytes that a worker has requested and not yet received. More would only queue in the network, ahead of
-/// the calls that keep sessions alive.
+/// The accumulator bytes that a worker has requested and not yet added. More would only queue in memory, or in the network
+/// ahead of the calls that keep sessions alive.
 const READ_BUDGET_BYTES: usize = 12 << 20;
 
 pub(super) struct AccumulatorReader {
     network: Arc<Network>,
     /// A worker has an entry exactly while a task sends its reads.
     queues: Mutex<BTreeMap<WorkerId, VecDeque<Read>>>,
-    budget: Semaphore,
+    budget: Arc<Semaphore>,
 }
 
 struct Read {
@@ -38,9 +39,21 @@ struct Read {
     response: oneshot::Sender<Result<PartialSum, SumError>>,
 }
 
+/// Received totals, which count against the budget until they are dropped.
+struct BudgetedTotals {
+    totals: Payload,
+    _permit: Arc<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for BudgetedTotals {
+    fn as_ref(&self) -> &[u8] {
+        &self.totals
+    }
+}
+
 impl AccumulatorReader {
     pub(super) fn new(network: Arc<Network>) -> Self {
-        Self { network, queues: Mutex::default(), budget: Semaphore::new(READ_BUDGET_BYTES) }
+        Self { network, queues: Mutex::default(), budget: Arc::new(Semaphore::new(READ_BUDGET_BYTES)) }
     }
 
     /// Returns the totals of `query` in the accumulator `source`, which are expected to have `size_bytes`.
@@ -64,21 +77,32 @@ impl AccumulatorReader {
         while let Some(mut reads) = self.take_reads(worker) {
             let size_bytes = READ_BUDGET_BYTES.min(reads.iter().map(|read| read.size_bytes).sum());
             let request = ReadAccumulators { reads: reads.iter().map(|read| read.request.clone()).collect() };
-            let call = async {
-                // Only this last hop of a sum takes from a budget, so two workers never wait for each other's.
-                let _permit = self.budget.acquire_many(size_bytes as u32).await;
-                self.network.call_worker(Side::Own, worker, request, SUM_TIMEOUT).await
-            };
             let result = tokio::select! {
                 biased;
                 _ = join_all(reads.iter_mut().map(|read| read.response.closed())) => continue,
-                result = call => result,
+                result = self.call_within_budget(worker, request, size_bytes) => result,
             };
-            let sums = result.unwrap_or_else(|error| vec![Err(anyhow!(error).into()); reads.len()]);
+            let sums = result.unwrap_or_else(|error| vec![Err(error.into()); reads.len()]);
             for (read, sum) in reads.into_iter().zip(sums) {
                 let _ = read.response.send(sum);
             }
         }
+    }
+
+    /// Only this last hop of a sum takes from a budget, so two workers never wait for each other's.
+    async fn call_within_budget(
+        &self,
+        worker: WorkerId,
+        request: ReadAccumulators,
+        size_bytes: usize,
+    ) -> anyhow::Result<Vec<Result<PartialSum, SumError>>> {
+        let permit = Arc::new(self.budget.clone().acquire_many_owned(size_bytes as u32).await?);
+        let mut sums = self.network.call_worker(Side::Own, worker, request, SUM_TIMEOUT).await?;
+        for sum in sums.iter_mut().flatten() {
+            let totals = std::mem::take(&mut sum.totals);
+            sum.totals = Payload(Bytes::from_owner(BudgetedTotals { totals, _permit: permit.clone() }));
+        }
+        Ok(sums)
     }
 
     /// Returns the next batch for `worker`, or removes its queue if that is empty.

@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::first_pass::FirstPass;
 use super::further_passes::FurtherPasses;
+use super::plans::Plans;
 use super::reads::AccumulatorReader;
 use super::sum::Sum;
 use crate::api::{PartialSum, ReadAccumulators, SumAccumulators, SumError};
@@ -24,6 +25,7 @@ use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::network::Network;
+use crate::worker::view::View;
 use crate::worker::{Identity, Shared};
 
 /// The size of the partial sums that one summation has in transit, which is 8 shards of 2,000,000 narrow rows.
@@ -34,12 +36,14 @@ pub(super) const SUM_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Reducer {
     identity: Arc<Identity>,
     compute: Arc<Compute>,
+    view: Arc<View>,
     events: Arc<EventQueue>,
     faults: Arc<MemoryFaults>,
     network: Arc<Network>,
     first_pass: Arc<FirstPass>,
     further_passes: Arc<FurtherPasses>,
     reader: Arc<AccumulatorReader>,
+    plans: Arc<Plans>,
 }
 
 /// A query together with its unpacked widths.
@@ -76,18 +80,21 @@ impl Reducer {
     pub(super) fn new(
         shared: &Shared,
         network: Arc<Network>,
+        plans: Arc<Plans>,
         first_pass: Arc<FirstPass>,
         further_passes: Arc<FurtherPasses>,
     ) -> Self {
         Self {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
+            view: shared.view.clone(),
             events: shared.events.clone(),
             faults: shared.faults.clone(),
             reader: Arc::new(AccumulatorReader::new(network.clone())),
             network,
             first_pass,
             further_passes,
+            plans,
         }
     }
 
@@ -102,7 +109,17 @@ impl Reducer {
         self: Arc<Self>,
         ReadAccumulators { reads }: ReadAccumulators,
     ) -> anyhow::Result<Vec<Result<PartialSum, SumError>>> {
-        let read = |(query, digest)| self.read_own_accumulator(ShardQuery::new(&self.identity, query), digest);
+        let read = async |(query, digest): (TotalQuery, _)| {
+            let round = query.round;
+            // A read that would wait for ever must not hold up the others of its batch.
+            tokio::select! {
+                biased;
+                sum = self.read_own_accumulator(ShardQuery::new(&self.identity, query), digest) => sum,
+                _ = self.view.wait_for_status(|status| status.next_version > round.get_output_version()) => {
+                    Err(anyhow!("round {round} is published").into())
+                }
+            }
+        };
         Ok(join_all(reads.into_iter().map(read)).await)
     }
 
@@ -149,6 +166,8 @@ impl Reducer {
         digest: Option<Digest>,
     ) -> Result<PartialSum, SumError> {
         let Some(digest) = digest else {
+            // The caller may have got the plan sooner. It follows the last of this worker's assignments.
+            self.plans.wait_for_pass(&shard.query, |pass| pass.map(drop)).await;
             let sum = self.first_pass.wait_for_sum(shard.query.round).await?;
             let read = move || {
                 let sum = sum.try_read().context("this worker has been assigned further batches")?;
@@ -156,16 +175,24 @@ impl Reducer {
             };
             return self.compute.run(Priority::Publication, read).await;
         };
-        let part = self.further_passes.get_part(digest)?;
+        let source = Source { worker: self.identity.id, digest: Some(digest) };
+        let part = tokio::select! {
+            biased;
+            part = self.further_passes.wait_for_part(digest) => part,
+            () = self.plans.wait_for_pass(&shard.query, |pass| (!pass?.sources.contains(&source)).then_some(())) => {
+                return Err(anyhow!("this worker has no part with digest {digest}").into());
+            }
+        };
+        let id = part.id;
         if !part.pass.answers_query(&shard.query) {
             return Err(anyhow!("the part with digest {digest} belongs to another pass").into());
         }
         let read = move || {
-            let expected = (part.id.multiset_hash, part.shard_hashes.get(&shard.query.shard_index));
+            let expected = (id.multiset_hash, part.shard_hashes.get(&shard.query.shard_index));
             shard.read_sum(&part.sum).ok().filter(|sum| (sum.multiset_hash, sum.hash.as_ref()) == expected)
         };
         self.compute.run(Priority::Publication, read).await.ok_or_else(|| {
-            self.further_passes.discard_damaged_part(digest);
+            self.further_passes.discard_damaged_part(id, digest);
             anyhow!("the part with digest {digest} has changed in memory").into()
         })
     }

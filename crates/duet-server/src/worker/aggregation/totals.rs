@@ -7,19 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use duet_control::aggregation::{
-    AggregationEvent, PassKind, ReducePlan, RowWidths, Source, SumNode, SumTrees, TotalQuery,
-};
-use duet_control::{Event, Fault, WorkerId};
+use duet_control::aggregation::{AggregationEvent, PassKind, RowWidths, Source, SumNode, SumTrees, TotalQuery};
+use duet_control::{Event, Fault, Member, WorkerId};
 use duet_dpf::{RowTotal, Width};
 use duet_model::NoiseSampler;
 use duet_protocol::Round;
 use duet_transport::Side;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::further_passes::FurtherPasses;
+use super::plans::Plans;
 use super::reduce::{Reducer, SUM_TIMEOUT, ShardQuery};
 use crate::api::{ComputeTotal, GetTotal, SumError, Total};
 use crate::worker::compute::{Compute, Priority};
@@ -27,7 +25,7 @@ use crate::worker::events::EventQueue;
 use crate::worker::keyring::Keyring;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::network::Network;
-use crate::worker::view::{View, wait_for_value};
+use crate::worker::view::View;
 use crate::worker::voting::Voting;
 use crate::worker::{Identity, Shared};
 
@@ -44,9 +42,7 @@ pub(super) struct Totals {
     network: Arc<Network>,
     voting: Voting,
     reducer: Arc<Reducer>,
-    further_passes: Arc<FurtherPasses>,
-    /// The primary sends a plan only for a round whose seal both operators have signed.
-    pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
+    plans: Arc<Plans>,
     cache: Mutex<BTreeMap<TotalQuery, CachedTotal>>,
 }
 
@@ -59,12 +55,7 @@ struct CachedTotal {
 }
 
 impl Totals {
-    pub(super) fn new(
-        shared: &Shared,
-        network: Arc<Network>,
-        reducer: Arc<Reducer>,
-        further_passes: Arc<FurtherPasses>,
-    ) -> Self {
+    pub(super) fn new(shared: &Shared, network: Arc<Network>, reducer: Arc<Reducer>, plans: Arc<Plans>) -> Self {
         Self {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
@@ -75,8 +66,7 @@ impl Totals {
             network,
             voting: Voting::new(shared),
             reducer,
-            further_passes,
-            plan: watch::Sender::default(),
+            plans,
             cache: Mutex::default(),
         }
     }
@@ -113,10 +103,6 @@ impl Totals {
         self.cache.lock().retain(|query, _| !predicate(query.round));
     }
 
-    pub(super) async fn wait_for_plan(&self, round: Round) -> Arc<ReducePlan> {
-        wait_for_value(&self.plan, |plan| plan.clone().filter(|plan| plan.round == round)).await
-    }
-
     /// Returns the total that `query` asks for, or [`SumError::Pending`] while its pass has not ended.
     pub(super) async fn get_total(self: &Arc<Self>, query: TotalQuery, recipient: Side) -> Result<Total, SumError> {
         let total = match self.find_intact_total(&query) {
@@ -134,9 +120,18 @@ impl Totals {
         let sources = timeout(PLAN_TIMEOUT, self.wait_for_sources(&query)).await.map_err(|_| SumError::Pending)??;
         let cell = self.cache.lock().entry(query.clone()).or_default().cell.clone();
         // The task outlives its caller, so that the other caller and a retry find the result.
-        let totals = self.clone();
-        let task = async move { cell.get_or_try_init(|| totals.sum_sources(&query, &sources)).await.cloned() };
-        tokio::spawn(task).await.context("the worker is stopping")?
+        let (totals, task_query) = (self.clone(), query.clone());
+        let task = async move { cell.get_or_try_init(|| totals.sum_sources(&task_query, &sources)).await.cloned() };
+        let was_running = self.plans.read_pass(&query, |pass| pass.is_running).unwrap_or(true);
+        match tokio::spawn(task).await.context("the worker is stopping")? {
+            // A pass may take longer than the calls that wait for it.
+            Err(SumError::Failed(_)) if was_running => {
+                let end = self.plans.wait_for_pass(&query, |pass| (!pass?.is_running).then_some(()));
+                let _ = timeout(PLAN_TIMEOUT, end).await;
+                Err(SumError::Pending)
+            }
+            result => result,
+        }
     }
 
     fn find_intact_total(&self, query: &TotalQuery) -> Option<Total> {
@@ -150,7 +145,7 @@ impl Totals {
     }
 
     async fn wait_for_sources(&self, query: &TotalQuery) -> anyhow::Result<Vec<Source>> {
-        let plan = self.wait_for_plan(query.round).await;
+        let plan = self.plans.wait_for_plan(query.round).await;
         let is_full_width =
             || ShardQuery::new(&self.identity, query.clone()).widths.iter().all(|width| *width == Some(Width::Bits32));
         ensure!(
@@ -158,37 +153,30 @@ impl Totals {
             "round {} holds legacy uploads, so only its replicated total of all rows is released",
             query.round
         );
-        if query.kind != PassKind::Predicted && self.find_sources(Some(&plan), query).is_none() {
+        if query.kind != PassKind::Predicted && self.plans.read_pass(query, |_| ()).is_none() {
             self.events.push(Event::Aggregation(AggregationEvent::TotalRequested(query.clone())), true);
         }
-        Ok(wait_for_value(&self.plan, |plan| self.find_sources(plan.as_deref(), query)).await)
-    }
-
-    /// The primary announces a pass before any plan that names it.
-    fn find_sources(&self, plan: Option<&ReducePlan>, query: &TotalQuery) -> Option<Vec<Source>> {
-        let sources = &plan.filter(|plan| plan.round == query.round)?.sources;
-        if query.kind == PassKind::Predicted {
-            return sources.get(&None).cloned();
-        }
-        let passes = self.further_passes.passes.borrow();
-        passes.iter().filter(|pass| pass.answers_query(query)).find_map(|pass| sources.get(&Some(pass.id))).cloned()
+        Ok(self.plans.wait_for_pass(query, |pass| Some(pass?.sources.to_vec())).await)
     }
 
     async fn sum_sources(self: &Arc<Self>, query: &TotalQuery, sources: &[Source]) -> Result<Total, SumError> {
-        let workers = self.view.get_directory(Side::Own).list_active().iter().map(|member| member.id).collect();
-        let trees = SumTrees::new(workers, self.identity.id);
+        // A slow worker only sends its accumulator, unless a vote may need it.
+        let is_adder =
+            |member: &&Member| member.is_active() && (!member.is_slow() || query.kind == PassKind::Replicated);
+        let adders =
+            self.view.get_directory(Side::Own).members.iter().filter(is_adder).map(|member| member.id).collect();
+        let trees = SumTrees::new(adders, self.identity.id);
         let compute = async {
             match query.kind {
                 PassKind::Replicated => Ok(self.compute_replicated_total(query, &trees, sources).await?),
                 _ => self.compute_total(query.clone(), &trees.list_inputs(self.identity.id, sources)).await,
             }
         };
-        let is_replaced = |plan: &Option<Arc<ReducePlan>>| {
-            (self.find_sources(plan.as_deref(), query).as_deref() != Some(sources)).then_some(())
-        };
+        let replacement =
+            self.plans.wait_for_pass(query, |pass| pass.is_none_or(|pass| pass.sources != sources).then_some(()));
         tokio::select! {
             biased;
-            () = wait_for_value(&self.plan, is_replaced) => Err(SumError::Pending),
+            () = replacement => Err(SumError::Pending),
             total = compute => total,
         }
     }
@@ -221,7 +209,7 @@ impl Totals {
         let shard = ShardQuery::new(&self.identity, query);
         let round = shard.query.round;
         let (sum, input_hashes) = self.reducer.sum_inputs(&shard, inputs).await?;
-        if sum.multiset_hash != self.wait_for_plan(round).await.multiset_hash {
+        if sum.multiset_hash != self.plans.wait_for_plan(round).await.multiset_hash {
             return Err(anyhow!("the accumulators do not hold exactly the uploads of round {round}").into());
         }
         let sampler = self.create_sampler(round, shard.query.shard_index)?;

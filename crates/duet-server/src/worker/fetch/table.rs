@@ -85,7 +85,7 @@ impl Table {
         compute.run_with(self, Priority::Publication, write).await
     }
 
-    /// Hashes the rows once all shards are stored. Each job has one range for each thread, so no ack waits long behind it.
+    /// Hashes the rows once all shards are stored. Each job has one range for each thread, so no sum waits long behind it.
     pub(super) async fn hash_rows(self: &Arc<Self>, compute: &Compute, flipped_bit: Option<u64>) {
         let row_count = self.memory.read().await.row_count();
         let job_rows = FETCH_RANGE_ROWS * compute.thread_count as u32;
@@ -93,7 +93,7 @@ impl Table {
             let mut memory = self.memory.clone().write_owned().await;
             let hash =
                 move |table: &Self| memory.hash_rows(&table.record_hash.0, start..row_count.min(start + job_rows));
-            compute.run_with(self, Priority::Check, hash).await;
+            compute.run_with(self, Priority::Publication, hash).await;
         }
         if let Some(bit_index) = flipped_bit {
             self.flip_bit(&mut *self.memory.write().await, bit_index);
@@ -119,7 +119,7 @@ impl Table {
     pub(super) async fn verify_hashes(self: &Arc<Self>, compute: &Compute, positions: Range<u32>) -> bool {
         let memory = self.memory.clone().read_owned().await;
         compute
-            .run_with(self, Priority::Check, move |table| memory.verify_hashes(&table.record_hash.0, positions))
+            .run_with(self, Priority::Publication, move |table| memory.verify_hashes(&table.record_hash.0, positions))
             .await
     }
 

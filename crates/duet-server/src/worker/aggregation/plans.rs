@@ -1,0 +1,52 @@
+//! What the primary has announced about the passes of the oldest sealed round.
+
+use std::sync::Arc;
+
+use duet_control::aggregation::{FurtherPass, PassKind, ReducePlan, Source, TotalQuery};
+use duet_protocol::Round;
+use tokio::sync::watch;
+
+use crate::worker::view::wait_for_value;
+
+#[derive(Default)]
+pub(super) struct Plans {
+    /// The primary sends a plan only for a round whose seal both operators have signed.
+    pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
+    /// The primary announces a pass before any plan that names it.
+    pub(super) passes: watch::Sender<Arc<Vec<Arc<FurtherPass>>>>,
+}
+
+/// One pass of a plan.
+#[derive(Clone, Copy)]
+pub(super) struct PlannedPass<'a> {
+    pub(super) sources: &'a [Source],
+    pub(super) is_running: bool,
+}
+
+impl Plans {
+    pub(super) async fn wait_for_plan(&self, round: Round) -> Arc<ReducePlan> {
+        wait_for_value(&self.plan, |plan| plan.clone().filter(|plan| plan.round == round)).await
+    }
+
+    /// Calls `read` with the pass that yields `query`, if the current plan has one.
+    pub(super) fn read_pass<T>(&self, query: &TotalQuery, read: impl FnOnce(PlannedPass) -> T) -> Option<T> {
+        self.find_pass(self.plan.borrow().as_deref(), query).map(read)
+    }
+
+    /// Waits until `select` returns something for the pass that yields `query`, or for the lack of one.
+    pub(super) async fn wait_for_pass<T>(
+        &self,
+        query: &TotalQuery,
+        select: impl Fn(Option<PlannedPass>) -> Option<T>,
+    ) -> T {
+        wait_for_value(&self.plan, |plan| select(self.find_pass(plan.as_deref(), query))).await
+    }
+
+    fn find_pass<'a>(&self, plan: Option<&'a ReducePlan>, query: &TotalQuery) -> Option<PlannedPass<'a>> {
+        let (plan, passes) = (plan.filter(|plan| plan.round == query.round)?, self.passes.borrow());
+        let further_passes = passes.iter().filter(|pass| pass.answers_query(query)).map(|pass| Some(pass.id));
+        (query.kind == PassKind::Predicted).then_some(None).into_iter().chain(further_passes).find_map(|key| {
+            Some(PlannedPass { sources: plan.sources.get(&key)?, is_running: plan.running_passes.contains(&key) })
+        })
+    }
+}
