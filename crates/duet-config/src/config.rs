@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use duet_model::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, MAX_UNIT};
-use duet_protocol::{IssuerKey, Parameters, Party, PublicKey};
+use duet_protocol::{IssuerKey, MutableParameters, Parameters, Party, PublicKey};
 use http::Uri;
 use http::uri::Authority;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -113,6 +113,11 @@ impl Config {
         let is_unit_omitted = self.parameters.learning.unit == MAX_UNIT;
         let format_version = if is_unit_omitted { MAX_UNIT_CONFIG_VERSION } else { CONFIG_VERSION };
         files::write_public(path, &toml::to_string_pretty(&Self { format_version, ..self.clone() })?)
+    }
+
+    /// Returns an error unless this operator may approve `changed`.
+    pub fn check_changed_parameters(&self, changed: MutableParameters) -> Result<()> {
+        Self { parameters: self.parameters.apply_changes(Some(changed)), ..self.clone() }.validate()
     }
 
     /// Returns the hosts of `endpoints`, without repetitions.
@@ -230,7 +235,7 @@ max_round_size = 30000
             ("min_round_size = 20000", "min_round_size = 2", "parameters.min_round_size is 2"),
             ("[policy]", "[policy]\ncopy_count = 1", "policy.copy_count is 1"),
             ("[policy]", "[policy]\ncopies = 2", "unknown field `copies`"),
-            ("[policy]", "[policy]\nround_size = 30001", "policy.round_size=30001"),
+            ("[policy]", "[policy]\nround_size = 0", "policy.round_size=0"),
             ("[policy]", "[policy]\nretained_models = 1", "policy.retained_models=1"),
             ("[policy]", "[policy]\nretained_lists = 16", "policy.retained_lists=16"),
             ("[policy]", "[paths]\nkeys = \"k\"", "unknown field `keys`"),

@@ -16,7 +16,7 @@ const MIN_WORKER_TIMEOUT_MS: u64 = 1000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PolicySettings {
-    /// The leader seals a round at this many uploads. The default is `max_round_size`.
+    /// The leader seals a round at this many uploads. The default is the `max_round_size` in force.
     pub round_size: Option<u32>,
     /// The leader seals a smaller round after this time, if it has `min_round_size` uploads.
     pub round_deadline_ms: u64,
@@ -64,9 +64,9 @@ impl Default for PolicySettings {
 
 impl PolicySettings {
     /// Returns the policy of the coordinators.
-    pub fn build_policy(&self, parameters: &Parameters) -> Policy {
+    pub fn build_policy(&self) -> Policy {
         Policy {
-            round_size: self.round_size.unwrap_or(parameters.max_round_size),
+            round_size: self.round_size.unwrap_or(u32::MAX),
             round_deadline: Duration::from_millis(self.round_deadline_ms),
             round_interval: Duration::from_millis(self.round_interval_ms),
             copy_count: self.copy_count,
@@ -80,27 +80,33 @@ impl PolicySettings {
         }
     }
 
+    /// Checks `round_size` against the `parameters` of a new deployment. A running one may have changed its limits.
+    pub(crate) fn check_round_size(&self, parameters: &Parameters) -> Result<()> {
+        let Parameters { min_round_size, max_round_size, .. } = *parameters;
+        let round_size = self.round_size.unwrap_or(max_round_size);
+        ensure!(
+            (min_round_size..=max_round_size).contains(&round_size),
+            "policy.round_size={round_size} must be between min_round_size={min_round_size} and \
+             max_round_size={max_round_size}"
+        );
+        Ok(())
+    }
+
     /// Returns an error that names the first unusable value.
     pub fn validate(&self, parameters: &Parameters) -> Result<()> {
-        let Parameters { min_round_size, max_round_size, max_staleness, .. } = *parameters;
-        let round_size = self.build_policy(parameters).round_size;
         ensure!(
             self.round_interval_ms < self.round_deadline_ms.max(1),
             "policy.round_interval_ms={} must be below round_deadline_ms={}",
             self.round_interval_ms,
             self.round_deadline_ms
         );
-        ensure!(
-            (min_round_size..=max_round_size).contains(&round_size),
-            "policy.round_size={round_size} must be between min_round_size={min_round_size} and \
-             max_round_size={max_round_size}"
-        );
         for (key, value, minimum) in [
+            ("round_size", self.build_policy().round_size.into(), 1),
             ("round_deadline_ms", self.round_deadline_ms, 1),
             ("copy_count", self.copy_count as u64, 1),
             ("retained_models", self.retained_models, MIN_RETAINED_MODELS),
             // Deduplication needs the list of every round that an upload may be in.
-            ("retained_lists", self.retained_lists, u64::from(max_staleness) + 1),
+            ("retained_lists", self.retained_lists, u64::from(parameters.max_staleness) + 1),
             ("worker_timeout_ms", self.worker_timeout_ms, MIN_WORKER_TIMEOUT_MS),
             ("min_workers_for_roles", self.min_workers_for_roles as u64, 2),
         ] {

@@ -19,7 +19,7 @@ mod scheduler;
 mod timing;
 
 pub use clock::ClockEstimate;
-pub use cosigning::{Cosigner, PeerStatus, WorkerShortage};
+pub use cosigning::{ApprovalSummary, ChangeStatus, Cosigner, PeerStatus, WorkerShortage};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};

@@ -54,12 +54,12 @@ pub struct LocalOptions {
 impl LocalOptions {
     /// Returns the smallest cluster that survives the loss of any node: 3 coordinators and 3 workers an operator.
     pub fn new(program: impl Into<PathBuf>, directory: impl Into<PathBuf>, parameters: Parameters) -> Self {
-        let policy = PolicySettings::default().build_policy(&parameters);
+        let policy = PolicySettings::default().build_policy();
         Self {
             program: program.into(),
             directory: directory.into(),
+            round_size: parameters.max_round_size,
             parameters,
-            round_size: policy.round_size,
             round_deadline: policy.round_deadline,
             retained_models: policy.retained_models,
             retained_hourly_models: policy.retained_hourly_models,
@@ -86,8 +86,9 @@ impl LocalOptions {
         let operator = Operator::open(&path)?;
         let config = operator.get_config();
         self.parameters = config.parameters.clone();
-        let policy = config.policy.build_policy(&config.parameters);
-        (self.round_size, self.round_deadline) = (policy.round_size, policy.round_deadline);
+        let policy = config.policy.build_policy();
+        (self.round_size, self.round_deadline) =
+            (config.policy.round_size.unwrap_or(self.parameters.max_round_size), policy.round_deadline);
         (self.retained_models, self.retained_hourly_models, self.retained_daily_models) =
             (policy.retained_models, policy.retained_hourly_models, policy.retained_daily_models);
         (self.retained_lists, self.retained_list_days) = (policy.retained_lists, policy.retained_list_days);

@@ -19,6 +19,9 @@ pub const OUTCOME_PATH: &str = "/v2/outcome";
 pub const VERSIONS_PATH: &str = "/v2/versions";
 /// `GET` with `/N` appended: the list of round N, as [`encode_list`](crate::encode_list) writes it.
 pub const LISTS_PATH: &str = "/v2/lists";
+/// `GET` with `/N` appended: the [`OperatorUpdate`](crate::OperatorUpdate)s of round N, as a JSON array. With `/N/HASH`: the
+/// encoded [`UpdatePart`](crate::UpdatePart) that has this hash.
+pub const OPERATOR_UPDATES_PATH: &str = "/v2/operator-updates";
 /// A request header of an upload that was refused with [`ErrorCode::DeviceBusy`]: the problem's `open_round`. While
 /// that round is open, the worker refuses the upload again without reading it.
 pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
-    AddressInUse, Admission, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session, WorkerCommand,
-    WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
+    AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session,
+    WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
@@ -18,8 +18,8 @@ use duet_ledger::{
     Submission, SubmissionResult,
 };
 use duet_protocol::{
-    Digest, InclusionProof, MaskedAnswer, OutcomeQuery, Payload, Round, SealingKeyId, Secret, Signed, SignedVersion,
-    UploadId, Version, WorkerSecrets, hash_bytes,
+    Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret, Signed,
+    SignedVersion, UploadId, Version, WorkerSecrets, hash_bytes,
 };
 use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
@@ -96,6 +96,8 @@ define_methods! {
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns a published version whose list is retained.
     Primary GetVersion { version: Version } -> Option<SignedVersion>, callers: [WORKER, ADMIN];
+    /// Returns the retained operator updates that produced a version.
+    Primary GetOperatorUpdates { version: Version } -> Vec<OperatorUpdate>, callers: [WORKER, ADMIN];
     /// Executes a gateway's batch. A [`PollCommands`] call in it is answered at once.
     Primary ExecuteCalls { calls: Vec<Call> } -> Replies, callers: [WORKER];
 
@@ -274,6 +276,8 @@ pub struct LedgerStatus {
     pub draining_addresses: Vec<String>,
     /// The other operator, if it has answered in the last seconds.
     pub peer: Option<PeerSummary>,
+    /// The approvals and the changes that are not yet published.
+    pub changes: ChangeStatus,
     /// What each coordinator lacks that another has, by its address.
     pub impairments: BTreeMap<String, Vec<Impairment>>,
     /// The certificates whose validity period has just made one of the primary's handshakes fail.

@@ -45,32 +45,71 @@ pub fn write_rows(path: &Path, rows: &[Row]) -> Result<()> {
 ///
 /// Components beyond the matrix's columns, and the rows reserved up to `catalog_rows`, take the initial values of `seed`.
 pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_rows: u32) -> Result<Vec<Row>> {
-    let import = || -> Result<_> {
-        let (embeddings, [biases, rater_counts]) =
-            if is_safetensors(path)? { read_safetensors(path)? } else { (read_npy_tensor(path)?, [None, None]) };
-        let [row_count @ (1..), width @ 1..=DIMENSION] = embeddings.shape[..] else {
-            bail!(
-                "the shape is {:?}, but must be one row for each track and 1 to {DIMENSION} columns",
-                embeddings.shape
-            );
-        };
-        check_tensor(EMBEDDINGS, &embeddings, row_count * width, -MAX_COMPONENT, MAX_COMPONENT)?;
-        biases.iter().try_for_each(|tensor| check_tensor(BIASES, tensor, row_count, -MAX_COMPONENT, MAX_COMPONENT))?;
-        rater_counts.iter().try_for_each(|tensor| check_tensor(RATER_COUNTS, tensor, row_count, 0.0, f32::MAX))?;
+    let file = EmbeddingFile::read(path, catalog_rows)?;
+    let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
+    generate_initial_rows(settings, seed, 0, &mut rows);
+    file.write_rows(settings, &mut rows);
+    Ok(rows)
+}
 
-        ensure!(row_count <= catalog_rows as usize, "the file has {row_count} rows, but catalog_rows={catalog_rows}");
-        let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
-        generate_initial_rows(settings, seed, 0, &mut rows);
-        rows.par_iter_mut().zip(embeddings.values.par_chunks(width)).enumerate().for_each(|(index, (row, values))| {
-            let get_value = |tensor: &Option<Tensor>| tensor.as_ref().map_or(0.0, |tensor| tensor.values[index]);
-            let mut embedding = Track::decode(settings, row).embedding;
-            embedding[..width].copy_from_slice(values);
-            *row = Track { embedding, bias: get_value(&biases), rater_count: get_value(&rater_counts) as u32 }
-                .encode(settings);
-        });
-        Ok(rows)
-    };
-    import().with_context(|| format!("cannot import {}", path.display()))
+/// The validated contents of a file that [`import_embeddings`] accepts.
+pub struct EmbeddingFile {
+    embeddings: Tensor,
+    biases: Option<Tensor>,
+    rater_counts: Option<Tensor>,
+}
+
+impl EmbeddingFile {
+    /// Reads a file with at most `catalog_rows` rows.
+    pub fn read(path: &Path, catalog_rows: u32) -> Result<Self> {
+        let read = || -> Result<_> {
+            let (embeddings, [biases, rater_counts]) =
+                if is_safetensors(path)? { read_safetensors(path)? } else { (read_npy_tensor(path)?, [None, None]) };
+            let [row_count @ (1..), width @ 1..=DIMENSION] = embeddings.shape[..] else {
+                bail!(
+                    "the shape is {:?}, but must be one row for each track and 1 to {DIMENSION} columns",
+                    embeddings.shape
+                );
+            };
+            check_tensor(EMBEDDINGS, &embeddings, row_count * width, -MAX_COMPONENT, MAX_COMPONENT)?;
+            biases
+                .iter()
+                .try_for_each(|tensor| check_tensor(BIASES, tensor, row_count, -MAX_COMPONENT, MAX_COMPONENT))?;
+            rater_counts.iter().try_for_each(|tensor| check_tensor(RATER_COUNTS, tensor, row_count, 0.0, f32::MAX))?;
+
+            ensure!(
+                row_count <= catalog_rows as usize,
+                "the file has {row_count} rows, but catalog_rows={catalog_rows}"
+            );
+            Ok(Self { embeddings, biases, rater_counts })
+        };
+        read().with_context(|| format!("cannot import {}", path.display()))
+    }
+
+    /// Returns the number of tracks in the file.
+    pub fn get_row_count(&self) -> usize {
+        self.embeddings.shape[0]
+    }
+
+    /// Returns whether the file has every field of a [`Track`].
+    pub fn is_complete(&self) -> bool {
+        self.embeddings.shape[1] == DIMENSION && self.biases.is_some() && self.rater_counts.is_some()
+    }
+
+    /// Encodes the file's tracks into the first of `rows`. A track keeps the fields that the file lacks.
+    pub fn write_rows(&self, settings: &Settings, rows: &mut [Row]) {
+        let width = self.embeddings.shape[1];
+        rows.par_iter_mut().zip(self.embeddings.values.par_chunks(width)).enumerate().for_each(
+            |(index, (row, values))| {
+                let mut track = Track::decode(settings, row);
+                track.embedding[..width].copy_from_slice(values);
+                track.bias = self.biases.as_ref().map_or(track.bias, |tensor| tensor.values[index]);
+                track.rater_count =
+                    self.rater_counts.as_ref().map_or(track.rater_count, |tensor| tensor.values[index] as u32);
+                *row = track.encode(settings);
+            },
+        );
+    }
 }
 
 /// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases` and `rater_counts`.

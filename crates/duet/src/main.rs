@@ -4,6 +4,7 @@
 extern crate duet_console;
 
 mod allocator;
+mod approval;
 mod audit;
 mod commands;
 mod node;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use duet_protocol::http::{LISTS_PATH, VERSIONS_PATH};
-use duet_protocol::{Party, Round, SignedVersion, UploadId, Version, decode_list};
+use duet_protocol::http::{LISTS_PATH, OPERATOR_UPDATES_PATH, VERSIONS_PATH};
+use duet_protocol::{Digest, OperatorUpdate, Party, Round, SignedVersion, UpdatePart, UploadId, Version, decode_list};
 use tokio::time::sleep;
 
 use super::Connection;
@@ -12,6 +12,10 @@ use crate::Error;
 
 /// A record and its header take under 2 KiB in JSON.
 const MAX_VERSION_BYTES: usize = 16 << 10;
+/// A round has at most two operator updates, each with 512 hashes.
+const MAX_OPERATOR_UPDATES_BYTES: usize = 128 << 10;
+/// No valid `max_round_size` allows a longer list. The value that a round had may differ from the deployment's first.
+const MAX_LIST_BYTES: usize = 64 << 20;
 /// The first interval between polls. It grows by a quarter each time, so a wait lasts at most a quarter too long.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Later polls, after about 2 s, go to any worker, because the connected one may be cut off from its primary.
@@ -46,10 +50,25 @@ impl Connection {
 
     /// Returns the list of `round` from a worker of `party`. The caller compares it with the round's version record.
     pub async fn get_list(&self, party: Party, round: Round) -> Result<Vec<UploadId>, Error> {
-        let max_bytes = self.get_deployment().get_parameters().max_round_size as usize * size_of::<UploadId>();
         let path = format!("{LISTS_PATH}/{round}");
-        let read = self.get_directory(party).read(&path, ReadOrder::Random, max_bytes, |body| Ok(decode_list(&body)?));
+        let read =
+            self.get_directory(party).read(&path, ReadOrder::Random, MAX_LIST_BYTES, |body| Ok(decode_list(&body)?));
         Ok(read.await?.0)
+    }
+
+    /// Returns the operator updates of `round` from a worker of `party`. The caller compares them with the version record.
+    pub async fn get_operator_updates(&self, party: Party, round: Round) -> Result<Vec<OperatorUpdate>, Error> {
+        let (path, directory) = (format!("{OPERATOR_UPDATES_PATH}/{round}"), self.get_directory(party));
+        let read = directory
+            .read(&path, ReadOrder::Random, MAX_OPERATOR_UPDATES_BYTES, |body| Ok(serde_json::from_slice(&body)?));
+        Ok(read.await?.0)
+    }
+
+    /// Returns one encoded part of an operator update of `round`. The caller compares it with `hash`.
+    pub async fn get_update_part(&self, party: Party, round: Round, hash: Digest) -> Result<Vec<u8>, Error> {
+        let max_bytes = UpdatePart::get_length(self.get_deployment().get_parameters().get_shard_rows(0).len());
+        let path = format!("{OPERATOR_UPDATES_PATH}/{round}/{hash}");
+        Ok(self.get_directory(party).read(&path, ReadOrder::Random, max_bytes, |body| Ok(body.to_vec())).await?.0)
     }
 
     /// Returns once `version` is published, however long that takes. Concurrent callers share one polling loop.

@@ -4,13 +4,15 @@
 //! The leader's primary sends its [`PeerStatus`] several times a second, and the helper's answers with its own. Time
 //! counts from the start of the term.
 
+mod changes;
 mod mismatch;
 mod status;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_ledger::{Attestation, Chain, Policy, Publication, Settings};
+pub use changes::{ApprovalSummary, ChangeStatus};
+use duet_ledger::{Attestation, Chain, Endorsement, Ledger, Policy, Publication, Settings};
 use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 pub use status::{PeerStatus, WorkerShortage};
@@ -26,6 +28,8 @@ pub struct Cosigner {
     peer_directory: Option<(Digest, Arc<WorkerDirectory>)>,
     /// The next version once this operator has stored it, with this operator's own attestation.
     stored_version: Option<Publication>,
+    /// This operator's statement of its pending approval.
+    endorsement: Option<Signed<Endorsement>>,
     /// Since when the leader's pending block has awaited its signature.
     pending_since: Option<Duration>,
     is_synchronized: bool,
@@ -41,6 +45,7 @@ impl Cosigner {
             peer_status: None,
             peer_directory: None,
             stored_version: None,
+            endorsement: None,
             pending_since: None,
             is_synchronized: false,
             mismatch_detector: MismatchDetector::default(),
@@ -123,7 +128,8 @@ impl Cosigner {
     }
 
     /// Returns the input of the scheduler's next step.
-    pub fn get_conditions(&self, now: Duration, settings: &Settings, own_key: &Signed<SealingKey>) -> Conditions {
+    pub fn get_conditions(&self, now: Duration, ledger: &Ledger, own_key: &Signed<SealingKey>) -> Conditions {
+        let settings = ledger.get_settings();
         let outage = self.find_outage(now).filter(|_| now >= TIMING.first_contact_delay);
         let last_status = self.peer_status.as_ref().map(|(_, status)| status);
         let get_keys = |status: &PeerStatus| match self.party {
@@ -136,6 +142,7 @@ impl Cosigner {
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
             peer_blobs: last_status.map(|status| status.next_blobs.clone()).unwrap_or_default(),
+            approval: ledger.get_approval().cloned(),
             draining_addresses: settings.draining_addresses.clone(),
         }
     }
@@ -145,7 +152,7 @@ impl Cosigner {
         &self,
         now: Duration,
         scheduler: &Scheduler,
-        settings: &Settings,
+        ledger: &Ledger,
         sealing_key: Signed<SealingKey>,
     ) -> PeerStatus {
         let directory = scheduler.get_directory();
@@ -153,15 +160,20 @@ impl Cosigner {
             self.get_peer_status(now).is_some_and(|status| status.known_directory_hash == hash_directory(directory));
         let is_disputed =
             scheduler.is_version_disputed() || self.get_attestations(now).is_some_and(|[own, peer]| own != peer);
+        let approval = ApprovalSummary::find(ledger, scheduler);
+        let approval_hash = approval.as_ref().map(|approval| approval.hash);
         PeerStatus {
             is_synchronized: self.is_synchronized,
-            is_paused: settings.is_paused,
+            is_paused: ledger.get_settings().is_paused,
             is_catching_up: scheduler.is_catching_up(),
             worker_count: scheduler.count_workers() as u32,
             worker_shortage: WorkerShortage::find(&scheduler.list_workers(), self.copy_count),
             loaded_version: scheduler.get_loaded_version(),
             sealing_key,
             attestation: self.stored_version.as_ref().map(|stored| stored.attestation.clone()),
+            change_count: ledger.get_chain().get_change_count(),
+            approval,
+            endorsement: self.endorsement.clone().filter(|signed| Some(signed.value.approval_hash) == approval_hash),
             next_blobs: Arc::new(if is_disputed { scheduler.list_next_blobs() } else { Vec::new() }),
             // A new primary's directory is empty until its workers have registered.
             directory: (!is_known && !directory.members.is_empty()).then(|| directory.clone()),

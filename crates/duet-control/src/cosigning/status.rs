@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Attestation, BlobId};
+use duet_ledger::{Attestation, BlobId, Endorsement};
 use duet_protocol::{Digest, SealingKey, Signed, Version};
 use serde::Serialize;
 
-use crate::{WorkerDirectory, WorkerStatus};
+use crate::{ApprovalSummary, WorkerDirectory, WorkerStatus};
 
 /// What one primary tells the other several times a second.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,12 @@ pub struct PeerStatus {
     pub sealing_key: Signed<SealingKey>,
     /// Set once the next version is stored durably.
     pub attestation: Option<Signed<Attestation>>,
+    /// The number of agreed changes in the sender's chain.
+    pub change_count: u64,
+    /// The administrator's approval of the next change.
+    pub approval: Option<ApprovalSummary>,
+    /// Set once the rows of that change are stored durably.
+    pub endorsement: Option<Signed<Endorsement>>,
     /// See [`Scheduler::list_next_blobs`](crate::Scheduler::list_next_blobs). Empty unless the operators disagree.
     pub next_blobs: Arc<Vec<BlobId>>,
     /// The workers, unless the receiver already has this directory.

@@ -37,7 +37,8 @@ impl Scheduler {
             sealing_keys: conditions.sealing_keys.clone(),
             copy_count: self.policy.copy_count as u32,
             batch_interval_ms: self.get_batch_interval().as_millis() as u32,
-            upload_interval_ns: (self.policy.round_interval / self.policy.round_size.max(1)).as_nanos() as u64,
+            upload_interval_ns: (self.policy.round_interval / chain.clamp_round_size(self.policy.round_size)).as_nanos()
+                as u64,
         });
         if self.status.as_ref() != Some(&status) {
             self.status = Some(status.clone());

@@ -4,6 +4,7 @@
 //! milliseconds, and delivers the results of [`Scheduler::poll_commands`].
 
 mod aggregation;
+mod approvals;
 mod archive;
 mod broadcast;
 mod build;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregation::Aggregation;
-use duet_ledger::{BlobId, Chain, Manifest, Policy};
+use duet_ledger::{Approval, BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Party, Round, SealingKeys, Version};
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
@@ -54,6 +55,8 @@ pub struct Conditions {
     pub peer_loaded_version: Option<Version>,
     /// The other operator's [`Scheduler::list_next_blobs`], if it has sent them.
     pub peer_blobs: Arc<Vec<BlobId>>,
+    /// This operator's pending approval, whose blobs need their copies.
+    pub approval: Option<Arc<Approval>>,
     /// The addresses of the workers to drain.
     pub draining_addresses: BTreeSet<String>,
 }
@@ -205,7 +208,7 @@ impl Scheduler {
         self.broadcast_conditions(chain, conditions);
         if is_registration_complete {
             self.distribute_model(chain);
-            self.scan_blobs(now, chain);
+            self.scan_blobs(now, chain, conditions.approval.as_deref());
             self.aggregation.build.set_peer_blobs(&conditions.peer_blobs);
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
@@ -248,6 +251,11 @@ impl Scheduler {
     /// Returns whether the other operator has sent its [`Scheduler::list_next_blobs`].
     pub fn is_version_disputed(&self) -> bool {
         self.aggregation.build.is_disputed()
+    }
+
+    /// Returns whether each of `blobs` has all its copies.
+    pub fn stores_blobs(&self, blobs: &[BlobId]) -> bool {
+        blobs.iter().all(|blob| self.storage.count_copies(blob, &self.membership) >= self.policy.copy_count)
     }
 
     /// Returns the workers that store `blob`, and then those that have a damaged copy.
@@ -305,13 +313,13 @@ impl Scheduler {
         self.record_wrong_results(now, wrong_builders);
     }
 
-    fn scan_blobs(&mut self, now: Duration, chain: &Chain) {
+    fn scan_blobs(&mut self, now: Duration, chain: &Chain, approval: Option<&Approval>) {
         let position = (chain.get_open_round(), chain.get_next_version());
         let batch_interval_count = if self.storage.is_repair_expected() { 1 } else { BATCH_INTERVALS_PER_IDLE_SCAN };
         let interval = SCAN_INTERVAL.max(batch_interval_count * self.get_batch_interval());
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
-            self.storage.collect_garbage(chain, &mut self.membership);
+            self.storage.collect_garbage(chain, approval, &mut self.membership);
             self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }
     }

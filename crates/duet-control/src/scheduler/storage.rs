@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use duet_ledger::{BlobId, Chain};
+use duet_ledger::{Approval, BlobId, Chain};
 use duet_protocol::{Digest, Round, UpdateOrigin, Version};
 
+use super::approvals::ProposedBlobs;
 use super::archive::{ArchiveSweep, RepairProgress};
 use super::membership::Membership;
 use crate::{TIMING, Task, WorkerCommand, WorkerId};
@@ -30,6 +31,7 @@ pub(super) struct Storage {
     /// During a catch-up: the progress of the active and recent blobs that have no copy. Older ones follow afterwards.
     catch_up: Option<RepairProgress>,
     sweep: ArchiveSweep,
+    proposed: ProposedBlobs,
     /// The number of blobs in `repair_times` that are active or recent.
     recent_underreplicated_count: usize,
     /// The workers whose copies counted at the last scan.
@@ -39,6 +41,7 @@ pub(super) struct Storage {
 impl Storage {
     pub(super) fn add_copy(&mut self, blob: BlobId, worker: WorkerId) {
         self.damaged_copies.remove(&(blob, worker));
+        self.proposed.renew_blob(&blob);
         let holders = self.holders.entry(blob).or_default();
         if !holders.contains(&worker) {
             holders.push(worker);
@@ -138,14 +141,17 @@ impl Storage {
         self.holders.range(get_first_part(0)..get_first_part(u32::MAX)).map(|(blob, _)| *blob)
     }
 
-    pub(super) fn collect_garbage(&mut self, chain: &Chain, membership: &mut Membership) {
+    pub(super) fn collect_garbage(&mut self, chain: &Chain, approval: Option<&Approval>, membership: &mut Membership) {
+        let proposed_parts = Vec::from_iter(self.list_update_parts(UpdateOrigin::Restore(chain.get_change_count())));
+        let expired = self.proposed.find_expired(chain.get_epoch(), approval, proposed_parts.into_iter());
+        let is_garbage = |blob: &BlobId| chain.is_garbage(blob) || expired.contains(blob);
         // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
         let oldest = chain.get_listed_versions().start;
         let [start, end] = [oldest, oldest.max(ArchiveSweep::get_recent_versions(chain).start)]
             .map(|version| BlobId::List { round: Round(version.0.saturating_sub(1)), hash: Digest::default() });
-        let mut garbage: Vec<_> = self.damaged_copies.extract_if(.., |(blob, _)| chain.is_garbage(blob)).collect();
+        let mut garbage: Vec<_> = self.damaged_copies.extract_if(.., |(blob, _)| is_garbage(blob)).collect();
         for range in [(Bound::Unbounded, Bound::Excluded(start)), (Bound::Included(end), Bound::Unbounded)] {
-            for (blob, holders) in self.holders.extract_if(range, |blob, _| chain.is_garbage(blob)) {
+            for (blob, holders) in self.holders.extract_if(range, |blob, _| is_garbage(blob)) {
                 garbage.extend(holders.into_iter().map(|holder| (blob, holder)));
             }
         }
@@ -207,6 +213,7 @@ impl Storage {
         let mut recent: Vec<BlobId> = chain
             .list_active_blobs()
             .chain(self.list_version_blobs(chain.get_next_version()))
+            .chain(self.proposed.approved.iter().copied())
             .chain(chain.list_archived_blobs(ArchiveSweep::get_recent_versions(chain)))
             .filter(lacks_copies)
             .collect();

@@ -81,6 +81,7 @@ impl PrimaryState {
             let (mut proposer, cosigner, now) = (self.proposer.lock(), self.cosigner.lock(), self.get_time());
             self.coordinator.read_ledger(|ledger| {
                 let (chain, is_paused) = (ledger.get_chain(), cosigner.is_paused(ledger.get_settings()));
+                proposer.set_agreement(cosigner.find_agreement(now, ledger));
                 (
                     chain.get_height() + 1,
                     proposer.poll_block(now, chain, cosigner.find_publication(now, chain), is_paused),

@@ -135,6 +135,7 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_get_records))
             .merge(self.route(PrimaryState::handle_get_manifest))
             .merge(self.route(PrimaryState::handle_list_models))
+            .merge(self.route(PrimaryState::handle_get_operator_updates))
             .merge(self.route(PrimaryState::handle_get_ledger_status))
             .merge(self.route(PrimaryState::handle_configure))
             .merge(match self.party {

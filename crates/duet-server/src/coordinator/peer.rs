@@ -46,13 +46,12 @@ impl PrimaryState {
 
     pub(super) fn get_conditions(&self) -> Conditions {
         let (key, cosigner) = (self.get_sealing_key(), self.cosigner.lock());
-        self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger.get_settings(), &key))
+        self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key))
     }
 
     fn create_peer_status(&self) -> PeerStatus {
         let (key, scheduler, cosigner) = (self.get_sealing_key(), self.scheduler.lock(), self.cosigner.lock());
-        self.coordinator
-            .read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger.get_settings(), key))
+        self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key))
     }
 
     fn record_peer_status(&self, status: PeerStatus) {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use duet_control::PeerStatus;
-use duet_ledger::{Command, Manifest, RetainedModel};
-use duet_protocol::{Payload, Secret, SignedVersion, encode_list};
+use duet_ledger::{Change, Command, Manifest, RetainedModel};
+use duet_protocol::{OperatorUpdate, Payload, Secret, SignedVersion, encode_list};
 
 use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
 use crate::api::{
-    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetVersion, LedgerStatus, ListModels,
-    PeerSummary, ReadList,
+    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetOperatorUpdates, GetVersion,
+    LedgerStatus, ListModels, PeerSummary, ReadList,
 };
 
 impl PrimaryState {
@@ -52,6 +52,15 @@ impl PrimaryState {
         Ok(model)
     }
 
+    pub(super) async fn handle_get_operator_updates(
+        self: Arc<Self>,
+        request: GetOperatorUpdates,
+    ) -> Result<Vec<OperatorUpdate>> {
+        self.check_synchronized()?;
+        let updates = self.coordinator.read_chain(|chain| chain.get_operator_updates(request.version).cloned());
+        Ok(updates.map(Arc::unwrap_or_clone).unwrap_or_default())
+    }
+
     pub(super) async fn handle_list_models(self: Arc<Self>, _: ListModels) -> Result<Vec<RetainedModel>> {
         self.check_synchronized()?;
         Ok(self.coordinator.read_chain(|chain| chain.list_retained_models().collect()))
@@ -67,7 +76,12 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_configure(self: Arc<Self>, Configure { change }: Configure) -> Result<()> {
-        tracing::info!(?change, "an administrator changed a setting");
+        match &change {
+            Change::SetApproval(Some(approval)) => {
+                tracing::info!(change = %approval.change, hash = %approval.compute_hash(), "an administrator approves a change");
+            }
+            change => tracing::info!(?change, "an administrator changed a setting"),
+        }
         self.commit_command(Command::Configure(change)).await
     }
 
@@ -107,6 +121,7 @@ impl PrimaryState {
                 workers: scheduler.list_workers(),
                 draining_addresses: settings.draining_addresses.iter().cloned().collect(),
                 peer,
+                changes: cosigner.get_change_status(now, ledger, &scheduler),
                 impairments: self.coordinator.leadership.list_impairments(),
                 certificate_problems: self.coordinator.client.list_certificate_problems(),
             }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{AddressInUse, Admission, Notice, TIMING, WorkerCommand, WorkerId, WorkerInfo, WorkerState};
+use duet_control::{
+    AddressInUse, Admission, Notice, Scheduler, TIMING, WorkerCommand, WorkerId, WorkerInfo, WorkerState,
+};
 use duet_ledger::{Attestation, Manifest, Publication};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Signed, WorkerSecrets};
+use duet_protocol::{Signable, Signed, WorkerSecrets};
 use scopeguard::ScopeGuard;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -43,6 +45,7 @@ impl PrimaryState {
                 });
                 self.proposer.lock().set_disks_full(scheduler.are_disks_full());
                 self.update_stored_version(stored);
+                self.update_endorsement(&scheduler);
                 if let Some(plan) = scheduler.get_plan().filter(|plan| logged_plan.as_ref() != Some(*plan)) {
                     tracing::info!(
                         round = plan.round.0,
@@ -110,6 +113,19 @@ impl PrimaryState {
         self.command_signals.lock().entry(worker).or_default().clone()
     }
 
+    /// Endorses the administrator's pending approval while the workers hold all copies of its blobs.
+    fn update_endorsement(&self, scheduler: &Scheduler) {
+        let mut cosigner = self.cosigner.lock();
+        let endorsement = self.coordinator.read_ledger(|ledger| cosigner.find_endorsement(ledger, scheduler));
+        if endorsement.as_ref() != cosigner.get_endorsement() {
+            cosigner.set_endorsement(endorsement.map(|endorsement| self.sign_statement(endorsement)));
+        }
+    }
+
+    fn sign_statement<T: Signable>(&self, statement: T) -> Signed<T> {
+        Signed::new(&self.coordinator.secret.derive_identity_key(), self.coordinator.deployment.get_id(), statement)
+    }
+
     /// Attests to the next version while the workers hold all its copies.
     fn update_stored_version(&self, stored: Option<(Attestation, Manifest)>) {
         let mut cosigner = self.cosigner.lock();
@@ -119,14 +135,9 @@ impl PrimaryState {
             if stored.is_some() {
                 tracing::info!("stored the next version");
             }
-            let coordinator = &self.coordinator;
             cosigner.set_stored_version(stored.map(|(attestation, manifest)| Publication {
                 manifest,
-                attestation: Signed::new(
-                    &coordinator.secret.derive_identity_key(),
-                    coordinator.deployment.get_id(),
-                    attestation,
-                ),
+                attestation: self.sign_statement(attestation),
             }));
             self.exchange_signal.notify_one();
         }

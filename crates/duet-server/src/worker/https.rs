@@ -29,6 +29,7 @@ use super::fetch::Fetcher;
 use super::fetch::ServingTables;
 use super::ingest::{Ingest, create_device_busy_failure};
 use super::keyring::{Keyring, Token};
+use super::operator_updates::OperatorUpdateApi;
 use super::pacing::PhonePacer;
 use super::problem::ProblemResponse;
 use super::storage::Storage;
@@ -66,6 +67,7 @@ pub(crate) struct PhoneApi {
     ingest: Arc<Ingest>,
     fetcher: Arc<Fetcher>,
     pacer: PhonePacer,
+    operator_updates: Arc<OperatorUpdateApi>,
 }
 
 impl PhoneApi {
@@ -82,6 +84,7 @@ impl PhoneApi {
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
             keyring: shared.keyring.clone(),
+            operator_updates: OperatorUpdateApi::new(shared, storage.clone()),
             storage,
             tables,
             ingest,
@@ -95,6 +98,7 @@ impl PhoneApi {
             .route(SERVICE_PATH, get(get_service))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(get_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list))
+            .merge(self.operator_updates.create_router())
             .route("/v1/service", get(get_service))
             .route("/v1/versions/latest", get(get_folded_version))
             .route(
@@ -309,7 +313,7 @@ async fn find_version(api: &PhoneApi, version: Version) -> Result<SignedVersion,
 }
 
 /// Rounds and versions are far below 2^63, so adding 1 cannot overflow.
-fn parse_number(text: &str) -> Result<u64, Failure> {
+pub(super) fn parse_number(text: &str) -> Result<u64, Failure> {
     let number = text.parse().ok().filter(|number| *number < 1 << 63);
     number
         .ok_or_else(|| Failure::new(ErrorCode::NotFound, "the last part of the path is not a round or version number"))

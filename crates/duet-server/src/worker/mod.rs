@@ -29,6 +29,7 @@ mod keyring;
 mod limits;
 mod memory_faults;
 mod network;
+mod operator_updates;
 mod pacing;
 mod problem;
 mod session;

@@ -1,5 +1,6 @@
 //! Checks the published history from public data alone.
 
+mod changes;
 #[cfg(test)]
 mod tests;
 
@@ -9,10 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use duet_client::{Connection, ErrorCode};
 use duet_config::{PARTIES, get_party_name};
 use duet_protocol::{
-    Ack, Deployment, Digest, ListSummary, Party, Round, SignedVersion, UploadId, Version, VersionRecord,
+    Ack, Deployment, Digest, ListSummary, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, VersionRecord,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+
+pub use self::changes::ChangeReport;
 
 /// The number of versions that are downloaded at once. Each has two lists of at most a few megabytes.
 const DOWNLOAD_CONCURRENCY: usize = 8;
@@ -23,6 +26,10 @@ pub trait PublicRecords {
     async fn download_version(&self, party: Party, version: Option<Version>) -> Result<Option<SignedVersion>>;
     /// Returns the list of `round`.
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>>;
+    /// Returns the operator updates of `round`.
+    async fn download_operator_updates(&self, party: Party, round: Round) -> Result<Option<Vec<OperatorUpdate>>>;
+    /// Returns the encoded part with `hash` of one of those updates.
+    async fn download_update_part(&self, party: Party, round: Round, hash: Digest) -> Result<Option<Vec<u8>>>;
 }
 
 impl PublicRecords for Connection {
@@ -32,6 +39,14 @@ impl PublicRecords for Connection {
 
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>> {
         allow_absence(self.get_list(party, round).await)
+    }
+
+    async fn download_operator_updates(&self, party: Party, round: Round) -> Result<Option<Vec<OperatorUpdate>>> {
+        allow_absence(self.get_operator_updates(party, round).await)
+    }
+
+    async fn download_update_part(&self, party: Party, round: Round, hash: Digest) -> Result<Option<Vec<u8>>> {
+        allow_absence(self.get_update_part(party, round, hash).await)
     }
 }
 
@@ -49,6 +64,9 @@ pub struct Report {
     pub first_version: Version,
     /// The number of uploads in the checked versions.
     pub upload_count: u64,
+    /// What the operators changed after the oldest version.
+    #[serde(flatten)]
+    pub changes: ChangeReport,
     /// The latest version that both operators serve. A later audit can end at it.
     pub head: SignedVersion,
 }
@@ -74,6 +92,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let lookback_count = if last > first { self.get_max_staleness() - 1 } else { 0 };
         let start = Version(first.0.saturating_sub(lookback_count).max(first.0.min(1)));
         let (mut oldest, mut upload_count, mut window) = (head.clone(), 0, ListWindow::default());
+        let mut changes = ChangeReport::default();
         let mut publications = stream::iter((start.0..=last.0).rev())
             .map(|version| self.check_publication(Version(version), last))
             .buffered(DOWNLOAD_CONCURRENCY);
@@ -83,6 +102,9 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
             if let Some(record) = checkpoint.filter(|record| record.version == version) {
                 check_same(&signed.record, record)?;
             }
+            if (first..last).contains(&version) {
+                self.check_changes([&signed.record, &oldest.record], last, &mut changes).await?;
+            }
             upload_count += if version >= first { list.len() as u64 } else { 0 };
             window.add_list(version, list, self.get_max_staleness())?;
             oldest = signed;
@@ -91,7 +113,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
             checkpoint.is_none() || oldest.record.version == start,
             "version {start} is no longer retained, and is needed to continue from the checkpoint at version {first}"
         );
-        Ok(Report { first_version: oldest.record.version.max(first), upload_count, head })
+        Ok(Report { first_version: oldest.record.version.max(first), upload_count, changes, head })
     }
 
     /// Checks that the uploads that `ack` vouches for are in the published list of its round, and returns that round.
@@ -119,8 +141,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let mut publications = Vec::new();
         for party in PARTIES {
             let Some(publication) = self.download_publication(party, version).await? else {
-                // Every valid retention setting keeps the rounds that an upload in flight may be in.
-                let is_old = last_version.0 - version.0 >= self.get_max_staleness();
+                let is_old = self.may_be_deleted(version, last_version);
                 ensure!(is_old, "the {} lacks the record or the list of version {version}", get_party_name(party));
                 return Ok(None);
             };
@@ -146,18 +167,20 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
     }
 
     fn check_record(&self, record: &VersionRecord) -> Result<()> {
-        let parameters = self.deployment.get_parameters();
+        let parameters = self.deployment.get_parameters().apply_changes(record.changes.parameters);
+        parameters.validate()?;
         if record.version == Version(0) {
             let is_first = record.previous_hash == Digest::default() && record.list == ListSummary::default();
-            ensure!(is_first, "it has a predecessor or a list");
+            ensure!(is_first && record.changes.is_empty(), "it has a predecessor, a list or a change");
             let expected = parameters.initial_model_hash.unwrap_or(record.model_hash);
             ensure!(record.model_hash == expected, "its model hash is {}, expected {expected}", record.model_hash);
             return Ok(());
         }
         let (size, allowed_sizes) = (record.list.upload_count, parameters.min_round_size..=parameters.max_round_size);
-        ensure!(allowed_sizes.contains(&size), "its round has {size} uploads, expected {allowed_sizes:?}");
+        // A round without uploads reveals nothing, and `check_changes` requires it to have a change.
+        ensure!(size == 0 || allowed_sizes.contains(&size), "its round has {size} uploads, expected {allowed_sizes:?}");
         ensure!(
-            record.noise_contributions.is_some() == parameters.learning.noise.is_some(),
+            record.noise_contributions.is_some() == (size > 0 && parameters.learning.noise.is_some()),
             "its noise contributions do not match the differential-privacy setting"
         );
         Ok(())
@@ -171,6 +194,11 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let signed = self.records.download_version(party, version).await.with_context(describe)?;
         signed.as_ref().map(|signed| signed.verify(self.deployment)).transpose().with_context(describe)?;
         Ok(signed)
+    }
+
+    /// Every valid retention setting keeps the rounds that an upload in flight may be in.
+    fn may_be_deleted(&self, version: Version, last_version: Version) -> bool {
+        last_version.0 - version.0 >= self.get_max_staleness()
     }
 
     fn get_max_staleness(&self) -> u64 {

@@ -9,7 +9,7 @@ use duet_config::files;
 use duet_protocol::{Ack, Deployment, Round, SignedVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Auditor, Report};
+use crate::audit::{Auditor, ChangeReport, Report};
 use crate::runtime;
 
 const CHECKPOINT_VERSION: u32 = 1;
@@ -17,7 +17,7 @@ const CHECKPOINT_VERSION: u32 = 1;
 /// Check both operators' published history, from public data alone
 ///
 /// Checks both signatures on every retained version, the hash chain, the order of the versions, the size of each round, that
-/// both operators serve the signed lists, and that no upload is applied twice.
+/// both operators serve the signed lists and operator updates, and that no upload or reversal is applied twice.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  duet audit deployment.json\n  duet audit deployment.json --checkpoint audit.json --ack ack.bin"
@@ -86,10 +86,26 @@ fn read_checkpoint(path: &Path) -> Result<SignedVersion> {
     Ok(head)
 }
 
+fn print_changes(changes: &ChangeReport) {
+    let ChangeReport { reversal_count, restore_versions, operator_update_row_count, parameter_changes } = changes;
+    if *reversal_count > 0 || !restore_versions.is_empty() {
+        println!(
+            "operator updates: {reversal_count} reversals and {} restores, of which {operator_update_row_count} rows are \
+             retained and equal at both operators",
+            restore_versions.len()
+        );
+    }
+    restore_versions.iter().rev().for_each(|version| println!("restore:  version {version}"));
+    for (version, parameters) in parameter_changes.iter().rev() {
+        println!("parameters from version {version}: {parameters}");
+    }
+}
+
 fn print_output(Output { report, ack_round }: &Output) {
-    let Report { first_version, upload_count, head } = report;
+    let Report { first_version, upload_count, changes, head } = report;
     println!("versions: {first_version} to {}, signed by both operators, chained and in order", head.record.version);
     println!("uploads:  {upload_count}, in lists that are equal at both operators");
+    print_changes(changes);
     println!("model:    {}", head.record.model_hash);
     if let Some(round) = ack_round {
         println!("ack:      in the list of round {round}");

@@ -33,7 +33,7 @@ pub fn run(Arguments { node, initialize }: Arguments) -> Result<()> {
     }
     node.run(Role::Coordinator, runtime::count_cores().min(MAX_THREAD_COUNT), async |operator, options, monitor| {
         let secret = operator.load_secret(&options.deployment)?;
-        let policy = operator.get_config().policy.build_policy(options.deployment.get_parameters());
+        let policy = operator.get_config().policy.build_policy();
         duet_server::run_coordinator(options, policy, secret, monitor).await
     })
 }

@@ -14,6 +14,7 @@ mod leakage;
 mod load;
 mod local;
 mod model;
+mod parameters;
 mod pause;
 mod recover;
 mod remove;
@@ -24,6 +25,7 @@ mod simulate_proxy;
 mod status;
 mod token;
 mod train;
+mod withdraw;
 mod worker;
 
 use anyhow::Result;
@@ -60,6 +62,10 @@ pub enum Command {
     Rotate(rotate::Arguments),
     Recover(recover::Arguments),
     Model(model::Arguments),
+    Parameters(parameters::Arguments),
+    /// Withdraw this operator's pending approval of a restore or of new parameters
+    #[command(after_help = "Example:\n  duet withdraw --config leader/duet.toml")]
+    Withdraw(ConfigArgument),
     Audit(audit::Arguments),
     Token(token::Arguments),
     Completions(completions::Arguments),
@@ -92,6 +98,8 @@ impl Command {
             Self::Rotate(arguments) => rotate::run(arguments),
             Self::Recover(arguments) => recover::run(arguments),
             Self::Model(arguments) => model::run(arguments),
+            Self::Parameters(arguments) => parameters::run(arguments),
+            Self::Withdraw(config) => withdraw::run(&config),
             Self::Audit(arguments) => audit::run(arguments),
             Self::Token(arguments) => token::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),

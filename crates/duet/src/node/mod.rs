@@ -37,8 +37,7 @@ impl IdentityArguments {
     pub fn bind_replica_directory(&self) -> Result<duet_consensus::Options> {
         let operator = self.config.open()?;
         let (config, deployment) = (operator.get_config(), operator.load_deployment()?);
-        let (policy, secret) =
-            (config.policy.build_policy(deployment.get_parameters()), operator.load_secret(&deployment)?);
+        let (policy, secret) = (config.policy.build_policy(), operator.load_secret(&deployment)?);
         duet_server::bind_coordinator_directory(&self.data_dir, &deployment, config.party, &policy, &secret)?;
         Ok(duet_consensus::Options {
             directory: self.data_dir.clone(),

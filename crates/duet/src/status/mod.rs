@@ -1,5 +1,6 @@
 //! An operator's state in words. `duet status` and the status page show the same summary.
 
+mod changes;
 mod page;
 mod text;
 
@@ -8,6 +9,8 @@ use duet_control::{WorkerShortage, WorkerState, WorkerStatus};
 use duet_protocol::{Party, Version};
 use duet_server::api::{LedgerStatus, PeerSummary};
 use duet_server::{ClusterStatus, CoordinatorStatus};
+
+pub use self::changes::list_change_facts;
 
 /// What an administrator reads about one operator.
 pub struct Summary {
@@ -92,6 +95,7 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         ("Lacking copies", format!("{} files", progress.underreplicated_blob_count)),
         ("Other operator", ledger.peer.as_ref().map_or("unreachable".into(), describe_peer)),
     ];
+    facts.extend(list_change_facts(ledger));
     if progress.has_disagreement {
         facts.push(("Next version", "waiting, because no two computations of it agree".into()));
     }

@@ -1,5 +1,7 @@
 //! `duet model`.
 
+mod restore;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -11,11 +13,12 @@ use duet_training::model_file::{export_embeddings, import_embeddings, read_rows}
 use crate::operator::ConfigArgument;
 use crate::runtime;
 
-/// Start a deployment from existing embeddings, or write a version's embeddings to a file
+/// Start a deployment from existing embeddings, write a version's embeddings to a file, or restore rows
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  duet model import embeddings.npy --config leader/duet.toml\n  \
     duet model export embeddings.safetensors --config leader/duet.toml\n  \
-    duet model export embeddings.npy --rows duet-output/model.npy")]
+    duet model export embeddings.npy --rows duet-output/model.npy\n  \
+    duet model restore --model-version 120 --rows 7,100-199 --config leader/duet.toml")]
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
@@ -33,7 +36,12 @@ enum Action {
         /// A .npy or .safetensors matrix of floats between -4 and 4, with a row for each track and at most 64 columns
         file: PathBuf,
     },
-    /// Show the versions that can be exported, and their ages
+    /// Return rows to their values in a retained version or an exported file, once both operators have run this
+    ///
+    /// The restore is published as a new version, after the open round. That round is sealed as soon as it has its minimum
+    /// size, also during a pause. `duet status` shows a pending approval, and `duet withdraw` withdraws it.
+    Restore(restore::Arguments),
+    /// Show the versions that can be exported or restored, and their ages
     List,
     /// Write a published version as float embeddings
     Export {
@@ -54,6 +62,7 @@ enum Action {
 pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
     match action {
         Action::Import { file } => import_model(&config, &file),
+        Action::Restore(arguments) => runtime::block_on(restore::run(&config, arguments)),
         Action::List => list_models(&config),
         Action::Export { file, model_version, rows, unit } => {
             let (settings, rows) = match rows {
@@ -79,7 +88,7 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
         let deployment_path = operator.get_deployment_path();
         ensure!(
             !deployment_path.exists(),
-            "{} defines a deployment without initial_model_hash, and its parameters cannot change; \
+            "{} defines a deployment without initial_model_hash, which cannot be added later; \
              import before `duet join`, into a new deployment",
             deployment_path.display()
         );
@@ -109,9 +118,13 @@ fn list_models(config: &ConfigArgument) -> Result<()> {
 
 async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<Vec<Row>> {
     let admin = config.open_admin()?;
-    let version = match version {
-        Some(version) => Version(version),
-        None => admin.get_head().await?.context("no version is published yet")?.record.version,
-    };
-    admin.download_model(version).await
+    admin.download_model(choose_version(&admin, version).await?).await
+}
+
+/// Returns `version`, or else the latest version.
+async fn choose_version(admin: &Admin, version: Option<u64>) -> Result<Version> {
+    match version {
+        Some(version) => Ok(Version(version)),
+        None => Ok(admin.get_head().await?.context("no version is published yet")?.record.version),
+    }
 }

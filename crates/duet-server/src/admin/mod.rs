@@ -1,8 +1,11 @@
 //! The calls of an operator's administrator.
 
+mod changes;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use duet_control::WorkerState;
 use duet_dpf::Row;
 use duet_ledger::{BlobId, Change, RetainedModel};
 use duet_protocol::{
@@ -12,6 +15,7 @@ use duet_transport::{Client, Side};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{
     Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, ListModels,
@@ -162,17 +166,12 @@ impl Admin {
             model_hash == expected_hash,
             "the model has hash {model_hash}, expected initial_model_hash={expected_hash}"
         );
-        let LedgerStatus { workers, published_version, .. } =
+        let LedgerStatus { published_version, .. } =
             self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?;
         if let Some(version) = published_version.filter(|&version| version > Version(0)) {
             anyhow::bail!("version {version} is already published, and an import can only provide version 0");
         }
-        ensure!(!workers.is_empty(), "no worker is running");
-        // The scheduler makes the other copies.
-        let targets = BlobId::list_shards(Version(0), &manifest).zip(shards).zip(workers.iter().cycle());
-        let stores: Vec<_> =
-            targets.map(|((id, shard), worker)| self.store_blob(&worker.info.address, id, shard)).collect();
-        stream::iter(stores).buffer_unordered(TRANSFER_CONCURRENCY).try_collect().await
+        self.distribute_blobs(BlobId::list_shards(Version(0), &manifest).zip(shards).collect()).await
     }
 
     /// Returns the `initial_model_hash` of a deployment with `parameters` that starts from `rows`.
@@ -189,6 +188,17 @@ impl Admin {
     /// Asks the leader to seal `round`, unless it is already sealed. It fails if the round is below the minimum size.
     pub async fn seal_round(&self, round: Round) -> Result<()> {
         Ok(self.primary.call(SealRound { round }, CALL_TIMEOUT).await?)
+    }
+
+    /// Stores each of `blobs` on one active worker. The scheduler makes the other copies.
+    async fn distribute_blobs(&self, blobs: Vec<(BlobId, &[u8])>) -> Result<()> {
+        let mut workers = self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?.workers;
+        workers.retain(|worker| worker.state == WorkerState::Active);
+        ensure!(!workers.is_empty(), "no worker is running");
+        let targets = blobs.into_iter().zip(workers.iter().cycle());
+        let stores: Vec<_> =
+            targets.map(|((id, bytes), worker)| self.store_blob(&worker.info.address, id, bytes)).collect();
+        stream::iter(stores).buffer_unordered(TRANSFER_CONCURRENCY).try_collect().await
     }
 
     async fn store_blob(&self, address: &str, id: BlobId, bytes: &[u8]) -> Result<()> {

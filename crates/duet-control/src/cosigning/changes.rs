@@ -1,0 +1,93 @@
+//! What the primaries tell each other and their administrators about co-signed changes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::{Agreement, Approval, Endorsement, Ledger};
+use duet_protocol::{Digest, MutableParameters, Round, Signed};
+use serde::Serialize;
+use std::time::Duration;
+
+use super::Cosigner;
+use crate::Scheduler;
+
+/// One operator's pending approval.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ApprovalSummary {
+    /// Equal at both operators exactly if they approve the same change.
+    pub hash: Digest,
+    /// The change in words.
+    pub description: String,
+    /// Whether the operator's workers hold all copies of the change's rows. The approval has no effect until then.
+    pub is_stored: bool,
+}
+
+/// The state of a deployment's co-signed changes and operator updates.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ChangeStatus {
+    /// The number of changes that both operators have agreed on.
+    pub agreed_count: u64,
+    /// The parameters of the open round.
+    pub parameters: MutableParameters,
+    /// This operator's approval of the next change.
+    pub own_approval: Option<ApprovalSummary>,
+    /// The other operator's approval of the next change.
+    pub peer_approval: Option<ApprovalSummary>,
+    /// The agreed change that is not yet published, in words.
+    pub scheduled_change: Option<String>,
+    /// The round of that change, once it is sealed.
+    pub scheduled_round: Option<Round>,
+    /// Whether the latest version has rows that await a reversal.
+    pub is_reversal_pending: bool,
+}
+
+impl ApprovalSummary {
+    /// Describes the pending approval in `ledger`, if there is one.
+    pub fn find(ledger: &Ledger, scheduler: &Scheduler) -> Option<Self> {
+        let approval: &Approval = ledger.get_approval()?;
+        let is_stored = scheduler.stores_blobs(&approval.list_blobs());
+        Some(Self { hash: approval.compute_hash(), description: approval.change.to_string(), is_stored })
+    }
+}
+
+impl Cosigner {
+    /// Returns what this operator can state about its pending approval, once it has stored the change's rows.
+    pub fn find_endorsement(&self, ledger: &Ledger, scheduler: &Scheduler) -> Option<Endorsement> {
+        let approval = ApprovalSummary::find(ledger, scheduler).filter(|own| own.is_stored && self.is_synchronized)?;
+        Some(Endorsement { approval_hash: approval.hash, epoch: ledger.get_chain().get_epoch() })
+    }
+
+    /// Records the result of [`Self::find_endorsement`], with this operator's signature.
+    pub fn set_endorsement(&mut self, endorsement: Option<Signed<Endorsement>>) {
+        self.endorsement = endorsement;
+    }
+
+    /// Returns what [`Self::set_endorsement`] has recorded.
+    pub fn get_endorsement(&self) -> Option<&Endorsement> {
+        self.endorsement.as_ref().map(|signed| &signed.value)
+    }
+
+    /// Leader: returns the change that both operators endorse.
+    pub fn find_agreement(&self, now: Duration, ledger: &Ledger) -> Option<Agreement> {
+        let (approval, endorsement) = (ledger.get_approval()?.clone(), self.get_peer_status(now)?.endorsement.clone()?);
+        let hashes = [self.get_endorsement()?, &endorsement.value].map(|endorsement| endorsement.approval_hash);
+        (hashes == [approval.compute_hash(); 2]).then_some(Agreement { approval, endorsement })
+    }
+
+    /// Returns what an administrator sees.
+    pub fn get_change_status(&self, now: Duration, ledger: &Ledger, scheduler: &Scheduler) -> ChangeStatus {
+        let (chain, peer) = (ledger.get_chain(), self.get_peer_status(now));
+        let scheduled = chain.get_scheduled_change();
+        ChangeStatus {
+            agreed_count: chain.get_change_count(),
+            parameters: (&chain.get_parameters()).into(),
+            own_approval: ApprovalSummary::find(ledger, scheduler),
+            peer_approval: peer
+                .filter(|peer| peer.change_count == chain.get_change_count())
+                .and_then(|peer| peer.approval.clone()),
+            scheduled_change: scheduled.map(|scheduled| scheduled.approval.change.to_string()),
+            scheduled_round: scheduled.and_then(|scheduled| scheduled.round),
+            is_reversal_pending: chain
+                .get_latest_version()
+                .is_some_and(|latest| latest.record.changes.next_reversal.is_some()),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! An administrator's calls for co-signed changes and operator updates.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use duet_dpf::Row;
+use duet_ledger::{Approval, BlobId, Change, CosignedChange};
+use duet_protocol::{OperatorUpdate, UpdatePart, Version, hash_bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
+use crate::api::GetOperatorUpdates;
+
+/// New values for some rows, encoded for the workers.
+#[derive(Clone)]
+pub struct Restore {
+    change: CosignedChange,
+    parts: Vec<Vec<u8>>,
+}
+
+impl Restore {
+    /// Returns what both operators approve.
+    pub fn get_change(&self) -> &CosignedChange {
+        &self.change
+    }
+}
+
+impl Admin {
+    /// Returns the restore that gives each row the values that `get_row` returns for its index, if it returns any.
+    pub fn prepare_restore(&self, get_row: impl Fn(u32) -> Option<Row>) -> Result<Restore> {
+        let parameters = self.deployment.get_parameters();
+        let (mut row_count, mut hashes, mut parts) = (0, Vec::new(), Vec::new());
+        for shard_index in 0..parameters.get_shard_count() {
+            let rows = parameters.get_shard_rows(shard_index).filter_map(|index| Some((index, get_row(index)?)));
+            let part = UpdatePart(rows.collect());
+            if !part.0.is_empty() {
+                let bytes = part.encode();
+                row_count += part.0.len() as u32;
+                hashes.push((shard_index, hash_bytes(&bytes)));
+                parts.push(bytes);
+            }
+        }
+        ensure!(row_count > 0, "a restore needs at least one row");
+        Ok(Restore { change: CosignedChange::Restore { row_count, parts: hashes.into_iter().collect() }, parts })
+    }
+
+    /// Gives this operator's workers the rows of `restore`, and approves it as the change with `sequence_number`.
+    pub async fn approve_restore(&self, sequence_number: u64, restore: &Restore) -> Result<()> {
+        let approval = Approval { sequence_number, change: restore.change.clone() };
+        self.distribute_blobs(approval.list_blobs().into_iter().zip(restore.parts.iter().map(Vec::as_slice)).collect())
+            .await?;
+        self.approve_change(approval).await
+    }
+
+    /// Records this operator's `approval`. It fails if another one is pending.
+    pub async fn approve_change(&self, approval: Approval) -> Result<()> {
+        self.configure(Change::SetApproval(Some(Arc::new(approval)))).await
+    }
+
+    /// Returns the operator updates that produced `version`, each with its parts, verified against the version's record.
+    pub async fn download_operator_updates(&self, version: Version) -> Result<Vec<(OperatorUpdate, Vec<UpdatePart>)>> {
+        let record = self.get_version(version).await?.record;
+        let updates = self.primary.call_with_retry(GetOperatorUpdates { version }, CALL_TIMEOUT).await?;
+        ensure!(record.changes.lists_updates(&updates), "the operator updates of version {version} are not retained");
+        let mut result = Vec::new();
+        for update in updates {
+            let mut downloads = Vec::new();
+            for (id, &index) in BlobId::list_update_parts(&update).zip(update.parts.keys()) {
+                downloads.push(self.download_part(id, index));
+            }
+            let parts = stream::iter(downloads).buffered(TRANSFER_CONCURRENCY).try_collect().await?;
+            result.push((update, parts));
+        }
+        Ok(result)
+    }
+
+    async fn download_part(&self, id: BlobId, shard_index: u32) -> Result<UpdatePart> {
+        let shard_rows = self.deployment.get_parameters().get_shard_rows(shard_index);
+        UpdatePart::decode(&self.download_blob(id).await?, shard_rows).with_context(|| format!("{id:?} is invalid"))
+    }
+}

@@ -1,0 +1,58 @@
+//! The steps that every command for a co-signed change shares.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use duet_control::{ChangeStatus, TIMING};
+use duet_server::{Admin, Approval, CosignedChange};
+use tokio::time::{Instant, sleep};
+
+use crate::status::list_change_facts;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The command stops waiting after this time. The approval stays.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns the approval of `change` as the next change, unless this operator has approved another.
+pub fn create_approval(status: &ChangeStatus, change: CosignedChange) -> Result<Approval> {
+    let approval = Approval { sequence_number: status.agreed_count, change };
+    if let Some(scheduled) = &status.scheduled_change {
+        bail!("the operators have agreed on a change that is not yet published ({scheduled}); see `duet status`");
+    }
+    if let Some(pending) = &status.own_approval {
+        ensure!(
+            pending.hash == approval.compute_hash(),
+            "this operator has already approved another change ({}); run `duet withdraw` first",
+            pending.description
+        );
+    }
+    Ok(approval)
+}
+
+/// Waits for the publication of this operator's `approval`, unless that depends on the other administrator or on phones.
+pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
+    println!("Approved: {}.", approval.change);
+    let (hash, deadline) = (approval.compute_hash(), Instant::now() + PUBLICATION_TIMEOUT);
+    // The other operator's approval may still be on its way.
+    sleep(2 * TIMING.exchange_interval).await;
+    loop {
+        let status = admin.get_ledger_status().await?;
+        let changes = &status.changes;
+        let is_agreed = changes.agreed_count > approval.sequence_number;
+        if is_agreed && changes.scheduled_change.is_none() {
+            println!("Both operators have approved the change, and it is published.");
+            return Ok(());
+        }
+        let can_proceed = match is_agreed {
+            true => {
+                !(1..status.min_round_size).contains(&status.open_upload_count) || changes.scheduled_round.is_some()
+            }
+            false => changes.peer_approval.as_ref().is_some_and(|peer| peer.hash == hash),
+        };
+        if !can_proceed || Instant::now() >= deadline {
+            list_change_facts(&status).iter().for_each(|(name, value)| println!("{name}: {value}."));
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

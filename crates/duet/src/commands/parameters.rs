@@ -1,0 +1,47 @@
+//! `duet parameters`.
+
+use anyhow::Result;
+use duet_protocol::MutableParameters;
+use duet_server::CosignedChange;
+
+use crate::approval::{create_approval, report_outcome};
+use crate::operator::ConfigArgument;
+use crate::runtime;
+
+/// Show the parameters in force, or approve new values for them
+///
+/// A change applies from the next round once both operators have approved the same values. The deployment ID stays the same,
+/// and the configuration files keep the deployment's first values.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  duet parameters --config leader/duet.toml\n  \
+    duet parameters --min-round-size 2000 --max-round-size 50000 --config leader/duet.toml")]
+pub struct Arguments {
+    /// No round is sealed with fewer distinct devices
+    #[arg(long, value_name = "UPLOADS")]
+    min_round_size: Option<u32>,
+    /// No round holds more uploads
+    #[arg(long, value_name = "UPLOADS")]
+    max_round_size: Option<u32>,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    runtime::block_on(async {
+        let admin = arguments.config.open_admin()?;
+        let status = admin.get_ledger_status().await?.changes;
+        let current = status.parameters;
+        let parameters = MutableParameters {
+            min_round_size: arguments.min_round_size.unwrap_or(current.min_round_size),
+            max_round_size: arguments.max_round_size.unwrap_or(current.max_round_size),
+        };
+        if parameters == current {
+            println!("In force: {current}.");
+            return Ok(());
+        }
+        arguments.config.open()?.get_config().check_changed_parameters(parameters)?;
+        let approval = create_approval(&status, CosignedChange::SetParameters(parameters))?;
+        admin.approve_change(approval.clone()).await?;
+        report_outcome(&admin, &approval).await
+    })
+}

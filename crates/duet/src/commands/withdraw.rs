@@ -1,0 +1,28 @@
+//! `duet withdraw`.
+
+use anyhow::{Context, Result, ensure};
+use duet_control::TIMING;
+use duet_server::Change;
+
+use crate::operator::ConfigArgument;
+use crate::runtime;
+
+pub fn run(config: &ConfigArgument) -> Result<()> {
+    runtime::block_on(async {
+        let admin = config.open_admin()?;
+        let changes = admin.get_ledger_status().await?.changes;
+        let approval = changes.own_approval.context(
+            "this operator has no pending approval; a change that both operators have agreed on cannot be withdrawn",
+        )?;
+        admin.configure(Change::SetApproval(None)).await?;
+        // The leader's primary may act on the helper's approval until the next exchange.
+        tokio::time::sleep(2 * TIMING.exchange_interval).await;
+        ensure!(
+            admin.get_ledger_status().await?.changes.agreed_count == changes.agreed_count,
+            "both operators agreed on the change ({}) before the withdrawal took effect",
+            approval.description
+        );
+        println!("Withdrew the approval: {}.", approval.description);
+        Ok(())
+    })
+}
