@@ -129,7 +129,7 @@ impl LocalOptions {
     pub(crate) fn get_policy(&self) -> PolicySettings {
         let defaults = PolicySettings::default();
         PolicySettings {
-            round_size: Some(self.round_size),
+            round_size: Some(self.round_size).filter(|size| *size != self.parameters.max_round_size),
             round_deadline_ms: self.round_deadline.as_millis().try_into().unwrap_or(u64::MAX),
             round_interval_ms: defaults.round_interval_ms,
             copy_count: defaults.copy_count.min(self.workers_per_operator),

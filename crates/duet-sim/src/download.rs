@@ -6,7 +6,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use duet_model::Row;
-use duet_protocol::{Digest, Parameters, Party, Round, Version, VersionRecord, hash_bytes};
+use duet_protocol::{
+    Digest, OperatorUpdate, Parameters, Party, Round, UpdatePart, UploadId, Version, VersionRecord, hash_bytes,
+};
 use duet_server::Admin;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -14,11 +16,11 @@ use tokio::task::block_in_place;
 
 use crate::check::{Download, Evidence, SourceRound};
 use crate::distributed::shorten_id;
-use crate::fingerprint::FingerprintKey;
+use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::history::History;
 use crate::operators::{Operators, retry_request};
 use crate::ratings::RatingGenerator;
-use crate::record::VersionWriter;
+use crate::record::{HistoryWriter, VersionWriter};
 use crate::scenario::Scenario;
 use crate::served::RowChecksums;
 
@@ -80,7 +82,14 @@ pub(crate) async fn collect_evidence(
     let downloader = Downloader { operators, key: FingerprintKey::new(scenario.seed), scope, record_directory };
     let leader_versions = downloader.download_versions(Party::Leader, compute_crc32s).await?;
     let helper_versions = downloader.download_versions(Party::Helper, |_, _| {}).await?;
-    Ok(Evidence { history, expectations: scenario.expect.clone(), leader_versions, helper_versions, expected_crc32s })
+    Ok(Evidence {
+        history,
+        expectations: scenario.expect.clone(),
+        leader_versions,
+        helper_versions,
+        expected_crc32s,
+        restore_count: None,
+    })
 }
 
 struct Downloader<'a> {
@@ -116,15 +125,19 @@ impl Downloader<'_> {
             let mut source = None;
             if let Some(round) = version.get_source_round().filter(|round| self.scope.rounds.contains(round)) {
                 let list = retry_request(|| admin.download_list(round)).await.with_context(describe)?;
-                writer.iter().try_for_each(|writer| writer.write_list(round, &list))?;
-                if let Some(noise) = &self.operators.noise {
+                let updates =
+                    self.download_operator_updates(party, &record, &previous_rows).await.with_context(describe)?;
+                let ids = Vec::from_iter(list.iter().copied().chain(updates.iter().map(|(id, _)| *id)));
+                writer.iter().try_for_each(|writer| writer.write_list(round, &ids))?;
+                let operator_sum = updates.into_iter().map(|(_, fingerprint)| fingerprint).sum();
+                if let Some(noise) = self.operators.noise.as_ref().filter(|_| !list.is_empty()) {
                     let noise_rows = block_in_place(|| noise.sample_rows(deployment, round));
                     writer.iter().try_for_each(|writer| writer.write_noise(round, &noise_rows))?;
                     let lanes = previous_rows.as_flattened_mut().iter_mut().zip(noise_rows.as_flattened());
                     lanes.for_each(|(lane, noise)| *lane = lane.wrapping_add(*noise));
                 }
                 let difference = block_in_place(|| self.key.hash_difference(&previous_rows, &rows));
-                source = Some(SourceRound { round, list, difference });
+                source = Some(SourceRound { round, list, operator_sum, difference });
             }
             let model_hash = block_in_place(|| {
                 inspect_model(version, &rows);
@@ -143,6 +156,33 @@ impl Downloader<'_> {
         party == Party::Leader
             || self.record_directory.is_some()
             || self.scope.last_version.is_none_or(|last_version| version == last_version)
+    }
+
+    /// Returns the ID of each operator update that `record` lists. For the leader, whose sums are checked, it also
+    /// returns the fingerprint of what the update adds to `previous_rows`.
+    async fn download_operator_updates(
+        &self,
+        party: Party,
+        record: &VersionRecord,
+        previous_rows: &[Row],
+    ) -> Result<Vec<(UploadId, Fingerprint)>> {
+        if record.changes.list_update_hashes().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let updates =
+            retry_request(|| self.operators.get_admin(party).download_operator_updates(record.version)).await?;
+        if party == Party::Helper {
+            return Ok(updates.iter().map(|(update, _)| (update.compute_id(), Fingerprint::default())).collect());
+        }
+        let (mut writer, mut rows) =
+            (self.record_directory.map(HistoryWriter::reopen).transpose()?, previous_rows.to_vec());
+        let apply = |(update, parts): (OperatorUpdate, Vec<UpdatePart>)| {
+            let changes = Vec::from_iter(parts.into_iter().flat_map(|part| part.apply_to(update.origin, 0, &mut rows)));
+            let id = update.compute_id();
+            writer.iter_mut().try_for_each(|writer| writer.write_operator_update(id, &changes))?;
+            Ok((id, self.key.hash_update(&changes)))
+        };
+        block_in_place(|| updates.into_iter().map(apply).collect())
     }
 }
 

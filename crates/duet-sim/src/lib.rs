@@ -25,6 +25,7 @@ mod ratings;
 mod record;
 mod recorder;
 mod report;
+mod restores;
 pub mod scenario;
 mod served;
 mod simulation;

@@ -46,7 +46,8 @@ enum Line<'a> {
         crc32: u32,
     },
     Update {
-        phone: PhoneId,
+        /// `None` for an operator update.
+        phone: Option<PhoneId>,
         upload_id: UploadId,
         rows: Vec<u32>,
         offset: usize,
@@ -92,22 +93,43 @@ impl HistoryWriter {
         Ok(Self { lines, updates: create_file(&output_directory.join("updates.bin"))?, update_row_count: 0 })
     }
 
+    /// Opens the files of a finished history, to add the operator updates.
+    pub fn reopen(output_directory: &Path) -> Result<Self> {
+        let open =
+            |name| File::options().append(true).open(output_directory.join(name)).context("cannot open the record");
+        let (lines, updates) = (open("history.jsonl")?, open("updates.bin")?);
+        let update_row_count = updates.metadata()?.len() as usize / size_of::<Row>();
+        Ok(Self { lines: BufWriter::new(lines), updates: BufWriter::new(updates), update_row_count })
+    }
+
     pub fn write_fetch(&mut self, fetch: &Fetch, ratings: &[Rating]) -> Result<()> {
         let Fetch { phone, interval, version, crc32, .. } = *fetch;
         let rows = ratings.iter().map(|rating| rating.row).collect();
         self.write_line(Line::Fetch { phone, interval, version, rows, crc32 })
     }
 
-    pub fn write_update(&mut self, upload: &Upload, hostile: bool, rows: &[(u32, Row)]) -> Result<()> {
+    /// Returns the offset of `rows` in `updates.bin`, and their indices.
+    fn write_rows(&mut self, rows: &[(u32, Row)]) -> Result<(usize, Vec<u32>)> {
         let offset = self.update_row_count;
         self.update_row_count += rows.len();
         for (_, lanes) in rows {
             self.updates.write_all(bytemuck::cast_slice(lanes)).context("cannot write updates.bin")?;
         }
-        let (rows, malformed) = (rows.iter().map(|(row, _)| *row).collect(), upload.kind == UploadKind::Malformed);
+        Ok((offset, rows.iter().map(|(row, _)| *row).collect()))
+    }
+
+    pub fn write_operator_update(&mut self, upload_id: UploadId, rows: &[(u32, Row)]) -> Result<()> {
+        let (offset, rows) = self.write_rows(rows)?;
+        let (malformed, incomplete, hostile) = (false, false, false);
+        self.write_line(Line::Update { phone: None, upload_id, rows, offset, malformed, incomplete, hostile })?;
+        self.flush()
+    }
+
+    pub fn write_update(&mut self, upload: &Upload, hostile: bool, rows: &[(u32, Row)]) -> Result<()> {
+        let ((offset, rows), malformed) = (self.write_rows(rows)?, upload.kind == UploadKind::Malformed);
         let incomplete = matches!(upload.kind, UploadKind::Truncated | UploadKind::OneSided);
         self.write_line(Line::Update {
-            phone: upload.phone,
+            phone: Some(upload.phone),
             upload_id: upload.id,
             rows,
             offset,
@@ -145,6 +167,10 @@ impl HistoryWriter {
             let (operator, interval) = (get_party_name(head.party), head.interval);
             self.write_line(Line::Head { operator, interval, version: head.version, model_hash: head.model_hash })?;
         }
+        self.flush()
+    }
+
+    fn flush(&mut self) -> Result<()> {
         self.lines.flush().and_then(|()| self.updates.flush()).context("cannot write the record")
     }
 

@@ -10,8 +10,10 @@ use anyhow::{Context, Error, Result, anyhow};
 use duet_config::PARTIES;
 use duet_local::{LocalCluster, LocalOptions, NodeUsage, TemporaryDirectory};
 use duet_protocol::{Parameters, Round, Version};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::check::Evidence;
 use crate::cordons::CordonWatcher;
 use crate::disk::Disks;
 use crate::download::{Scope, collect_evidence};
@@ -23,6 +25,7 @@ use crate::operators::{Operators, PROGRESS_TIMEOUT};
 use crate::record::HistoryWriter;
 use crate::recorder::{Recorder, wait_until};
 use crate::report::{Report, ServerUsage};
+use crate::restores::run_restores;
 use crate::scenario::Scenario;
 
 /// Rounds are sealed by size, so the deadline is longer than any run.
@@ -138,11 +141,14 @@ async fn run_scenario(
     let cordon_watcher = CordonWatcher::new(&operators, &recorder, cluster.list_nodes());
 
     let run_rounds = async {
-        load.run(None).await?;
+        let is_load_complete = watch::Sender::new(false);
+        let run_load = async { load.run(None).await.map(|_| is_load_complete.send_replace(true)) };
+        let restores = run_restores(scenario.rounds_per_restore, &operators, &recorder, &is_load_complete);
+        let (_, restore_count) = tokio::try_join!(run_load, restores)?;
         injector.wait_until_fired().await;
         operators.finish_round(recorder.get_last_acked_round().context("no upload was acked")?, &recorder).await;
         injector.finish_run();
-        Ok(cluster.get_usage())
+        Ok((cluster.get_usage(), restore_count))
     };
     let run_rounds = async {
         tokio::select! {
@@ -160,9 +166,10 @@ async fn run_scenario(
     record_cpu_time(cluster, &recorder);
     cordon_watcher.record_statuses().await;
     let history = recorder.finish()?;
-    let ((), usage) = result?;
+    let ((), (usage, restore_count)) = result?;
 
     let evidence = collect_evidence(&operators, scenario, history, Scope::ALL, record_directory).await?;
+    let evidence = Evidence { restore_count: Some(restore_count), ..evidence };
     let usage =
         ServerUsage { server_cpu_seconds: usage.cpu_seconds, peak_worker_rss_bytes: usage.peak_worker_rss_bytes };
     Ok(Report::new(scenario, &evidence, Some(usage)))

@@ -39,7 +39,7 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
         let status = admin.get_ledger_status().await?;
         let changes = &status.changes;
         let is_agreed = changes.agreed_count > approval.sequence_number;
-        if is_agreed && changes.scheduled_change.is_none() {
+        if changes.is_published(approval.sequence_number) {
             println!("Both operators have approved the change, and it is published.");
             return Ok(());
         }

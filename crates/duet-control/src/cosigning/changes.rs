@@ -1,10 +1,11 @@
 //! What the primaries tell each other and their administrators about co-signed changes.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{Agreement, Approval, Endorsement, Ledger};
 use duet_protocol::{Digest, MutableParameters, Round, Signed};
 use serde::Serialize;
-use std::time::Duration;
 
 use super::Cosigner;
 use crate::Scheduler;
@@ -37,6 +38,18 @@ pub struct ChangeStatus {
     pub scheduled_round: Option<Round>,
     /// Whether the latest version has rows that await a reversal.
     pub is_reversal_pending: bool,
+}
+
+impl ChangeStatus {
+    /// Returns whether the change with `sequence_number` is the next, and this operator's approval or its rows are missing.
+    pub fn lacks_approval(&self, sequence_number: u64) -> bool {
+        self.agreed_count == sequence_number && !self.own_approval.as_ref().is_some_and(|own| own.is_stored)
+    }
+
+    /// Returns whether the change with `sequence_number` is published.
+    pub fn is_published(&self, sequence_number: u64) -> bool {
+        self.agreed_count > sequence_number + u64::from(self.scheduled_change.is_some())
+    }
 }
 
 impl ApprovalSummary {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use duet_control::{Cosigner, PeerStatus, Scheduler, TIMING};
-use duet_ledger::Settings;
 use duet_protocol::{OperatorSecret, Party, Secret};
 
 use crate::fixture::{LedgerPair, create_digest};
@@ -14,15 +13,16 @@ const START: Duration = Duration::ZERO;
 fn create_leader(pair: &LedgerPair) -> (Cosigner, PeerStatus) {
     let key = OperatorSecret(Secret([2; 32])).sign_sealing_key(pair.get_chain().get_deployment(), Default::default());
     let scheduler = Scheduler::new(duet_protocol::Party::Leader, pair.policy.clone(), START);
-    let status = Cosigner::new(Party::Helper, &pair.policy).create_status(START, &scheduler, &Settings::default(), key);
+    let status = Cosigner::new(Party::Helper, &pair.policy).create_status(START, &scheduler, &pair.helper, key);
     (Cosigner::new(Party::Leader, &pair.policy), PeerStatus { is_synchronized: true, worker_count: 2, ..status })
 }
 
 #[test]
 fn uploads_need_a_recent_status_and_a_ledger_that_advances() {
-    let (mut leader, status) = create_leader(&LedgerPair::with_initial_version(4));
+    let pair = LedgerPair::with_initial_version(4);
+    let (mut leader, status) = create_leader(&pair);
     let get_refusal =
-        |leader: &Cosigner, now| leader.get_conditions(now, &Settings::default(), &status.sealing_key).unavailability;
+        |leader: &Cosigner, now| leader.get_conditions(now, &pair.leader, &status.sealing_key).unavailability;
     assert_eq!(get_refusal(&leader, START), None);
     let now = TIMING.first_contact_delay;
     assert_eq!(get_refusal(&leader, now), Some("the other operator is unreachable"));
@@ -43,9 +43,10 @@ fn uploads_need_a_recent_status_and_a_ledger_that_advances() {
 
 #[test]
 fn an_outage_does_not_end_the_other_operators_pause() {
-    let (mut leader, status) = create_leader(&LedgerPair::with_initial_version(4));
+    let pair = LedgerPair::with_initial_version(4);
+    let (mut leader, status) = create_leader(&pair);
     leader.handle_peer_status(START, PeerStatus { is_paused: true, ..status.clone() });
-    let conditions = leader.get_conditions(Duration::from_hours(1), &Settings::default(), &status.sealing_key);
+    let conditions = leader.get_conditions(Duration::from_hours(1), &pair.leader, &status.sealing_key);
     assert_eq!(conditions.unavailability, Some("rounds are paused"));
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public interface.
 
 mod chain;
+mod changes;
 mod checkpoint;
 mod cosigning;
 mod decoding;

@@ -1,14 +1,18 @@
-//! One operator's administrator, who watches the status and keeps the settings as the active faults require.
+//! One operator's administrator, who watches the status, keeps the settings as the active faults require, and approves
+//! the planned changes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_protocol::{Party, SealingKeyId};
-use duet_server::{Admin, Change};
+use duet_control::ChangeStatus;
+use duet_protocol::{MutableParameters, Party, SealingKeyId};
+use duet_server::{Admin, Approval, Change, CosignedChange};
 use parking_lot::Mutex;
 
+use crate::changes::ChangeKind;
 use crate::checkers::SharedCheckers;
+use crate::system::get_time;
 use crate::topology::Topology;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,10 +54,37 @@ pub async fn run_admin(
                 }))
                 .or_else(|| settings.sealing_key_id.take().map(Change::RotateSealingKey))
         };
+        let changes = status.changes.clone();
         checkers.lock().observe_status(party, status);
         // A change that fails is made again after the next status.
         if let Some(change) = change {
             _ = admin.configure(change).await;
+        }
+        _ = advance_changes(&admin, party, &topology, &changes).await;
+    }
+}
+
+/// Takes this administrator's next step towards the next planned change.
+async fn advance_changes(
+    admin: &Admin,
+    party: Party,
+    topology: &Topology,
+    status: &ChangeStatus,
+) -> anyhow::Result<()> {
+    let sequence_number = status.agreed_count;
+    let planned = topology.changes.get(sequence_number as usize).filter(|_| status.scheduled_change.is_none());
+    let Some(planned) = planned else { return Ok(()) };
+    let create_approval = |parameters| Approval { sequence_number, change: CosignedChange::SetParameters(parameters) };
+    let unilateral = create_approval(MutableParameters { max_round_size: 50 + party as u32, ..status.parameters });
+    let has_unilateral = status.own_approval.as_ref().is_some_and(|own| own.hash == unilateral.compute_hash());
+    let is_due = get_time() >= planned.approval_times[party as usize];
+    match &planned.kind {
+        _ if !is_due && planned.is_disputed && !has_unilateral => admin.approve_change(unilateral).await,
+        _ if is_due && has_unilateral => admin.configure(Change::SetApproval(None)).await,
+        _ if !is_due || !status.lacks_approval(sequence_number) => Ok(()),
+        ChangeKind::SetParameters(parameters) => admin.approve_change(create_approval(*parameters)).await,
+        ChangeKind::Restore(rows) => {
+            admin.approve_restore(sequence_number, &admin.prepare_restore(|index| rows.get(&index).copied())?).await
         }
     }
 }

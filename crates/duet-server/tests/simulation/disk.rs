@@ -127,6 +127,7 @@ impl Disk for WorkerDisk {
             let is_kept = !name.starts_with('.');
             self.device.wait_for_write().await?;
             if is_kept {
+                self.checkers.lock().changes.observe_file(&name, &bytes);
                 self.files.lock().change_file(&name, Some(bytes));
             }
             self.device.wait_for_write().await?;

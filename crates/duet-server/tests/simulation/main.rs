@@ -11,6 +11,7 @@
 #![cfg(target_os = "linux")]
 
 mod admin;
+mod changes;
 mod checkers;
 mod disk;
 mod endpoint;
@@ -54,6 +55,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("ListsDeleted answer", 400),
     ("NoVerdict answer", 400),
     ("ack from a published list", 400),
+    ("restore", 24),
+    ("parameter change", 100),
     ("subtraction pass", 24),
     ("Widened total", 24),
     ("Replicated total", 400),

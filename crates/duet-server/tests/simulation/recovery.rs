@@ -21,8 +21,15 @@ impl World {
         let Some(round) = checkers.models.get_next_version().get_source_round() else {
             return Some("version 0 is not published".to_owned());
         };
-        if checkers.chain.has_minimum_size(round) {
-            return Some(format!("round {round} has the minimum size and is not published"));
+        let (upload_count, changes) = (checkers.chain.count_uploads(round), &checkers.changes);
+        if round < checkers.chain.open_round || upload_count >= changes.parameters.min_round_size {
+            return Some(format!("round {round} is sealed or has the minimum size, and is not published"));
+        }
+        if upload_count == 0 && changes.due_reversal.is_some() {
+            return Some(format!("round {round} has not applied the reversal"));
+        }
+        if !(changes.is_plan_complete() || upload_count > 0 && changes.is_change_waiting()) {
+            return Some("a change that both administrators approve has no round".to_owned());
         }
         PARTIES.into_iter().find_map(|party| {
             self.find_file_work(party, &checkers).or_else(|| self.find_worker_work(party, &checkers, round))

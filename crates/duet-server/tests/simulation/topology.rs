@@ -9,6 +9,8 @@ use duet_protocol::{Deployment, OperatorSecret, Parameters, Party, Profile, Secr
 use duet_transport::Role;
 use rand::seq::IndexedRandom;
 
+use crate::changes::{PlannedChange, draw_changes};
+
 pub const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 
 /// From this many workers on, an operator's calls to its primary go through gateways.
@@ -53,6 +55,7 @@ impl fmt::Debug for NodeId {
 pub struct Topology {
     pub deployment: Deployment,
     pub policy: Policy,
+    pub changes: Vec<PlannedChange>,
     pub secrets: [OperatorSecret; 2],
     pub token_issuer: SigningKey,
     pub nodes: Vec<NodeId>,
@@ -115,6 +118,7 @@ impl Topology {
         Self {
             deployment,
             policy,
+            changes: draw_changes(&parameters),
             secrets,
             token_issuer,
             nodes,

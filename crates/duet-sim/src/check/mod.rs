@@ -33,6 +33,8 @@ pub(crate) struct Evidence {
     pub helper_versions: BTreeMap<Version, Download>,
     /// For each fetch, the checksum of its rows in the leader's copy of its version, if that version exists.
     pub expected_crc32s: Vec<Option<u32>>,
+    /// The number of restores that the administrators approved, if it is known.
+    pub restore_count: Option<u64>,
 }
 
 /// A summary of one version as one operator served it.
@@ -51,6 +53,8 @@ pub(crate) struct Download {
 pub(crate) struct SourceRound {
     pub round: Round,
     pub list: Vec<UploadId>,
+    /// The fingerprint of what the round's operator updates add.
+    pub operator_sum: Fingerprint,
     /// The fingerprint of this version minus the preceding one and the operators' noise.
     pub difference: Fingerprint,
 }
@@ -69,11 +73,12 @@ pub struct Violation {
 /// Describes every case in which a property does not hold.
 type Checker = fn(&Evidence) -> Vec<String>;
 
-const CHECKERS: [(&str, Checker); 20] = [
+const CHECKERS: [(&str, Checker); 21] = [
     ("p1_acked_uploads_are_listed", uploads::check_acks),
     ("p1_no_upload_is_listed_twice", uploads::check_uniqueness),
     ("p1_only_valid_uploads_are_listed", uploads::check_validity),
     ("p1_valid_uploads_are_not_rejected", uploads::check_rejections),
+    ("p1_operator_updates_are_listed_once", versions::check_operator_updates),
     ("p2_operators_agree", versions::check_agreement),
     ("p2_records_match_the_data", versions::check_records),
     ("p2_sums_are_exact", versions::check_sums),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use duet_protocol::{ListSummary, Party};
+use itertools::Itertools;
 
 use super::{Download, Evidence};
 use crate::fingerprint::Fingerprint;
@@ -45,12 +46,28 @@ pub(super) fn check_records(evidence: &Evidence) -> Vec<String> {
     evidence.leader_versions.iter().filter_map(check).collect()
 }
 
+/// Each reversal is listed in the round after its version and in no other, and each approved restore in one round.
+pub(super) fn check_operator_updates(evidence: &Evidence) -> Vec<String> {
+    let records = evidence.leader_versions.values().map(|download| &download.record);
+    let mut cases: Vec<String> = (records.clone().tuple_windows())
+        .filter(|(previous, record)| record.changes.reversal != previous.changes.next_reversal)
+        .map(|(_, record)| format!("version {} does not list the reversal that its predecessor names", record.version))
+        .collect();
+    let listed_count = records.filter(|record| record.changes.restore.is_some()).count() as u64;
+    let approved_count = evidence.restore_count.filter(|count| *count != listed_count);
+    cases.extend(approved_count.map(|count| format!("{listed_count} restores are listed, but {count} were approved")));
+    cases
+}
+
 pub(super) fn check_sums(evidence: &Evidence) -> Vec<String> {
     let indices = evidence.index_uploads();
     let get_fingerprint = |id| indices.get(id).map(|&index| evidence.history.uploads[index].fingerprint);
     evidence
         .list_rounds()
-        .filter(|source| source.list.iter().filter_map(get_fingerprint).sum::<Fingerprint>() != source.difference)
+        .filter(|source| {
+            source.list.iter().filter_map(get_fingerprint).chain([source.operator_sum]).sum::<Fingerprint>()
+                != source.difference
+        })
         .map(|source| format!("round {} did not add exactly its {} listed updates", source.round, source.list.len()))
         .collect()
 }

@@ -5,6 +5,7 @@ mod fault;
 mod load;
 mod target;
 
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -40,6 +41,8 @@ pub struct Scenario {
     /// Uploads beyond the full rounds. Their short round stays open until the faults have fired.
     #[serde(default)]
     pub extra_uploads: u32,
+    /// After this many rounds, both administrators restore a third of the rows to their values before those rounds.
+    pub rounds_per_restore: Option<NonZeroU32>,
     /// What the phones rate.
     #[serde(default)]
     pub ratings: Ratings,

@@ -1,6 +1,9 @@
 //! Shows that each check can fail, on histories that both operators have signed.
 
-use duet_protocol::{BlockHeader, CosignedHeader, OperatorSecret, Parameters, Profile, Secret, UploadTree};
+use duet_protocol::{
+    BlockHeader, CosignedHeader, MutableParameters, OperatorChanges, OperatorSecret, Parameters, Profile, Secret,
+    UpdateOrigin, UpdatePart, UploadTree, hash_bytes,
+};
 
 use super::*;
 
@@ -12,6 +15,8 @@ struct History {
     versions: [Vec<SignedVersion>; 2],
     /// Indexed by party, then by round.
     lists: [Vec<Option<Vec<UploadId>>>; 2],
+    /// Indexed by party: the operator update that it serves for any round, and the update's only part.
+    updates: [Option<(OperatorUpdate, Vec<u8>)>; 2],
 }
 
 impl PublicRecords for History {
@@ -23,14 +28,32 @@ impl PublicRecords for History {
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>> {
         Ok(self.lists[party as usize][round.0 as usize].clone())
     }
+
+    async fn download_operator_updates(&self, party: Party, _: Round) -> Result<Option<Vec<OperatorUpdate>>> {
+        Ok(self.updates[party as usize].clone().map(|(update, _)| vec![update]))
+    }
+
+    async fn download_update_part(&self, party: Party, _: Round, _: Digest) -> Result<Option<Vec<u8>>> {
+        Ok(self.updates[party as usize].clone().map(|(_, part)| part))
+    }
 }
 
 impl History {
     /// Publishes one version for each of `lists`, whose entries stand for upload IDs.
     fn new(lists: &[&[u8]]) -> Self {
+        Self::with_changes(lists, &[])
+    }
+
+    /// Like [`Self::new`], with `changes` in the records from version 1 on.
+    fn with_changes(lists: &[&[u8]], changes: &[OperatorChanges]) -> Self {
         let [leader, helper] = PARTIES.map(build_profile);
         let deployment = Deployment::new(leader, helper).unwrap();
-        let mut history = Self { deployment, versions: Default::default(), lists: Default::default() };
+        let mut history = Self {
+            deployment,
+            versions: Default::default(),
+            lists: Default::default(),
+            updates: PARTIES.map(|_| Some(build_update())),
+        };
         let mut record = VersionRecord {
             version: Version(0),
             previous_hash: Digest::default(),
@@ -44,7 +67,8 @@ impl History {
         for (round, list) in (0..).map(Round).zip(lists) {
             let (version, previous_hash) = (round.get_output_version(), record.compute_hash());
             let list = ListSummary::new(round, &build_list(list));
-            record = VersionRecord { version, previous_hash, list, ..record };
+            let changes = changes.get(round.0 as usize).cloned().unwrap_or_default();
+            record = VersionRecord { version, previous_hash, list, changes, ..record };
             versions.push(history.sign_version(record.clone(), version.0 + 1));
         }
         history.versions = PARTIES.map(|_| versions.clone());
@@ -101,6 +125,27 @@ fn build_list(bytes: &[u8]) -> Vec<UploadId> {
     bytes.iter().map(|&byte| UploadId([byte; 16])).collect()
 }
 
+fn build_update() -> (OperatorUpdate, Vec<u8>) {
+    let part = UpdatePart(vec![(3, [1; _])]).encode();
+    (OperatorUpdate { origin: UpdateOrigin::Reversal(Version(1)), parts: [(0, hash_bytes(&part))].into() }, part)
+}
+
+/// Returns a history with a reversal in version 2, a higher maximum from version 3 and a restore in version 5.
+fn build_changed_history(alter: fn(&mut [OperatorChanges; 5])) -> History {
+    let hash = Some(build_update().0.compute_hash());
+    let parameters = Some(MutableParameters { max_round_size: 4, ..(&build_profile(Party::Leader).parameters).into() });
+    let changed = OperatorChanges { change_count: 1, parameters, ..Default::default() };
+    let mut changes = [
+        OperatorChanges { next_reversal: hash, ..Default::default() },
+        OperatorChanges { reversal: hash, ..Default::default() },
+        changed.clone(),
+        changed.clone(),
+        OperatorChanges { change_count: 2, restore: hash, ..changed },
+    ];
+    alter(&mut changes);
+    History::with_changes(&[&[1, 2], &[], &[], &[3, 4, 5, 6], &[]], &changes)
+}
+
 #[track_caller]
 fn assert_violation<T: std::fmt::Debug>(result: Result<T>, expected: &str) {
     let message = format!("{:#}", result.unwrap_err());
@@ -137,6 +182,32 @@ async fn detects_each_violation() {
     for (corrupt, expected) in cases {
         let mut history = History::new_valid();
         corrupt(&mut history);
+        assert_violation(history.get_auditor().check_history(None).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn checks_operator_updates_and_parameter_changes() {
+    let changes = build_changed_history(|_| {}).get_auditor().check_history(None).await.unwrap().changes;
+    assert_eq!((changes.reversal_count, changes.operator_update_row_count), (1, 2));
+    assert_eq!((changes.restore_versions, changes.parameter_changes[0].0), (vec![Version(5)], Version(3)));
+    let alter_update = |alter: fn(&mut Option<(OperatorUpdate, Vec<u8>)>)| {
+        let mut history = build_changed_history(|_| {});
+        alter(&mut history.updates[1]);
+        history
+    };
+    for (history, expected) in [
+        (build_changed_history(|changes| changes[2].reversal = changes[1].reversal), "exactly the reversal"),
+        (build_changed_history(|changes| changes[2].next_reversal = changes[1].reversal), "exactly the reversal"),
+        (build_changed_history(|changes| changes[..2].fill(Default::default())), "neither uploads nor a change"),
+        (build_changed_history(|changes| changes[4].change_count = 1), "without a co-signed change"),
+        (build_changed_history(|changes| changes[4].change_count = 3), "change_count=3, after 1"),
+        (build_changed_history(|changes| changes[2].change_count = 0), "shares a round with uploads"),
+        (build_changed_history(|changes| changes[3].parameters = None), "its round has 4 uploads, expected 2..=3"),
+        (alter_update(|update| *update = None), "the helper's operator updates of version 5 are missing"),
+        (alter_update(|update| update.as_mut().unwrap().0.parts.clear()), "not the ones that both operators signed"),
+        (alter_update(|update| update.as_mut().unwrap().1[20] ^= 1), "the rows of shard 0 are not the signed ones"),
+    ] {
         assert_violation(history.get_auditor().check_history(None).await, expected);
     }
 }

@@ -1,5 +1,6 @@
 //! Tests that run the `duet` executable.
 
+mod changes;
 mod compatibility;
 mod coordinators;
 mod interruption;

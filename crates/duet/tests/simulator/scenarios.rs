@@ -42,6 +42,7 @@ test_scenarios! {
     hung_disks,
     leader_disks_lost,
     leader_unreachable,
+    operator_updates,
     overload,
     partial_failures,
     permanent_faults,

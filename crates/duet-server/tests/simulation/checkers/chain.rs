@@ -53,9 +53,6 @@ impl ChainChecker {
             new_batches.extend(batches[known_count..].iter().map(|batch| (round, batch.clone())));
             self.check_round(round, uploads);
         }
-        for round in (self.open_round.0..chain.get_open_round().0).map(Round) {
-            assert!(self.has_minimum_size(round), "P0: round {round} was sealed below its minimum");
-        }
         self.open_round = chain.get_open_round();
         Some(new_batches)
     }
@@ -70,8 +67,8 @@ impl ChainChecker {
         (record.version, list)
     }
 
-    pub fn has_minimum_size(&self, round: Round) -> bool {
-        self.list_uploads(round).len() as u32 >= self.topology.deployment.get_parameters().min_round_size
+    pub fn count_uploads(&self, round: Round) -> u32 {
+        self.list_uploads(round).len() as u32
     }
 
     fn check_round(&self, round: Round, uploads: &BTreeMap<UploadId, Upload>) {

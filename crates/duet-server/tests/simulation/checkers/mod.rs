@@ -5,6 +5,7 @@
 
 mod answers;
 mod chain;
+mod changes;
 mod cordons;
 mod models;
 mod progress;
@@ -44,6 +45,7 @@ pub struct Checkers {
     pub statuses: [Option<LedgerStatus>; 2],
     pub answers: answers::AnswerChecker,
     pub chain: chain::ChainChecker,
+    pub changes: changes::ChangeChecker,
     pub cordons: cordons::CordonChecker,
     pub models: models::ModelChecker,
     pub progress: progress::ProgressChecker,
@@ -58,6 +60,7 @@ impl Checkers {
             statuses: [None, None],
             answers: answers::AnswerChecker::new(topology.clone()),
             chain: chain::ChainChecker::new(topology.clone()),
+            changes: changes::ChangeChecker::new(topology.clone()),
             cordons: cordons::CordonChecker::new(topology.clone()),
             models: models::ModelChecker::new(topology.clone()),
             progress: progress::ProgressChecker::default(),
@@ -74,16 +77,30 @@ impl Checkers {
             self.storage.observe_batch(round, BlobId::Segment(batch.segment));
             batch.uploads.iter().for_each(|(id, _)| self.answers.observe_inclusion(*id, round));
         }
+        self.storage.observe_pending_update(self.changes.observe_agreement(chain));
         for round in (open_round.0..self.chain.open_round.0).map(duet_protocol::Round) {
             print_line(format_args!("round {round} is sealed"));
+            self.changes.observe_seal(round, self.chain.count_uploads(round));
             self.progress.start_wait(Wait::Publication(round));
         }
         if chain.get_next_version() != self.models.get_next_version() {
             let signed = chain.get_latest_version().expect("P2: a published version was withdrawn");
             let (version, list) = self.chain.check_record(signed);
-            let shards = self.models.observe_publication(&signed.record, list.iter().map(|id| &self.uploads[id]));
             let manifest = chain.get_manifest(version).expect("the latest model is retained");
+            let next_reversal = manifest.get_reversal(version);
+            self.storage.observe_pending_update(next_reversal.iter().flat_map(BlobId::list_update_parts));
+            let reversal = self.changes.take_reversal(&signed.record, next_reversal);
+            let additions = reversal.iter().chain(list.iter().flat_map(|id| &self.uploads[id].rows));
+            let shards = self.models.observe_publication(
+                &signed.record,
+                additions,
+                self.changes.get_restored_rows(&signed.record),
+            );
             self.storage.observe_publication(&signed.record, &shards, manifest);
+            if let Some(updates) = chain.get_operator_updates(version) {
+                self.storage
+                    .observe_applied_updates(version, updates.iter().flat_map(BlobId::list_update_parts).collect());
+            }
             version.get_source_round().into_iter().for_each(|round| self.progress.end_wait(Wait::Publication(round)));
             print_line(format_args!("version {version} is published, with {} uploads", list.len()));
             count_occurrence("publication");

@@ -1,12 +1,12 @@
 //! P2 and P3: each version is its predecessor plus exactly its list, and fetches return its rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use duet_dpf::{Row, ServingRow};
 use duet_model::NoiseSampler;
 use duet_protocol::{Digest, Party, Round, Version, VersionRecord, hash_bytes};
 
-use super::Upload;
 use crate::topology::{PARTIES, Topology};
 use crate::trace::count_occurrence;
 
@@ -28,7 +28,8 @@ impl ModelChecker {
     pub fn observe_publication<'a>(
         &mut self,
         record: &VersionRecord,
-        uploads: impl Iterator<Item = &'a Upload>,
+        additions: impl Iterator<Item = &'a (u32, Row)>,
+        restored_rows: Option<&BTreeMap<u32, Row>>,
     ) -> Vec<Digest> {
         let (version, parameters) = (record.version, self.topology.deployment.get_parameters());
         assert_eq!(version, self.get_next_version(), "P2: versions are out of order");
@@ -37,10 +38,13 @@ impl ModelChecker {
             duet_model::generate_initial_rows(&parameters.learning, parameters.seed, 0, &mut rows);
             rows
         });
-        for (index, change) in uploads.flat_map(|upload| &upload.rows) {
+        for (index, change) in additions {
             add_row(&mut rows[*index as usize], change, 1);
         }
-        version.get_source_round().into_iter().for_each(|round| self.add_noise(round, &mut rows));
+        restored_rows.into_iter().flatten().for_each(|(index, row)| rows[*index as usize] = *row);
+        if let Some(round) = version.get_source_round().filter(|_| record.list.upload_count > 0) {
+            self.add_noise(round, &mut rows);
+        }
         let hash_shard = |index| {
             let range = parameters.get_shard_rows(index);
             hash_bytes(bytemuck::cast_slice(&rows[range.start as usize..range.end as usize]))

@@ -1,6 +1,6 @@
 //! P1 and P4: both operators store `copy_count` copies before they confirm anything, and keep what is needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use duet_ledger::{BlobId, Manifest};
@@ -11,6 +11,8 @@ use crate::topology::{NodeId, PARTIES, Topology};
 
 /// The number of latest versions whose shards stay on disk.
 const RETAINED_MODEL_COUNT: u64 = 2;
+/// The number of latest rounds with operator updates whose parts stay on disk.
+const RETAINED_UPDATE_ROUND_COUNT: usize = 64;
 
 pub struct StorageChecker {
     topology: Arc<Topology>,
@@ -19,11 +21,19 @@ pub struct StorageChecker {
     /// The workers that have ever stored each file durably.
     writers: BTreeMap<String, BTreeSet<NodeId>>,
     deleted_files: BTreeSet<String>,
+    /// The parts of the operator updates of the latest rounds that had any.
+    applied_parts: VecDeque<Vec<BlobId>>,
 }
 
 impl StorageChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, needed_files: BTreeMap::new(), writers: BTreeMap::new(), deleted_files: BTreeSet::new() }
+        Self {
+            topology,
+            needed_files: BTreeMap::new(),
+            writers: BTreeMap::new(),
+            deleted_files: BTreeSet::new(),
+            applied_parts: VecDeque::new(),
+        }
     }
 
     /// Returns the segments of unpublished rounds, and the retained models and lists.
@@ -55,10 +65,28 @@ impl StorageChecker {
             self.require_blob(shard, Version(version.0 + RETAINED_MODEL_COUNT));
         }
         if let Some(round) = version.get_source_round() {
-            let max_staleness = u64::from(self.topology.deployment.get_parameters().max_staleness);
-            let list_count = self.topology.policy.retained_lists.max(max_staleness + 1);
-            self.require_blob(BlobId::List { round, hash: record.list.hash }, Version(version.0 + list_count));
+            self.require_blob(BlobId::List { round, hash: record.list.hash }, self.get_list_expiry(version));
         }
+    }
+
+    /// Records the `parts` of an operator update that is certain to be applied.
+    pub fn observe_pending_update(&mut self, parts: impl IntoIterator<Item = BlobId>) {
+        parts.into_iter().for_each(|part| self.require_blob(part, Version(u64::MAX)));
+    }
+
+    pub fn observe_applied_updates(&mut self, version: Version, parts: Vec<BlobId>) {
+        parts.iter().for_each(|part| self.require_blob(*part, self.get_list_expiry(version)));
+        self.applied_parts.push_back(parts);
+        let excess_count = self.applied_parts.len().saturating_sub(RETAINED_UPDATE_ROUND_COUNT);
+        for part in self.applied_parts.drain(..excess_count).flatten() {
+            self.needed_files.remove(&format_blob_name(part));
+        }
+    }
+
+    /// Returns the version whose publication ends the retention of the list of `version`.
+    fn get_list_expiry(&self, version: Version) -> Version {
+        let max_staleness = u64::from(self.topology.deployment.get_parameters().max_staleness);
+        Version(version.0 + self.topology.policy.retained_lists.max(max_staleness + 1))
     }
 
     fn require_blob(&mut self, blob: BlobId, end_version: Version) {

@@ -34,6 +34,7 @@ pub(crate) fn build_evidence() -> Evidence {
         expected_crc32s: vec![Some(7); history.fetches.len()],
         history,
         expectations: Expectations::default(),
+        restore_count: Some(0),
         leader_versions: BTreeMap::new(),
         helper_versions: BTreeMap::new(),
     };
@@ -60,7 +61,12 @@ fn hash_upload(id: UploadId) -> Fingerprint {
 /// Makes both operators publish `lists`, with matching records and sums.
 fn publish_lists(evidence: &mut Evidence, lists: Vec<Vec<UploadId>>) {
     let sources = (0..).map(Round).zip(lists).map(|(round, list)| {
-        Some(SourceRound { round, difference: list.iter().copied().map(hash_upload).sum(), list })
+        Some(SourceRound {
+            round,
+            difference: list.iter().copied().map(hash_upload).sum(),
+            list,
+            operator_sum: Fingerprint::default(),
+        })
     });
     let mut previous_hash = Digest::default();
     for (version, source) in (0..).map(Version).zip(std::iter::once(None).chain(sources)) {
@@ -209,6 +215,22 @@ fn a_sum_that_omits_an_update_is_found() {
         change_last_version(&mut evidence.leader_versions, |download| {
             let source = download.source.as_mut().unwrap();
             source.difference = hash_upload(source.list[0]);
+        });
+    });
+}
+
+#[test]
+fn an_operator_update_that_is_omitted_or_not_due_is_found() {
+    let expected = ["p1_operator_updates_are_listed_once"];
+    assert_violations(&expected, |evidence| evidence.restore_count = Some(1));
+    assert_violations(&expected, |evidence| {
+        let add_reversal = |download: &mut Download| download.record.changes.reversal = Some(Digest::default());
+        change_last_version(&mut evidence.leader_versions, add_reversal);
+        evidence.helper_versions = evidence.leader_versions.clone();
+    });
+    assert_violations(&["p2_sums_are_exact"], |evidence| {
+        change_last_version(&mut evidence.leader_versions, |download| {
+            download.source.as_mut().unwrap().operator_sum = hash_upload(UploadId::default());
         });
     });
 }

@@ -1,0 +1,188 @@
+//! Co-signed changes and reversals.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_ledger::{
+    Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, Endorsement, LedgerError, Manifest,
+    Policy, Proposer, Verdict,
+};
+use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
+
+use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
+
+pub fn create_restore() -> CosignedChange {
+    CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(5))].into() }
+}
+
+pub fn create_size_change(pair: &LedgerPair, min_round_size: u32, max_round_size: u32) -> CosignedChange {
+    let mut parameters = MutableParameters::from(&pair.get_chain().get_parameters());
+    (parameters.min_round_size, parameters.max_round_size) = (min_round_size, max_round_size);
+    CosignedChange::SetParameters(parameters)
+}
+
+/// Returns the agreement on `change` as the next change, endorsed by `signer`.
+pub fn sign_agreement(pair: &LedgerPair, change: CosignedChange, signer: Party) -> Box<Agreement> {
+    let approval = Arc::new(Approval { sequence_number: pair.get_chain().get_change_count(), change });
+    let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch: pair.get_chain().get_epoch() };
+    let endorsement = Signed::new(pair.keys.get_identity_key(signer), pair.keys.deployment.get_id(), endorsement);
+    Box::new(Agreement { approval, endorsement })
+}
+
+/// Returns whether the agreement took effect.
+fn commit_agreement(pair: &mut LedgerPair, agreement: Box<Agreement>) -> bool {
+    let change_count = pair.get_chain().get_change_count();
+    pair.commit_block(BlockBody { agreement: Some(agreement), ..pair.create_body() });
+    pair.helper.get_chain().get_change_count() > change_count
+}
+
+fn commit_change(pair: &mut LedgerPair, change: CosignedChange) -> bool {
+    commit_agreement(pair, sign_agreement(pair, change, Party::Helper))
+}
+
+/// Publishes the next version with a reversal, and returns the reversal's only part.
+fn publish_reversal(pair: &mut LedgerPair) -> BlobId {
+    let (version, hash) = (pair.get_chain().get_next_version(), create_digest(9));
+    let shards = create_manifest(version).shards;
+    let manifest = Manifest {
+        serving_shards: shards.clone(),
+        reversal_parts: [(0, hash)].into(),
+        ..Manifest::from_shards(shards)
+    };
+    pair.commit_block(BlockBody {
+        publication: pair.keys.sign_publication(pair.get_chain(), manifest),
+        ..pair.create_body()
+    });
+    BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index: 0, hash }
+}
+
+/// Returns whether a request seals the open round.
+fn request_seal(pair: &mut LedgerPair) -> bool {
+    let round = pair.get_chain().get_open_round();
+    pair.commit_block(BlockBody { seal: Some(round), ..pair.create_body() });
+    pair.get_chain().get_open_round() > round
+}
+
+/// Returns whether `blob` is required, after checking that it is otherwise garbage, also for a ledger that has adopted the state.
+fn is_required(pair: &LedgerPair, blob: BlobId) -> bool {
+    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    let is_required = pair.get_chain().list_required_blobs().any(|required| required == blob);
+    assert_eq!([pair.get_chain(), adopter.get_chain()].map(|chain| chain.is_garbage(&blob)), [!is_required; 2]);
+    is_required
+}
+
+#[test]
+fn the_leader_cannot_make_alter_repeat_or_delay_a_change() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let valid = sign_agreement(&pair, create_restore(), Party::Helper);
+    let self_signed = sign_agreement(&pair, create_size_change(&pair, 1, 1), Party::Leader);
+    let altered = Box::new(Agreement { approval: self_signed.approval.clone(), ..*valid.clone() });
+    assert!(!commit_agreement(&mut pair, self_signed) && !commit_agreement(&mut pair, altered));
+    (0..2).for_each(|_| pair.advance_epoch());
+    let mut later = pair.clone();
+    later.advance_epoch();
+    assert!(!commit_agreement(&mut later, valid.clone()));
+    assert!(commit_agreement(&mut pair, valid.clone()));
+    assert!(!commit_change(&mut pair, create_restore()), "the first change is not yet published");
+    pair.publish_version();
+    assert!(!commit_agreement(&mut pair, valid));
+}
+
+#[test]
+fn a_change_waits_for_the_minimum_that_the_open_round_had() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    pair.submit_uploads(&[create_upload(0, 0)]);
+    let change = create_size_change(&pair, 1, 1);
+    assert!(commit_change(&mut pair, change) && !request_seal(&mut pair));
+    let verdicts = pair.submit_uploads(&[create_upload(1, 0), create_upload(2, 0)]);
+    assert_eq!(verdicts[0], Verdict::Included(Round(0)));
+    assert_eq!(pair.get_chain().get_sealed_round(Round(1)).unwrap().summary.upload_count, 0);
+    (0..2).for_each(|_| pair.publish_version());
+    let get_maximum =
+        |version| Some(pair.get_chain().get_version(Version(version))?.record.changes.parameters?.max_round_size);
+    assert_eq!([1, 2].map(get_maximum), [None, Some(1)]);
+    let verdicts = pair.submit_uploads(&[3, 4].map(|number| create_upload(number, 2)));
+    assert_eq!(verdicts, [Verdict::Included(Round(2)), Verdict::Included(Round(3))]);
+}
+
+#[test]
+fn a_restore_gets_the_first_free_round_and_its_rows_are_kept_with_the_list() {
+    let policy = Policy { retained_lists: 0, retained_list_days: 0, ..Policy::new(2) };
+    let mut pair = LedgerPair::new(Keys::new(2, 2), policy);
+    pair.publish_version();
+    (0..2).for_each(|_| pair.fill_round());
+    let create_part =
+        |number| BlobId::UpdatePart { origin: UpdateOrigin::Restore(0), index: 1, hash: create_digest(number) };
+    assert!(!pair.get_chain().is_garbage(&create_part(5)));
+    assert!(commit_change(&mut pair, create_restore()));
+    assert!(!is_required(&pair, create_part(6)) && pair.get_chain().get_open_round() == Round(2));
+    for version in 1..=6 {
+        assert!(is_required(&pair, create_part(5)));
+        if version > 3 {
+            pair.fill_round();
+        }
+        pair.publish_version();
+        let changes = &pair.get_chain().get_latest_version().unwrap().record.changes;
+        assert_eq!((changes.restore.is_some(), changes.change_count), (version == 3, u64::from(version >= 3)));
+    }
+    assert!(!is_required(&pair, create_part(5)));
+}
+
+#[test]
+fn a_reversal_is_listed_once_and_does_not_count_as_an_upload() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    assert!(!request_seal(&mut pair));
+    pair.fill_round();
+    let first_part = publish_reversal(&mut pair);
+    let mut with_upload = pair.clone();
+    with_upload.submit_uploads(&[create_upload(0, 1)]);
+    assert!(!request_seal(&mut with_upload));
+    assert!(request_seal(&mut pair) && !request_seal(&mut pair) && is_required(&pair, first_part));
+    pair.publish_version();
+    assert!(!request_seal(&mut pair));
+    pair.complete_rounds(1);
+    let [first, second, third] =
+        [1, 2, 3].map(|version| pair.get_chain().get_version(Version(version)).unwrap().record.changes.clone());
+    assert!(first.next_reversal.is_some() && second.reversal == first.next_reversal && third.is_empty());
+
+    for _ in 0..=64 {
+        assert!(is_required(&pair, first_part));
+        pair.fill_round();
+        publish_reversal(&mut pair);
+    }
+    assert!(!is_required(&pair, first_part));
+}
+
+#[test]
+fn a_pause_holds_back_neither_a_change_nor_a_reversal() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let (mut proposer, deadline) =
+        (Proposer::<()>::new(pair.policy.clone(), Duration::ZERO), pair.policy.round_deadline);
+    let mut poll_seal = |pair: &LedgerPair, now| proposer.poll_block(now, pair.get_chain(), None, true)?.body.seal;
+    pair.fill_round();
+    publish_reversal(&mut pair);
+    assert_eq!([Duration::ZERO, deadline].map(|now| poll_seal(&pair, now)), [None, Some(Round(1))]);
+    pair.submit_uploads(&[create_upload(0, 1), create_upload(1, 1)]);
+    assert_eq!(poll_seal(&pair, deadline), None);
+    commit_change(&mut pair, create_restore());
+    assert_eq!(poll_seal(&pair, deadline), Some(Round(1)));
+}
+
+#[test]
+fn an_operator_has_one_valid_approval_at_a_time() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let approve = |sequence_number, change| {
+        Command::Configure(Change::SetApproval(Some(Arc::new(Approval { sequence_number, change }))))
+    };
+    let error = pair.helper.validate(&approve(0, create_size_change(&pair, 0, 5))).unwrap_err();
+    assert!(error.to_string().contains("min_round_size=0"), "{error}");
+    assert!(matches!(pair.helper.validate(&approve(1, create_restore())), Err(LedgerError::StaleApproval { .. })));
+    pair.helper.apply(approve(0, create_restore())).unwrap();
+    let result = pair.helper.validate(&approve(0, create_size_change(&pair, 3, 5)));
+    assert!(matches!(result, Err(LedgerError::ApprovalPending(_))));
+    assert!(pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper).get_approval().is_some());
+    commit_change(&mut pair, create_restore());
+    assert_eq!(pair.helper.get_approval(), None);
+    pair.helper.validate(&approve(0, create_restore())).expect("a retry succeeds");
+}

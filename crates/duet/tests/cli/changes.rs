@@ -1,0 +1,103 @@
+//! `duet model restore`, `duet parameters` and `duet withdraw`.
+
+use std::time::Duration;
+
+use duet_config::PARTIES;
+use duet_local::LocalCluster;
+use duet_model::Row;
+use duet_protocol::{Party, Version};
+
+use crate::support::phones::Phones;
+use crate::support::{assert_failure, run_duet, start_cluster_with, wait_until};
+
+fn format_command(cluster: &LocalCluster, party: Party, arguments: &str) -> String {
+    format!("{arguments} --config {}", cluster.get_config_path(party).display())
+}
+
+async fn download_model(cluster: &LocalCluster, version: u64) -> Vec<Row> {
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let is_published = async || admin.get_head().await.is_ok_and(|head| head.unwrap().record.version.0 >= version);
+    wait_until("the version is published", is_published).await;
+    admin.download_model(Version(version)).await.unwrap()
+}
+
+#[track_caller]
+fn assert_contains(output: String, expected: &str) {
+    assert!(output.contains(expected), "expected {expected:?} in {output:?}");
+}
+
+#[tokio::test]
+async fn both_operators_restore_rows_of_a_paused_deployment() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.round_deadline, options.retained_models) = (Duration::from_hours(1), 10);
+    })
+    .await;
+    let (path, phones) = (directory.path(), Phones::open(directory.path()));
+    let run = async |party, arguments| run_duet(path, &format_command(&cluster, party, arguments)).await;
+    let fail = async |arguments, expected| {
+        assert_failure(path, &format_command(&cluster, Party::Helper, arguments), expected).await;
+    };
+    run(Party::Leader, "model export first.safetensors").await;
+    phones.upload().await.unwrap();
+    run(Party::Leader, "pause").await;
+
+    fail("model restore --model-version 9", "version 9").await;
+    fail("model restore --model-version 0 --rows 2000", "row 2000 does not exist").await;
+    fail("withdraw", "no pending approval").await;
+    let restore = "model restore --model-version 0 --rows 7,1500-1501";
+    assert_contains(run(Party::Leader, restore).await, "the other operator has not approved it yet");
+    run(Party::Helper, "model restore --model-version 0").await;
+    let shows_both = async || run(Party::Leader, "status").await.contains("restore 2000 rows");
+    wait_until("the leader shows the helper's approval", shows_both).await;
+    assert_contains(run(Party::Leader, "status").await, "the other operator has approved a different change");
+    fail(restore, "run `duet withdraw` first").await;
+    run(Party::Helper, "withdraw").await;
+    run(Party::Helper, restore).await;
+    let initial_rows = download_model(&cluster, 0).await;
+    assert_ne!(download_model(&cluster, 1).await[7], initial_rows[7], "the acked upload is applied first");
+    assert!(download_model(&cluster, 2).await == initial_rows);
+
+    run(Party::Leader, "model export second.npy --model-version 1").await;
+    // The version supplies the rater counts that the first file lacks, on which the rounding of embeddings depends.
+    for (file, version) in [("second.npy", 3), ("first.safetensors", 4)] {
+        let [restore, export] =
+            ["restore --model-version 1 ", "export copy-"].map(|action| format!("model {action}{file}"));
+        for party in PARTIES {
+            run_duet(path, &format_command(&cluster, party, &restore)).await;
+        }
+        download_model(&cluster, version).await;
+        run_duet(path, &format_command(&cluster, Party::Leader, &export)).await;
+        let [original, copy] = ["", "copy-"].map(|prefix| std::fs::read(path.join(format!("{prefix}{file}"))).unwrap());
+        assert!(original == copy, "{file}");
+    }
+    let output = run_duet(path, "audit deployment.json").await;
+    assert_contains(output.clone(), "uploads:  1,");
+    assert_contains(output, "3 restores");
+}
+
+#[tokio::test]
+async fn new_round_sizes_apply_from_the_next_round_and_no_change_reveals_a_small_round() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.parameters.min_round_size, options.parameters.max_round_size, options.round_size) = (2, 2, 2);
+    })
+    .await;
+    let (path, phones) = (directory.path(), Phones::open(directory.path()));
+    let run = async |party, arguments| run_duet(path, &format_command(&cluster, party, arguments)).await;
+    let invalid = format_command(&cluster, Party::Leader, "parameters --min-round-size 3");
+    assert_failure(path, &invalid, "min_round_size=3 must be between 1 and max_round_size=2").await;
+
+    let mut rounds = vec![phones.upload().await.unwrap().get_round().0];
+    for party in PARTIES {
+        run(party, "parameters --min-round-size 3 --max-round-size 3").await;
+    }
+    let is_agreed = async || run(Party::Leader, "status").await.contains("it follows round 0");
+    wait_until("the change waits for the open round", is_agreed).await;
+    assert_contains(run(Party::Helper, "parameters").await, "min_round_size=2, max_round_size=2");
+    for _ in 0..4 {
+        rounds.push(phones.upload().await.unwrap().get_round().0);
+    }
+    assert_eq!(rounds, [0, 0, 2, 2, 2]);
+    assert_eq!(phones.count_updates(Version(3)).await, 5);
+    assert_contains(run(Party::Helper, "parameters").await, "min_round_size=3, max_round_size=3");
+    assert_contains(run_duet(path, "audit deployment.json").await, "parameters from version 2: min_round_size=3");
+}
