@@ -21,6 +21,9 @@ pub use duet_protocol::http::{ErrorCode, Outcome, Window};
 pub use duet_protocol::{Deployment, PublicKey, Round, UploadId, Version, join_tokens};
 pub use error::Error;
 pub use pacing::PacingLimits;
-pub use phone::{FetchedTree, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, SessionReport, TrainingInput};
+pub use phone::{
+    FetchedTree, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, SessionKeys, SessionReport, TrainingInput,
+    UpdateKeys,
+};
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

@@ -14,6 +14,7 @@ pub(crate) enum Stream {
     Fingerprint,
     Hits,
     Bits,
+    Updates,
 }
 
 /// Returns generator number `index` of `stream`.

@@ -92,14 +92,24 @@ impl Recorder {
         started_at: Instant,
         input: &TrainingInput,
     ) -> Result<()> {
+        let fetch = self.summarize_fetch(phone, hit_round, started_at, input.version, &input.rows);
+        self.writer.iter().try_for_each(|writer| writer.lock().write_fetch(&fetch, &input.ratings))
+    }
+
+    /// Adds a fetch that has just ended to the history, but not to the record files.
+    pub fn summarize_fetch(
+        &self,
+        phone: PhoneId,
+        hit_round: Option<Round>,
+        started_at: Instant,
+        version: Version,
+        rows: &[Row],
+    ) -> Fetch {
         let interval = self.convert_interval(started_at, Instant::now());
-        let fetch = Fetch { phone, interval, hit_round, version: input.version, crc32: compute_crc32(&input.rows) };
-        if let Some(writer) = &self.writer {
-            writer.lock().write_fetch(&fetch, &input.ratings)?;
-        }
-        self.lock_history().fetches.push(fetch);
-        self.record_publication(input.version);
-        Ok(())
+        let fetch = Fetch { phone, interval, hit_round, version, crc32: compute_crc32(rows) };
+        self.lock_history().fetches.push(fetch.clone());
+        self.record_publication(version);
+        fetch
     }
 
     /// Records an upload before it is first sent, and returns its index.
@@ -115,9 +125,14 @@ impl Recorder {
         if let Some(writer) = &self.writer {
             writer.lock().write_update(&upload, is_hostile, rows)?;
         }
+        Ok(self.add_upload(upload))
+    }
+
+    /// Adds an upload to the history, but not to the record files, and returns its index.
+    pub fn add_upload(&self, upload: Upload) -> usize {
         let uploads = &mut self.lock_history().uploads;
         uploads.push(upload);
-        Ok(uploads.len() - 1)
+        uploads.len() - 1
     }
 
     /// Counts the first ack of an upload.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_dpf::SessionTree;
+use duet_dpf::{Catalog, FetchDecoder, KeyShares, SessionTree};
 use duet_protocol::Request;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -56,14 +56,22 @@ impl Phone {
 
     /// Generates and seals a new key, in a time that does not depend on `row_indices`.
     async fn seal_fetch(&self, row_indices: &[u32]) -> Result<(SealedFetch, SessionTree), Error> {
+        let row_indices = row_indices.to_vec();
+        self.seal_fetch_key(move |catalog| duet_dpf::generate_session(catalog, &row_indices, &mut create_secret_rng()))
+            .await
+    }
+
+    pub(super) async fn seal_fetch_key<Tree: Send + 'static>(
+        &self,
+        generate_key: impl FnOnce(&Catalog) -> Result<(KeyShares, FetchDecoder, Tree), duet_dpf::Error> + Send + 'static,
+    ) -> Result<(SealedFetch, Tree), Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         let min_delay = FETCH_DELAY.min(*self.options.upload_delay.start());
         let send_at = Instant::now() + rand::random_range(min_delay..=2 * min_delay);
         let (connection, device_key) = (self.connection.clone(), self.device_key.clone());
-        let row_indices = row_indices.to_vec();
         let sealing = self.store.read(move |state| {
             let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
-            let (shares, decoder, tree) = duet_dpf::generate_session(deployment.get_catalog(), &row_indices, rng)?;
+            let (shares, decoder, tree) = generate_key(deployment.get_catalog())?;
             let (request, mask_secret) =
                 Request::seal_fetch(deployment, &sealing_keys, &device_key, state.min_version, shares, rng)?;
             Ok((SealedFetch { request, mask_secret, decoder }, tree))

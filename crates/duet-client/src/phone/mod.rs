@@ -3,6 +3,7 @@
 mod delivery;
 mod fetch;
 mod outbox;
+mod pregenerated;
 mod session;
 mod state;
 mod tree;
@@ -17,6 +18,7 @@ use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
 
 pub use self::outbox::PreparedUpload;
+pub use self::pregenerated::{SessionKeys, UpdateKeys};
 pub use self::session::{MAX_CANDIDATE_COUNT, SessionReport, TrainingInput};
 use self::state::StateStore;
 pub use self::tree::FetchedTree;

@@ -45,6 +45,8 @@ pub struct LoadOptions {
     pub record_path: PathBuf,
     /// Receives the whole history and the plaintext updates, as a simulation records them.
     pub history_directory: Option<PathBuf>,
+    /// The sessions whose keys are generated before the start. They are not written to `history_directory`.
+    pub pregenerated_session_count: u32,
     /// No session starts before this time.
     pub start_time: SystemTime,
     /// Sessions that still run this long after the start are cancelled.
@@ -78,15 +80,13 @@ pub async fn run_load(
     let write_record = |bytes| fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()));
     write_record(Vec::new())?;
 
-    if let Some(sender) = target.one_sided_sender.as_ref().filter(|_| scenario.phones.one_sided > 0.0) {
-        sender.load_statuses().await.context("cannot list the workers for one-sided uploads")?;
-    }
-
     let last_version = Version(target.first_round.0 + u64::from(scenario.rounds));
     let create_writer = |directory| create_directory(directory).and_then(|()| HistoryWriter::create(directory));
     let writer = options.history_directory.as_deref().map(create_writer).transpose()?;
     let recorder = Arc::new(Recorder::new(scenario, writer).with_unix_clock()?);
-    let load = Load::new(scenario, options.shard, target, recorder.clone())?;
+    let mut load = Load::new(scenario, options.shard, target, recorder.clone())?;
+    load.pregenerate_sessions(options.pregenerated_session_count)?;
+    load.discover_workers().await?;
     let connection = load.get_connection().clone();
     sleep(options.start_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
 

@@ -6,6 +6,7 @@ mod interceptor;
 mod one_sided;
 mod plan;
 mod population;
+mod pregenerated;
 mod session;
 mod shard;
 mod slots;
@@ -14,7 +15,7 @@ mod updates;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use duet_client::{Connection, ConnectionOptions};
 use duet_config::IssuerPair;
 use duet_protocol::{Deployment, Round};
@@ -28,6 +29,7 @@ use self::extra_round::ExtraRound;
 pub use self::one_sided::OneSidedSender;
 use self::plan::SessionPlan;
 use self::population::Population;
+use self::pregenerated::PregeneratedSession;
 use self::session::SessionResult;
 pub use self::shard::Shard;
 use self::slots::Slots;
@@ -74,6 +76,8 @@ pub(crate) struct Load {
     extra_round: Option<ExtraRound>,
     /// The number of phones that wait for a seal.
     late_count: AtomicU64,
+    /// For the first new phones, in their order.
+    pregenerated_sessions: Vec<PregeneratedSession>,
 }
 
 impl Load {
@@ -105,7 +109,16 @@ impl Load {
             slots: Arc::new(Slots::new(slot_count)),
             quota: AtomicU64::new(shard.get_part(scenario.get_upload_count())),
             late_count: AtomicU64::new(0),
+            pregenerated_sessions: Vec::new(),
         })
+    }
+
+    /// Finds the workers for any one-sided uploads.
+    pub async fn discover_workers(&self) -> Result<()> {
+        match self.target.one_sided_sender.as_ref().filter(|_| self.scenario.phones.one_sided > 0.0) {
+            Some(sender) => sender.load_statuses().await.context("cannot list the workers for one-sided uploads"),
+            None => Ok(()),
+        }
     }
 
     pub fn get_connection(&self) -> &Connection {
@@ -116,7 +129,8 @@ impl Load {
     ///
     /// The phones have their own threads, no more than there are cores, so they delay neither the caller's timers nor
     /// the servers on the same machine.
-    pub async fn run(self, deadline: Option<Instant>) -> Result<bool> {
+    pub async fn run(mut self, deadline: Option<Instant>) -> Result<bool> {
+        let population = Population::new(&self.scenario, self.shard, std::mem::take(&mut self.pregenerated_sessions));
         let core_count = count_cores();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(core_count.div_ceil(2)).max_blocking_threads(core_count).thread_name("phones");
@@ -124,7 +138,7 @@ impl Load {
         let task = runtime.0.as_ref().expect("the runtime is taken only when it is dropped").spawn(async move {
             let mut sessions = JoinSet::new();
             // Otherwise the task yields to thousands of sessions after a few dozen arrivals, and falls behind the schedule.
-            let result = unconstrained(Arc::new(self).start_sessions(&mut sessions, deadline)).await;
+            let result = unconstrained(Arc::new(self).start_sessions(population, &mut sessions, deadline)).await;
             // A cancelled attempt records itself.
             sessions.shutdown().await;
             result
@@ -136,12 +150,12 @@ impl Load {
     /// or, with several shards, until the extra round is complete.
     async fn start_sessions(
         self: Arc<Self>,
+        mut population: Population,
         sessions: &mut JoinSet<Result<SessionResult>>,
         deadline: Option<Instant>,
     ) -> Result<bool> {
         let mut rng = create_rng(self.scenario.seed, Stream::Sessions, self.shard.index.into());
         let mut arrivals = Arrivals::new(&self.scenario, self.shard, self.slots.clone());
-        let mut population = Population::new(&self.scenario, self.shard);
         let mut published_version = self.recorder.published_version.subscribe();
         let mut unassigned_count = self.quota.load(Ordering::Relaxed);
         let mut could_start = true;

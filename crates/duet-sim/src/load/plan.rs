@@ -57,6 +57,13 @@ impl SessionPlan {
             hit_round: (scenario.ratings.new_hit_count > 0 && rng.random_bool(HIT_FRACTION)).then_some(round),
         }
     }
+
+    /// Returns whether the session's keys are those of the phone's own rows and the scenario's source of values.
+    pub fn has_ordinary_keys(&self) -> bool {
+        let is_honest =
+            self.upload != Some(UploadKind::Malformed) && !self.has_hostile_values && !self.has_false_checksum;
+        is_honest && self.hit_round.is_none()
+    }
 }
 
 /// Draws nothing for a behavior that is off, so that its existence changes no session of a scenario without it.

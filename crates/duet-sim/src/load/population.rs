@@ -7,6 +7,7 @@ use duet_protocol::{Round, Version};
 use rand::{Rng, RngExt};
 
 use super::Shard;
+use super::pregenerated::PregeneratedSession;
 use crate::history::PhoneId;
 use crate::scenario::Scenario;
 
@@ -14,16 +15,20 @@ use crate::scenario::Scenario;
 const MAX_IDLE_COUNT: u64 = 65_536;
 /// The probability that a session runs on a returning phone, if there is one whose last upload is published.
 const RETURN_PROBABILITY: f64 = 0.5;
+/// The same while pregenerated sessions remain, which only new phones can use.
+const RETURN_PROBABILITY_WITH_KEYS: f64 = 0.02;
 
 /// A phone between sessions.
 pub(super) struct IdlePhone {
     pub id: PhoneId,
     pub storage: MemoryStorage,
+    pub pregenerated_session: Option<Box<PregeneratedSession>>,
 }
 
 pub(super) struct Population {
     shard: Shard,
     next_id: u32,
+    pregenerated_sessions: std::vec::IntoIter<PregeneratedSession>,
     /// Keyed by the first version that includes the phone's last upload.
     idle_phones: BTreeMap<(Version, PhoneId), MemoryStorage>,
     max_idle_count: usize,
@@ -32,10 +37,11 @@ pub(super) struct Population {
 }
 
 impl Population {
-    pub fn new(scenario: &Scenario, shard: Shard) -> Self {
+    pub fn new(scenario: &Scenario, shard: Shard, pregenerated_sessions: Vec<PregeneratedSession>) -> Self {
         Self {
             shard,
             next_id: shard.index,
+            pregenerated_sessions: pregenerated_sessions.into_iter(),
             idle_phones: BTreeMap::new(),
             max_idle_count: shard.get_part(scenario.phones_per_round.into()).min(MAX_IDLE_COUNT) as usize,
             reserved_count: count_reserved_sessions(scenario, shard),
@@ -48,17 +54,23 @@ impl Population {
     }
 
     pub fn take_phone(&mut self, version: Version, unassigned_count: u64, rng: &mut impl Rng) -> IdlePhone {
-        let prefers_return = rng.random_bool(RETURN_PROBABILITY) || unassigned_count <= self.reserved_count;
+        let probability =
+            if self.pregenerated_sessions.len() > 0 { RETURN_PROBABILITY_WITH_KEYS } else { RETURN_PROBABILITY };
+        let prefers_return = rng.random_bool(probability) || unassigned_count <= self.reserved_count;
         if prefers_return
             && self.has_returning_phone(version)
             && let Some(((_, id), storage)) = self.idle_phones.pop_first()
         {
             self.reserved_count = self.reserved_count.saturating_sub(1);
-            return IdlePhone { id, storage };
+            return IdlePhone { id, storage, pregenerated_session: None };
         }
         let id = PhoneId(self.next_id);
         self.next_id = self.next_id.wrapping_add(self.shard.count);
-        IdlePhone { id, storage: MemoryStorage::default() }
+        IdlePhone {
+            id,
+            storage: MemoryStorage::default(),
+            pregenerated_session: self.pregenerated_sessions.next().map(Box::new),
+        }
     }
 
     /// Keeps a phone whose upload was acked for `round`, unless enough phones can return earlier.
@@ -93,7 +105,7 @@ mod tests {
     #[test]
     fn the_last_sessions_wait_for_a_phone_whose_upload_is_published() {
         let mut rng = create_rng(1, Stream::Sessions, 0);
-        let mut population = Population::new(&parse_tables("").unwrap(), Shard::WHOLE);
+        let mut population = Population::new(&parse_tables("").unwrap(), Shard::WHOLE, Vec::new());
         let phone = population.take_phone(Version(0), 60, &mut rng);
         population.add_phone(phone, Round(0));
         assert_eq!(population.take_phone(Version(0), 3, &mut rng).id, PhoneId(1));

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy};
+use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy, TrainingInput, UpdateKeys};
 use duet_protocol::{Request, RequestKind, Round};
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -16,7 +16,8 @@ use super::arrivals::Arrival;
 use super::interceptor::SessionInterceptor;
 use super::plan::SessionPlan;
 use super::population::{IdlePhone, count_reserved_sessions};
-use crate::history::{Attempt, AttemptResult, UploadKind};
+use crate::fingerprint::Fingerprint;
+use crate::history::{Attempt, AttemptResult, Upload, UploadKind};
 use crate::recorder::wait_until;
 
 /// Phones retry, and their tokens stay valid, for longer than any run.
@@ -30,6 +31,12 @@ pub(super) enum SessionResult {
     EndedAsPlanned,
 }
 
+/// What a fetch leaves for the upload.
+enum UploadInput {
+    Rows(TrainingInput),
+    Keys(UpdateKeys, Fingerprint),
+}
+
 impl SessionResult {
     fn create_unacked(plan: SessionPlan) -> Self {
         if plan.upload == Some(UploadKind::Valid) { Self::Failed } else { Self::EndedAsPlanned }
@@ -39,7 +46,7 @@ impl SessionResult {
 impl Load {
     pub(super) async fn run_session(
         self: Arc<Self>,
-        idle: IdlePhone,
+        mut idle: IdlePhone,
         plan: SessionPlan,
         arrival: Arrival,
     ) -> Result<SessionResult> {
@@ -51,16 +58,28 @@ impl Load {
         let interceptor = Arc::new(SessionInterceptor::new(self.recorder.clone(), plan, uplink));
         let mut phone = self.open_phone(&idle, &interceptor)?;
         let mut rng = ChaCha12Rng::seed_from_u64(plan.seed);
-        let ratings = self.ratings.generate_ratings(idle.id, plan.hit_round);
+        let pregenerated_session = idle.pregenerated_session.take().filter(|_| plan.has_ordinary_keys());
         // The large futures are boxed, so that a waiting session does not hold their memory.
-        let input = Box::pin(phone.fetch_training_input(&ratings, &mut rng)).await;
-        let input = match input {
-            Err(error) if error.is_transient() => return Ok(SessionResult::create_unacked(plan)),
+        let fetch = Box::pin(async {
+            let started_at = arrival.time.into_std();
+            let Some(session) = pregenerated_session else {
+                let ratings = self.ratings.generate_ratings(idle.id, plan.hit_round);
+                let input = phone.fetch_training_input(&ratings, &mut rng).await?;
+                ensure!(input.dropped_row_count == 0, "its key omits {} rows", input.dropped_row_count);
+                self.recorder.record_fetch(idle.id, plan.hit_round, started_at, &input)?;
+                return Ok(UploadInput::Rows(input));
+            };
+            let (fetched, keys) = phone.fetch_with_keys(session.keys).await?;
+            let rows = fetched.rows.into_iter().collect::<Option<Vec<_>>>().context("its key omits a row")?;
+            self.recorder.summarize_fetch(idle.id, None, started_at, fetched.version, &rows);
+            Ok(UploadInput::Keys(keys, session.fingerprint))
+        });
+        let input = match fetch.await {
+            Err(error) if error.downcast_ref().is_some_and(duet_client::Error::is_transient) => {
+                return Ok(SessionResult::create_unacked(plan));
+            }
             result => result.with_context(|| format!("the fetch of phone {} failed", idle.id.0))?,
         };
-        let omitted_count = input.dropped_row_count;
-        ensure!(omitted_count == 0, "the fetch key of phone {} omits {omitted_count} rows", idle.id.0);
-        self.recorder.record_fetch(idle.id, plan.hit_round, arrival.time.into_std(), &input)?;
         let Some(kind) = plan.upload else { return Ok(SessionResult::EndedAsPlanned) };
 
         let awaited_round = plan.is_late.then(|| self.join_late_phones()).flatten();
@@ -84,9 +103,16 @@ impl Load {
                 return Ok(SessionResult::EndedAsPlanned);
             }
         }
-        let (upload_id, rows) = Box::pin(self.prepare_upload(&mut phone, plan, input, rng)).await?;
-        let upload_index = self.recorder.record_upload(idle.id, upload_id, kind, plan.has_hostile_values, &rows)?;
-        drop(rows);
+        let upload_index = match input {
+            UploadInput::Rows(input) => {
+                let (upload_id, rows) = Box::pin(self.prepare_upload(&mut phone, plan, input, rng)).await?;
+                self.recorder.record_upload(idle.id, upload_id, kind, plan.has_hostile_values, &rows)?
+            }
+            UploadInput::Keys(keys, fingerprint) => {
+                let id = Box::pin(phone.prepare_with_keys(keys)).await?;
+                self.recorder.add_upload(Upload { phone: idle.id, id, fingerprint, kind })
+            }
+        };
         interceptor.set_upload_index(upload_index);
         let round = match kind {
             UploadKind::Valid | UploadKind::Malformed => Box::pin(send_until_verdict(&mut phone, plan)).await?,

@@ -47,12 +47,13 @@ impl Load {
             rows.extend(trained_rows);
             return Ok((upload_id, rows.into_iter().collect()));
         }
-        let indices =
-            if plan.has_hostile_values { self.ratings.list_popular_rows(rated_rows.len()) } else { rated_rows };
-        let is_gaussian = updates.source == UpdateSource::Gaussian && !plan.has_hostile_values;
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
-        let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, &mut rng) } else { rng.random() });
-        let rows: Vec<(u32, Row)> = indices.into_iter().map(draw_row).collect();
+        let rows = if plan.has_hostile_values {
+            let uniform = Updates { source: UpdateSource::Uniform, ..Updates::default() };
+            draw_rows(&uniform, self.ratings.list_popular_rows(rated_rows.len()), &mut rng)
+        } else {
+            draw_rows(updates, rated_rows, &mut rng)
+        };
         if !plan.has_false_checksum {
             return get_complete_rows(match plan.has_hostile_values {
                 true => phone.prepare_rows(version, rows).await?,
@@ -75,6 +76,13 @@ fn get_complete_rows(upload: PreparedUpload) -> Result<(UploadId, Vec<(u32, Row)
 /// The error is odd, so that the row fails at every width.
 fn falsify_checksum(lanes: Row, rng: &mut impl Rng) -> RowTotal {
     RowTotal { lanes, checksum: RowTotal::new(lanes).checksum ^ (rng.random::<u64>() | 1) }
+}
+
+/// Draws Gaussian or uniform values for each of `row_indices`.
+pub(super) fn draw_rows(updates: &Updates, row_indices: Vec<u32>, rng: &mut impl Rng) -> Vec<(u32, Row)> {
+    let is_gaussian = updates.source == UpdateSource::Gaussian;
+    let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, rng) } else { rng.random() });
+    row_indices.into_iter().map(draw_row).collect()
 }
 
 fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {

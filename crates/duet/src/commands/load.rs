@@ -44,6 +44,9 @@ pub struct Arguments {
     /// The round that is open when the load starts
     #[arg(long, value_name = "ROUND", default_value_t = 0)]
     first_round: u32,
+    /// Generate the keys of this many sessions before the start. That halves their CPU time in the run, and takes 0.25 MB each
+    #[arg(long, value_name = "SESSIONS", default_value_t = 0, conflicts_with = "record")]
+    pregenerate: u32,
     /// Start the first session at this Unix time, so that all machines start together [default: at once]
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u32>,
@@ -78,6 +81,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         shard: arguments.shard,
         record_path: arguments.output,
         history_directory: arguments.record,
+        pregenerated_session_count: arguments.pregenerate,
         start_time: SystemTime::UNIX_EPOCH + Duration::from_secs(arguments.start_at.unwrap_or(0).into()),
         timeout: Duration::from_secs(arguments.timeout_seconds.into()),
         publication_timeout: Duration::from_secs(arguments.publication_timeout_seconds.into()),

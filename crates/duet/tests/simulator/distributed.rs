@@ -55,6 +55,10 @@ impl Fixture {
 
     /// Runs `shard_count` processes, and returns the names of their records.
     fn run_load(&self, first_round: u64, shard_count: usize) -> Vec<String> {
+        self.run_load_with_options(first_round, shard_count, &[])
+    }
+
+    fn run_load_with_options(&self, first_round: u64, shard_count: usize, options: &[&str]) -> Vec<String> {
         let records: Vec<_> = (0..shard_count).map(|index| format!("{first_round}-{index}.record")).collect();
         let start = |(index, record)| {
             let mut command = self.build_command("load");
@@ -62,7 +66,7 @@ impl Fixture {
             command.arg("--token-issuer").arg(self.cluster.get_token_issuer_path(Party::Leader));
             command.arg("--helper-token-issuer").arg(self.cluster.get_token_issuer_path(Party::Helper));
             command.args([format!("--shard={index}/{shard_count}"), format!("--first-round={first_round}")]);
-            command.arg("--output").arg(record).spawn().unwrap()
+            command.args(options).arg("--output").arg(record).spawn().unwrap()
         };
         let mut loads: Vec<_> = records.iter().enumerate().map(start).collect();
         assert!(loads.iter_mut().all(|load| load.wait().unwrap().success()));
@@ -110,6 +114,14 @@ async fn consecutive_sharded_runs_are_each_checked_on_their_own_rounds() {
         let text = describe_output(&fixture.run_check(&first_records));
         assert!(text.contains(expected), "{text}");
     }
+}
+
+#[tokio::test]
+async fn a_load_continues_exactly_when_its_pregenerated_keys_run_out() {
+    let fixture = Fixture::start("[updates]\nsource = 'uniform'\n[phones]\none_sided = 0.1\nmalformed = 0.1").await;
+    let output = fixture.run_check(&fixture.run_load_with_options(0, 2, &["--pregenerate=12"]));
+    assert!(output.status.success(), "{}", describe_output(&output));
+    assert_eq!(fixture.list_report_values("rounds", "update_count")[..2], [20, 20]);
 }
 
 #[tokio::test]
