@@ -8,16 +8,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Participation {
     pub(crate) histories: BTreeMap<u32, RowHistory>,
-    /// Number of acked uploads.
+    /// Number of sealed uploads.
     pub(crate) session_count: u32,
     min_version: u64,
 }
 
-/// The change to a [`Participation`] that takes effect when an upload is acked.
+/// The change to a [`Participation`] that takes effect when an upload is sealed.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct PendingUpdate {
     pub(crate) histories: Vec<(u32, RowHistory)>,
-    /// The session count once this upload is acked.
+    /// The session count with this upload.
     pub(crate) session_count: u32,
 }
 
@@ -51,12 +51,17 @@ impl Participation {
         self.min_version
     }
 
-    /// Records that an upload was acked for `round`. Recording an ack again has no further effect.
-    pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
+    /// Records an update that may reach the operators, whatever they answer. Recording it again has no further effect.
+    pub fn record_update(&mut self, pending: &PendingUpdate) {
         if pending.session_count > self.session_count {
             self.histories.extend(pending.histories.iter().copied());
             self.session_count = pending.session_count;
         }
+    }
+
+    /// Does the same as [`Self::record_update`], and records that the upload was acked for `round`.
+    pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
+        self.record_update(pending);
         self.min_version = self.min_version.max(round.saturating_add(1));
     }
 }

@@ -2,7 +2,6 @@
 
 use duet_dpf::{KeyShares, SessionTree};
 use duet_model::{Participation, PendingUpdate};
-use duet_protocol::http::Outcome;
 use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
 use tokio::time::Instant;
 
@@ -112,12 +111,7 @@ impl Phone {
         if error.ends_upload() {
             // A new session may follow, and its start must not show the time of this write.
             self.draw_resume_time();
-            // If nobody can tell any more whether the upload was applied, assuming so never counts the phone twice.
-            // A rejection is not signed, so an operator could otherwise collect more than `max_session_count` updates.
-            let has_session_limit = self.connection.get_deployment().get_parameters().learning.noise.is_some();
-            let is_counted = has_session_limit || error.get_outcome() == Outcome::Unknown;
-            let assumed_round = is_counted.then_some(Round(query.base_version.0));
-            self.clear_outbox(query.upload_id, assumed_round).await?;
+            self.clear_outbox(query.upload_id, None).await?;
         }
         Err(error)
     }
@@ -172,6 +166,8 @@ impl Phone {
             let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
             let request = Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &shares, rng)?;
             let upload_id = request.get_upload_id();
+            // A rejection is not signed, so an operator could apply the upload, deny it and collect the same rows again.
+            state.participation.record_update(&pending);
             state.outbox =
                 Some(Outbox { upload_id, request: duet_protocol::Payload(request.as_bytes().clone()), pending });
             Ok(PreparedUpload { upload_id, rows, dropped_rows })
@@ -188,9 +184,11 @@ impl Phone {
         let next_worker_url = self.connection.draw_worker_url();
         let change = self.store.update(move |state| {
             state.next_worker_url = next_worker_url;
-            let outbox = state.outbox.take_if(|outbox| outbox.upload_id == upload_id);
-            if let Some((outbox, round)) = outbox.zip(applied_round) {
-                state.participation.record_ack(&outbox.pending, round.0);
+            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return Ok(()) };
+            match applied_round {
+                Some(round) => state.participation.record_ack(&outbox.pending, round.0),
+                // An SDK of 0.2.2 or earlier did not record the update when it sealed the upload.
+                None => state.participation.record_update(&outbox.pending),
             }
             Ok(())
         });

@@ -107,8 +107,8 @@ async fn false_rejections_do_not_extend_max_session_count() {
 }
 
 #[tokio::test]
-async fn without_operator_noise_a_rejected_contribution_is_made_again() {
-    assert_eq!(list_changes_after_false_rejections(None).await, [true; 4]);
+async fn false_rejections_collect_no_second_contribution_to_a_rare_row() {
+    assert_eq!(list_changes_after_false_rejections(None).await, [true, false, false, false]);
 }
 
 /// Runs 4 sessions whose uploads are applied but reported as rejected, and returns whether each changed the rated row.
