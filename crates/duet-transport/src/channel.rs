@@ -39,16 +39,17 @@ struct Calls {
 }
 
 impl Channel {
-    /// Sends `hello` on `stream`, and starts the task that drives it. A response may have `limit_bytes`.
+    /// Sends `hello` on `stream`, and starts the task that drives it until `revocation`. A response may have `limit_bytes`.
     pub(crate) fn start(
         stream: impl AsyncRead + AsyncWrite + Send + 'static,
         hello: Body,
         keep_alive: KeepAlive,
         limit_bytes: usize,
+        revocation: impl Future<Output = Result<Infallible>> + Send + 'static,
     ) -> Self {
         let state = Arc::<State>::default();
         state.queue.push_message(0, Kind::Hello, hello);
-        let task = tokio::spawn(state.clone().run(stream, keep_alive, limit_bytes)).abort_handle();
+        let task = tokio::spawn(state.clone().run(stream, keep_alive, limit_bytes, revocation)).abort_handle();
         Self { state, permits: Semaphore::new(MAX_CONCURRENT_CALLS), task }
     }
 
@@ -87,12 +88,17 @@ impl Drop for Channel {
 }
 
 impl State {
-    async fn run(self: Arc<Self>, stream: impl AsyncRead + AsyncWrite, keep_alive: KeepAlive, limit_bytes: usize) {
+    async fn run(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite,
+        keep_alive: KeepAlive,
+        limit_bytes: usize,
+        revocation: impl Future<Output = Result<Infallible>>,
+    ) {
         let (input, output) = tokio::io::split(stream);
         let reader = FrameReader::new(input, &self.queue, keep_alive);
         // Reading comes first, so that no request is written to a connection that the server has already closed.
-        let Err(error) =
-            tokio::try_join!(biased; self.read_responses(reader, limit_bytes), self.queue.write_messages(output));
+        let Err(error) = tokio::try_join!(biased; self.read_responses(reader, limit_bytes), self.queue.write_messages(output), revocation);
         let (cause, mut calls) = (format!("{error:#}"), self.calls.lock());
         for (call_id, responder) in calls.responders.drain() {
             let create_error = if self.queue.remove_message(call_id) { RpcError::NotSent } else { RpcError::NoAnswer };

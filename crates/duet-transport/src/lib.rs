@@ -37,7 +37,7 @@ pub use identity::{Role, Side};
 pub use listener::{bind_listener, choose_listen_address};
 pub use memory::{Carrier, EncodedCall};
 pub use method::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, Method};
-pub use pki::{Authority, generate_authority, issue_credential};
+pub use pki::{Authority, generate_authority, issue_credential, issue_revocation_list};
 pub use router::Router;
 pub use server::{MAX_HANDSHAKES, serve_rpc};
 pub use tls::Tls;

@@ -4,8 +4,8 @@ use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SerialNumber,
 };
 use rustls::pki_types::ServerName;
 use time::OffsetDateTime;
@@ -24,7 +24,7 @@ const RESERVED_DOMAIN: &str = ".duet.internal";
 pub struct Authority {
     /// The public root certificate, which the other operator and the phones trust.
     pub certificate_pem: String,
-    /// The private key. Only [`issue_credential`] needs it.
+    /// The private key. No node needs it.
     pub key_pem: String,
 }
 
@@ -67,11 +67,33 @@ pub fn issue_credential(
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
     parameters.use_authority_key_identifier_extension = true;
 
-    let authority_key = KeyPair::from_pem(&authority.key_pem).context("the authority's key is invalid")?;
-    let issuer = Issuer::from_ca_cert_pem(&authority.certificate_pem, authority_key)
-        .context("the authority's certificate is invalid")?;
     let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-    Ok(key.serialize_pem() + &parameters.signed_by(&key, &issuer)?.pem())
+    Ok(key.serialize_pem() + &parameters.signed_by(&key, &load_issuer(authority)?)?.pem())
+}
+
+/// Returns a certificate revocation list (RFC 5280) in PEM form. Duet uses a list until it is replaced.
+pub fn issue_revocation_list(authority: &Authority, serial_numbers: &[&[u8]]) -> Result<String> {
+    let now = OffsetDateTime::now_utc();
+    let create_entry = |serial_number: &&[u8]| RevokedCertParams {
+        serial_number: SerialNumber::from_slice(serial_number),
+        revocation_time: now,
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let parameters = CertificateRevocationListParams {
+        this_update: now,
+        next_update: now + AUTHORITY_VALIDITY,
+        crl_number: (now.unix_timestamp_nanos() as u64).into(),
+        issuing_distribution_point: None,
+        revoked_certs: serial_numbers.iter().map(create_entry).collect(),
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    Ok(parameters.signed_by(&load_issuer(authority)?)?.pem()?)
+}
+
+fn load_issuer(authority: &Authority) -> Result<Issuer<'static, KeyPair>> {
+    let key = KeyPair::from_pem(&authority.key_pem).context("the authority's key is invalid")?;
+    Issuer::from_ca_cert_pem(&authority.certificate_pem, key).context("the authority's certificate is invalid")
 }
 
 fn build_parameters(common_name: &str, names: Vec<String>, validity: Duration) -> Result<CertificateParams> {

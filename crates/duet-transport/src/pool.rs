@@ -168,7 +168,9 @@ impl Pool {
         let hello = encode_shared(&(self.tls.get_affiliation(), &destination.address))?;
         let ping_timeout = if destination.is_bulk { BULK_PING_TIMEOUT } else { CONTROL_PING_TIMEOUT };
         let keep_alive = KeepAlive { ping_interval: PING_INTERVAL, ping_timeout };
-        Ok((Arc::new(Channel::start(stream, hello, keep_alive, get_size_limit_bytes(destination.is_bulk))), target))
+        let limit_bytes = get_size_limit_bytes(destination.is_bulk);
+        let revocation = self.tls.wait_for_revocation(stream.get_ref().1.peer_certificates().unwrap_or_default());
+        Ok((Arc::new(Channel::start(stream, hello, keep_alive, limit_bytes, revocation)), target))
     }
 
     /// Makes later calls open a new connection if the name of `destination` turns out not to lead to `target`.

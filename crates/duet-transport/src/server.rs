@@ -72,6 +72,7 @@ async fn serve_connection(mut stream: Box<TlsStream<Socket>>, tls: Tls, router: 
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(SEND_BUFFER_BYTES));
     let caller = tls.identify_caller(session.peer_certificates().unwrap_or_default())?;
+    let revocation = tls.wait_for_revocation(session.peer_certificates().unwrap_or_default());
     let (queue, (input, output)) = (Arc::<SendQueue>::default(), tokio::io::split(stream));
     // This tells the client that its certificate is accepted.
     queue.push_message(0, Kind::Pong, Body::new());
@@ -87,6 +88,7 @@ async fn serve_connection(mut stream: Box<TlsStream<Socket>>, tls: Tls, router: 
     tokio::select! {
         result = connection.read_requests(FrameReader::new(input, &queue, KEEP_ALIVE)) => result,
         result = queue.write_messages(output) => result,
+        result = revocation => result,
     }
 }
 

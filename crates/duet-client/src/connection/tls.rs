@@ -7,7 +7,7 @@ use duet_protocol::http::WORKER_SERVER_NAME;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, RootCertStore, SignatureScheme};
 use tokio_rustls::TlsConnector;
@@ -27,7 +27,11 @@ pub(super) fn build_connector(authority_pem: &str) -> Result<TlsConnector, Box<d
     // The provider offers P-384 first, which costs the phone and the worker many times the CPU of X25519.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     let provider = Arc::new(provider);
-    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+    let revocation_lists = CertificateRevocationListDer::pem_slice_iter(authority_pem.as_bytes());
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone())
+        .with_crls(revocation_lists.collect::<Result<Vec<_>, _>>()?)
+        .allow_unknown_revocation_status()
+        .build()?;
     let mut config = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()

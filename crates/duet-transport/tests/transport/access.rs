@@ -3,8 +3,10 @@
 use std::{fs, time::Duration};
 
 use duet_transport::{
-    Affiliation, Client, Method, Role, RpcError, Side, Tls, generate_authority, issue_credential, serve_rpc,
+    Affiliation, Client, Method, Role, RpcError, Side, Tls, generate_authority, issue_credential,
+    issue_revocation_list, serve_rpc,
 };
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::fixture::{Echo, Operators, TIMEOUT, VALIDITY, bind_loopback, build_echo_router, create_affiliation};
 
@@ -127,5 +129,22 @@ fn invalid_credential_is_an_error_that_names_the_cause() {
         .err()
         .unwrap();
         assert!(format!("{error:#}").contains(expected), "{error:#}");
+    }
+}
+
+#[tokio::test]
+async fn a_credential_that_the_other_operator_has_revoked_is_refused_as_caller_and_as_server() {
+    let mut operators = Operators::generate();
+    let revoked = operators.load_tls(Side::Peer, Role::Worker);
+    let certificate = CertificateDer::from_pem_file(operators.get_credential_path(Side::Peer, Role::Worker)).unwrap();
+    let certificate = webpki::EndEntityCert::try_from(&certificate).unwrap();
+    let list = issue_revocation_list(&operators.peer, &[certificate.serial()]).unwrap();
+    operators.peer.certificate_pem += &list;
+    let own = operators.load_tls(Side::Own, Role::Worker);
+    for (server, client) in [(own.clone(), revoked.clone()), (revoked, own)] {
+        let (listener, address) = bind_loopback();
+        tokio::spawn(serve_rpc(listener, server, build_echo_router()));
+        let error = Client::new(client, None).call(Side::Peer, &address, Echo(vec![]), TIMEOUT).await.unwrap_err();
+        assert!(error.to_string().contains("Revoked"), "{error}");
     }
 }
