@@ -13,7 +13,7 @@ use crate::Error;
 pub enum Diagnosis {
     /// Another server answers in the workers' place, as on a network that requires a login.
     CaptivePortal,
-    /// The workers' certificates are not valid at the phone's time.
+    /// The workers' certificates or sealing keys are not valid at the phone's time.
     WrongClock,
     /// The workers belong to another deployment or certificate authority than the deployment file names.
     OutdatedDeployment,
@@ -26,10 +26,11 @@ impl Diagnosis {
     pub(crate) fn from_discovery_error(error: &Error) -> Option<Self> {
         match error {
             Error::Unreachable { cause, .. } => Some(Self::from_tls_error(cause.get_ref()?.downcast_ref()?)),
-            Error::InvalidResponse { cause, .. } => {
-                let is_foreign = matches!(cause.downcast_ref()?, duet_protocol::Error::WrongDeployment { .. });
-                is_foreign.then_some(Self::OutdatedDeployment)
-            }
+            Error::InvalidResponse { cause, .. } => match cause.downcast_ref()? {
+                duet_protocol::Error::WrongDeployment { .. } => Some(Self::OutdatedDeployment),
+                duet_protocol::Error::ExpiredKey(_) => Some(Self::WrongClock),
+                _ => None,
+            },
             _ => matches!(error.get_code()?, ErrorCode::NotFound | ErrorCode::UnsupportedVersion)
                 .then_some(Self::OutdatedSdk),
         }
@@ -51,7 +52,7 @@ impl fmt::Display for Diagnosis {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::CaptivePortal => "a captive portal or another server answers in place of the workers",
-            Self::WrongClock => "this device's clock is wrong, or the workers' certificates have expired",
+            Self::WrongClock => "this device's clock is wrong, or the workers' certificates or keys have expired",
             Self::OutdatedDeployment => "the deployment file is out of date",
             Self::OutdatedSdk => "the workers do not accept this SDK's wire version, so one of them needs an upgrade",
         })

@@ -89,7 +89,8 @@ impl Error {
 
     /// Returns whether no later attempt of the same upload can be acked, so that it has left the outbox.
     pub fn ends_upload(&self) -> bool {
-        self.get_outcome() == Outcome::Rejected || self.get_code() == Some(ErrorCode::ListsDeleted)
+        self.get_outcome() == Outcome::Rejected
+            || matches!(self.get_code(), Some(ErrorCode::ListsDeleted | ErrorCode::KeyExpired))
     }
 
     /// Returns whether the same call may succeed later.

@@ -6,8 +6,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use duet_protocol::Secret;
-use serde::de::DeserializeOwned;
+use duet_protocol::{OperatorSecret, Secret};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -15,6 +15,8 @@ use crate::private_file::write_private_file;
 
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_FILE_VERSION: u32 = 1;
+/// The format of a root secret from which HPKE keys have been deleted.
+const DERIVED_SECRETS_VERSION: u32 = 2;
 
 /// Reads a text file. An error names `path`.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -67,19 +69,37 @@ pub(crate) fn check_private(path: &Path) -> Result<()> {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct SecretFile {
+struct SecretFile<T> {
     format_version: u32,
-    secret: Secret,
+    secret: T,
 }
 
 /// Reads a secret file, which only its owner may be able to read.
 pub fn read_secret(path: &Path) -> Result<Secret> {
-    // A JSON error can quote the file, so it is not passed on.
-    let SecretFile { format_version, secret } = serde_json::from_str(&Zeroizing::new(read_private(path)?))
-        .ok()
-        .with_context(|| format!("{} is not a Duet secret file", path.display()))?;
+    let SecretFile { format_version, secret } = read_secret_file(path)?;
     check_format_version(format_version, SECRET_FILE_VERSION).with_context(|| path.display().to_string())?;
     Ok(secret)
+}
+
+/// Reads an operator's root secret, in either format.
+pub(crate) fn read_operator_secret(path: &Path) -> Result<OperatorSecret> {
+    if read_secret_file::<IgnoredAny>(path)?.format_version == DERIVED_SECRETS_VERSION {
+        Ok(read_secret_file(path)?.secret)
+    } else {
+        read_secret(path).map(OperatorSecret::from_root)
+    }
+}
+
+/// Replaces the file at `path` with the derived keys of `secret`.
+pub(crate) fn write_operator_secret(path: &Path, secret: &OperatorSecret) -> Result<()> {
+    let file = SecretFile { format_version: DERIVED_SECRETS_VERSION, secret };
+    write_private(path, &Zeroizing::new(serde_json::to_string(&file)? + "\n"))
+}
+
+fn read_secret_file<T: DeserializeOwned>(path: &Path) -> Result<SecretFile<T>> {
+    // A JSON error can quote the file, so it is not passed on.
+    let file = serde_json::from_str(&Zeroizing::new(read_private(path)?)).ok();
+    file.with_context(|| format!("{} is not a Duet secret file", path.display()))
 }
 
 /// Writes a new random secret to `path`, which must not exist.

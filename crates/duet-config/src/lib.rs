@@ -5,6 +5,7 @@
 //! file. No private key leaves the operator. `docs/configuration.md` describes every key and file.
 
 mod config;
+mod credentials;
 mod difference;
 pub mod files;
 mod operator;
@@ -12,6 +13,7 @@ mod party;
 mod policy;
 mod private_file;
 mod token_issuer;
+mod watchdog;
 
 pub use config::{
     CONFIG_VERSION, COORDINATOR_COUNTS, Config, Paths, parse_endpoint_host, parse_public_key, split_address,
@@ -21,3 +23,4 @@ pub use operator::{DEFAULT_CREDENTIAL_DAYS, Operator};
 pub use party::{PARTIES, PartyName, get_party_name};
 pub use policy::PolicySettings;
 pub use token_issuer::{IssuerPair, TokenIssuer};
+pub use watchdog::spawn_watchdog;

@@ -1,12 +1,10 @@
 //! One operator's files: its keys, its profile and the deployment.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_protocol::{Deployment, OperatorSecret, PROFILE_VERSION, Party, Profile};
-use duet_transport::{Affiliation, Authority, Role, Tls};
-use x509_parser::pem::Pem;
+use duet_protocol::{Day, Deployment, OperatorSecret, PROFILE_VERSION, Party, Profile};
+use duet_transport::{Affiliation, Role, Tls};
 
 use crate::{Config, files, find_difference, get_party_name};
 
@@ -14,9 +12,8 @@ use crate::{Config, files, find_difference, get_party_name};
 pub const DEFAULT_CREDENTIAL_DAYS: u32 = 365;
 
 const ROOT_SECRET_FILE: &str = "root.key";
-const AUTHORITY_KEY_FILE: &str = "authority.key";
-const AUTHORITY_CERTIFICATE_FILE: &str = "authority.pem";
-const CREDENTIAL_ROLES: [Role; 3] = [Role::Worker, Role::Coordinator, Role::Admin];
+pub(crate) const AUTHORITY_KEY_FILE: &str = "authority.key";
+pub(crate) const AUTHORITY_CERTIFICATE_FILE: &str = "authority.pem";
 
 /// A validated configuration and the files that it names. Each method reads only the files that it needs, so a
 /// machine holds only the keys of its role.
@@ -101,21 +98,6 @@ impl Operator {
         Ok(deployment)
     }
 
-    /// Replaces the TLS key and certificate of every role.
-    pub fn renew_credentials(&self, validity_days: u32) -> Result<()> {
-        let authority = Authority {
-            certificate_pem: files::read_text(&self.get_key_path(AUTHORITY_CERTIFICATE_FILE))?,
-            key_pem: files::read_private(&self.get_key_path(AUTHORITY_KEY_FILE))?,
-        };
-        for role in CREDENTIAL_ROLES {
-            let hosts = if role == Role::Worker { self.config.list_endpoint_hosts()? } else { Vec::new() };
-            let validity = Duration::from_hours(24) * validity_days;
-            let credential = duet_transport::issue_credential(&authority, role, &hosts, validity)?;
-            files::write_private(&self.get_credential_path(role), &credential)?;
-        }
-        Ok(())
-    }
-
     /// Reads the deployment file, and checks that it agrees with the configuration.
     pub fn load_deployment(&self) -> Result<Deployment> {
         let path = self.get_deployment_path();
@@ -137,18 +119,10 @@ impl Operator {
         Ok(tls)
     }
 
-    /// Returns the Unix time in seconds at which the certificate of `role` expires.
-    pub fn read_credential_expiry(&self, role: Role) -> Result<i64> {
-        let text = files::read_private(&self.get_credential_path(role))?;
-        let block =
-            Pem::iter_from_buffer(text.as_bytes()).map_while(Result::ok).find(|block| block.label == "CERTIFICATE");
-        Ok(block.context("the credential holds no certificate")?.parse_x509()?.validity().not_after.timestamp())
-    }
-
     /// Reads the root secret, and checks that it is the one behind this operator's keys in `deployment`.
     pub fn load_secret(&self, deployment: &Deployment) -> Result<OperatorSecret> {
         let path = self.get_key_path(ROOT_SECRET_FILE);
-        let secret = OperatorSecret(files::read_secret(&path)?);
+        let secret = files::read_operator_secret(&path)?;
         ensure!(
             secret.derive_public_keys() == deployment.get_profile(self.config.party).keys,
             "{} is not the root secret of the {} in deployment {}",
@@ -157,6 +131,13 @@ impl Operator {
             deployment.get_id()
         );
         Ok(secret)
+    }
+
+    /// Replaces the root secret with one that cannot derive the HPKE keys that expire before `first_expiry`.
+    pub fn delete_sealing_keys(&self, first_expiry: Day) -> Result<()> {
+        let mut secret = self.load_secret(&self.load_deployment()?)?;
+        secret.delete_sealing_keys(first_expiry);
+        files::write_operator_secret(&self.get_key_path(ROOT_SECRET_FILE), &secret)
     }
 
     /// Writes the root secret last, so that an interrupted run starts again.
@@ -182,8 +163,9 @@ impl Operator {
             coordinators: self.config.coordinators.clone(),
             endpoints: self.config.endpoints.clone(),
             token_issuers: self.config.token_issuers.clone(),
-            authority_pem: files::read_text(&self.get_key_path(AUTHORITY_CERTIFICATE_FILE))?,
-            keys: OperatorSecret(files::read_secret(&self.get_key_path(ROOT_SECRET_FILE))?).derive_public_keys(),
+            authority_pem: files::read_text(&self.get_key_path(AUTHORITY_CERTIFICATE_FILE))?
+                + &self.read_revocation_list()?,
+            keys: files::read_operator_secret(&self.get_key_path(ROOT_SECRET_FILE))?.derive_public_keys(),
             parameters: self.config.parameters.clone(),
         })
     }
@@ -200,7 +182,7 @@ impl Operator {
         Ok(())
     }
 
-    fn get_key_path(&self, file_name: &str) -> PathBuf {
+    pub(crate) fn get_key_path(&self, file_name: &str) -> PathBuf {
         self.directory.join(&self.config.paths.key_directory).join(file_name)
     }
 }
@@ -283,6 +265,28 @@ mod tests {
         leader.renew_credentials(DEFAULT_CREDENTIAL_DAYS + 10).unwrap();
         assert_eq!((leader.read_credential_expiry(Role::Admin).unwrap() - old_expiry) / (24 * 3600), 10);
         leader.load_tls(&deployment, Role::Admin).unwrap();
+    }
+
+    #[test]
+    fn revocations_accumulate_reach_the_profile_and_spare_the_current_credentials() {
+        let (directory, leader, helper, deployment) = join_operators();
+        let (current_path, copy_path) = (leader.get_credential_path(Role::Worker), directory.path().join("copy.pem"));
+        fs::copy(&current_path, &copy_path).unwrap();
+        assert_error(leader.revoke_credentials(std::slice::from_ref(&copy_path)), "worker.pem is in use");
+        // Version 0.2.2 kept no record of the credentials that it replaced.
+        fs::remove_file(current_path).unwrap();
+        leader.renew_credentials(1).unwrap();
+        assert_eq!(leader.revoke_credentials(&[]).unwrap(), 2);
+        assert_error(leader.revoke_credentials(&[directory.path().join("typo.pem")]), "holds no certificate");
+        assert_eq!(leader.revoke_credentials(&[copy_path]).unwrap(), 3);
+        leader.renew_credentials(1).unwrap();
+        assert_eq!(leader.revoke_credentials(&[]).unwrap(), 6);
+        leader.load_tls(&deployment, Role::Worker).unwrap();
+
+        leader.initialize().unwrap();
+        let deployment = helper.join(read_profile(&leader)).unwrap();
+        assert!(deployment.get_profile(Party::Leader).authority_pem.contains("X509 CRL"));
+        helper.load_tls(&deployment, Role::Worker).unwrap();
     }
 
     #[test]

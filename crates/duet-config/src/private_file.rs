@@ -7,18 +7,24 @@ use std::path::Path;
 /// Atomically and durably creates or replaces `path`, a file in `directory`.
 ///
 /// The file has no name until it is complete and synced. A link cannot replace a file, so a replacement is named
-/// `PATH.new` between two system calls, as is any file on a file system without `O_TMPFILE`, such as NFS. The next write
-/// to `path` removes a `PATH.new` that is left.
+/// `PATH.new` between two system calls, as is any file on a file system without `O_TMPFILE`, such as NFS. A watchdog
+/// removes that name if this process is killed. After a loss of power, the next write to `path` does.
 pub(crate) fn write_private_file(directory: &Path, path: &Path, text: &str) -> io::Result<()> {
     let staging_path = path.with_added_extension("new");
     fs::remove_file(&staging_path)
         .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+    let mut watchdog = crate::spawn_watchdog(r#"rm -f -- "$1""#, &[&staging_path]).map_err(io::Error::other)?;
+    let result = write_through_staging_path(directory, path, &staging_path, text);
+    watchdog.wait().and(result)
+}
+
+fn write_through_staging_path(directory: &Path, path: &Path, staging_path: &Path, text: &str) -> io::Result<()> {
     let is_replacement = path.symlink_metadata().is_ok();
-    match link_unnamed_file(directory, if is_replacement { &staging_path } else { path }, text) {
+    match link_unnamed_file(directory, if is_replacement { staging_path } else { path }, text) {
         Ok(()) if !is_replacement => {}
         Ok(()) => fs::rename(staging_path, path)?,
         Err(error) if error.kind() == ErrorKind::Unsupported => {
-            return duet_io::replace_file(path, &staging_path, |file| file.write_all(text.as_bytes()));
+            return duet_io::replace_file(path, staging_path, |file| file.write_all(text.as_bytes()));
         }
         Err(error) => return Err(error),
     }

@@ -12,9 +12,11 @@ mod clock;
 mod cosigning;
 mod directory;
 mod health;
+mod key_schedule;
 mod leadership;
 mod messages;
 mod pacing;
+mod release;
 mod scheduler;
 mod timing;
 
@@ -22,10 +24,12 @@ pub use clock::ClockEstimate;
 pub use cosigning::{ApprovalSummary, ChangeStatus, Cosigner, PeerStatus, WorkerShortage};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
+pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{
     Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerLoad,
 };
 pub use pacing::Pacer;
+pub use release::Release;
 pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, UnknownSession, WorkerStatus};
 pub use timing::{TIMING, Timing};

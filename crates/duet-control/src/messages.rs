@@ -13,7 +13,7 @@ use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
 
 use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
-use crate::{Fault, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
+use crate::{Fault, KeyWindow, Release, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
 
 /// A worker's whole state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,6 +88,8 @@ pub enum Event {
     Fault(WorkerId, Fault),
     /// The worker is cordoned, and has accepted a connection from another and written and synced a file.
     ProbePassed,
+    /// The worker's latest release record. It follows each registration.
+    Released(Release),
 }
 
 /// An instruction to a worker.
@@ -134,6 +136,8 @@ pub struct RoundStatus {
     pub refusal: Option<(ErrorCode, String)>,
     /// The keys that phones seal to.
     pub sealing_keys: Option<SealingKeys>,
+    /// Which of this operator's HPKE keys are in use.
+    pub key_window: KeyWindow,
     /// See [`Policy::copy_count`](duet_ledger::Policy::copy_count).
     pub copy_count: u32,
     /// See [`RoundStatus::get_batch_interval`].

@@ -50,7 +50,7 @@ pub enum CosignReply {
 pub enum Change {
     /// Stops or resumes taking uploads and sealing rounds.
     SetPaused(bool),
-    /// Advertises another HPKE key. Uploads that are sealed to earlier keys stay valid.
+    /// Advertises another HPKE key, whose ID derives from this value. Earlier keys stay valid until they expire.
     RotateSealingKey(SealingKeyId),
     /// Starts or stops moving all work and data off a worker.
     SetDraining {
@@ -68,7 +68,7 @@ pub enum Change {
 pub struct Settings {
     /// Whether uploads are refused and rounds stay open.
     pub is_paused: bool,
-    /// The HPKE key that phones seal to.
+    /// The salt from which the ID of each day's HPKE key derives.
     pub sealing_key_id: SealingKeyId,
     /// The addresses of the workers that are being drained.
     pub draining_addresses: BTreeSet<String>,

@@ -23,7 +23,9 @@ pub use block::{
     Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Publication,
     Receipt, Submission, SubmissionResult, Verdict,
 };
-pub use chain::{Chain, Checkpoint, RetainedModel, ScheduledChange, SealedRound, compute_min_round_size};
+pub use chain::{
+    Chain, Checkpoint, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange, SealedRound, compute_min_round_size,
+};
 pub use command::{Change, Command, CosignReply, Proposal, Settings};
 pub use error::LedgerError;
 pub use format::{LedgerSnapshot, LogEntry};

@@ -2,10 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus};
 
 use anyhow::{Context, Result, ensure};
+use duet_config::spawn_watchdog;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::usage::{read_cpu_seconds, read_peak_rss_bytes};
@@ -121,22 +121,6 @@ impl Drop for ProcessGroup {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
-}
-
-/// Starts a shell, in a new process group, that runs `script` with `arguments` at the end of its standard input.
-///
-/// The kernel closes that pipe however the launcher ends. It also sends SIGHUP to an orphaned group with a paused
-/// member, which the watchdog must survive.
-pub(crate) fn spawn_watchdog(script: &str, arguments: &[&Path]) -> Result<Child> {
-    Command::new("/bin/sh")
-        .args(["-c", &format!("trap '' HUP INT TERM; read -r line; {script}"), "duet-watchdog"])
-        .args(arguments)
-        .stdin(Stdio::piped())
-        .stdout(Stdio::null())
-        .stderr(Stdio::null())
-        .process_group(0)
-        .spawn()
-        .context("cannot start the watchdog, which needs /bin/sh")
 }
 
 /// Returns whether the process has ended or changed as in `options`. It stays a zombie, so its CPU time can be read.

@@ -4,9 +4,8 @@ use std::path::Path;
 use std::process::Child;
 
 use anyhow::{Context, Result};
+use duet_config::spawn_watchdog;
 use tempfile::TempDir;
-
-use crate::process::spawn_watchdog;
 
 /// The directory still exists only if its owner ended without running destructors. The nodes are then being killed too,
 /// and can create files until they have ended, so it is removed twice.

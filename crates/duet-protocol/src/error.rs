@@ -20,6 +20,8 @@ pub enum Error {
     Signature(&'static str),
     #[error("the share for the {0:?} cannot be sealed or opened with the named sealing key")]
     Sealing(Party),
+    #[error("the sealing key of the {0:?} has expired")]
+    ExpiredKey(Party),
     #[error("the record of version {0} is not the one that the co-signed header names")]
     RecordMismatch(Version),
     #[error("the ack does not prove the inclusion of upload {0}")]

@@ -157,6 +157,8 @@ pub enum ErrorCode {
     UnsupportedVersion,
     /// The worker does not have the bytes that a body with [`TREE_HEADER`] omits. Send the whole upload.
     UnknownTree,
+    /// The request is sealed to an HPKE key that has expired. As an upload it is in no round now, and cannot be sent again.
+    KeyExpired,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -171,7 +173,7 @@ impl ErrorCode {
             Self::NotFound => 404,
             Self::SlowRequest => 408,
             Self::DeviceBusy | Self::UnknownVersion | Self::UnknownTree => 409,
-            Self::Expired | Self::ListsDeleted => 410,
+            Self::Expired | Self::ListsDeleted | Self::KeyExpired => 410,
             Self::TooLarge => 413,
             Self::WrongDeployment => 421,
             Self::InvalidProof => 422,
@@ -186,7 +188,7 @@ impl ErrorCode {
     pub fn get_outcome(self) -> Outcome {
         match self {
             Self::Malformed | Self::TooLarge | Self::InvalidProof | Self::Expired => Outcome::Rejected,
-            Self::NoVerdict | Self::ListsDeleted | Self::Unrecognized => Outcome::Unknown,
+            Self::NoVerdict | Self::ListsDeleted | Self::KeyExpired | Self::Unrecognized => Outcome::Unknown,
             _ => Outcome::Refused,
         }
     }

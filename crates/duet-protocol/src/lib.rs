@@ -39,6 +39,6 @@ pub use operator_update::{MutableParameters, OperatorChanges, OperatorUpdate, Up
 pub use outcome::OutcomeQuery;
 pub use record::{BlockHeader, CosignedHeader, ListSummary, SignedVersion, VersionRecord, decode_list, encode_list};
 pub use request::{LegacyUpload, Request, RequestHeader, RequestKind};
-pub use sealing::{OpeningKey, SealingKey, SealingKeys};
+pub use sealing::{Day, OpeningKey, SealingKey, SealingKeys};
 pub use shared_tree::TreeId;
 pub use signing::{PublicKey, Signable, Signature, Signed, SigningKey};

@@ -1,5 +1,7 @@
 //! HPKE (RFC 9180) in base mode, with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use hpke::aead::AesGcm128;
 use hpke::kdf::HkdfSha256;
@@ -13,6 +15,50 @@ const INFO: &[u8] = b"duet share v1";
 const ENCAPSULATED_KEY_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
 pub(crate) const SEALING_OVERHEAD_BYTES: usize = ENCAPSULATED_KEY_BYTES + TAG_BYTES;
+
+/// Starts the ID of every key that has an expiry. The IDs of 0.2.2 and earlier are zero or random.
+const ID_MARKER: [u8; 4] = *b"duet";
+
+/// A number of days since the Unix epoch. As an expiry it means the start of that day, in UTC.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Day(pub u16);
+
+impl Day {
+    /// Returns the day that holds `unix_time`.
+    pub fn from_unix_time(unix_time: Duration) -> Self {
+        Self((unix_time.as_secs() / 86_400).try_into().unwrap_or(u16::MAX))
+    }
+
+    /// Returns the day that is `day_count` days later.
+    pub fn add_days(self, day_count: u16) -> Self {
+        Self(self.0.saturating_add(day_count))
+    }
+}
+
+impl SealingKeyId {
+    /// Returns the ID of a key that expires at `expiry`. The key's signature covers the ID, and so the expiry.
+    pub fn new(expiry: Day, nonce: [u8; 10]) -> Self {
+        Self([&ID_MARKER[..], &expiry.0.to_be_bytes(), &nonce].concat().try_into().expect("the parts have 16 bytes"))
+    }
+
+    /// Returns the key's expiry, or `None` for a key of 0.2.2 or earlier.
+    pub fn get_expiry(self) -> Option<Day> {
+        Some(Day(u16::from_be_bytes(*self.0.strip_prefix(&ID_MARKER)?.first_chunk()?)))
+    }
+}
 
 /// An operator's HPKE public key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -65,6 +111,13 @@ impl SealingKeys {
             key.verify(&deployment.get_profile(party).keys.identity, deployment.get_id())?;
         }
         Ok(())
+    }
+
+    /// Checks that both keys expire after `unix_time`. Otherwise the leader could keep relaying a key that it has stolen.
+    pub fn check_expiry(&self, unix_time: Duration) -> Result<(), Error> {
+        let keys = [(Party::Leader, &self.leader), (Party::Helper, &self.helper)];
+        let expired = keys.iter().find(|(_, key)| key.value.id.get_expiry() <= Some(Day::from_unix_time(unix_time)));
+        expired.map_or(Ok(()), |(party, _)| Err(Error::ExpiredKey(*party)))
     }
 }
 

@@ -18,8 +18,8 @@ use duet_ledger::{
     Submission, SubmissionResult,
 };
 use duet_protocol::{
-    Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret, Signed,
-    SignedVersion, UploadId, Version, WorkerSecrets, hash_bytes,
+    Day, Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret,
+    Signed, SignedVersion, UploadId, Version, WorkerSecrets, hash_bytes,
 };
 use duet_transport::{Method, Role, RpcError, Side};
 use serde::Serialize;
@@ -109,8 +109,8 @@ define_methods! {
     Primary GetHeight {} -> u64, callers: [PEER_COORDINATOR];
     /// Helper: returns the co-signed state to a leader that is behind.
     Primary GetCheckpoint {} -> Checkpoint, callers: [PEER_COORDINATOR], bulk: true;
-    /// Helper: adopts a later co-signed state.
-    Primary PutCheckpoint { checkpoint: Checkpoint } -> (), callers: [PEER_COORDINATOR], bulk: true;
+    /// Helper: adopts a later co-signed state. `pending` is the leader's next block, which the lost ledger may have held.
+    Primary PutCheckpoint { checkpoint: Checkpoint, pending: Option<Proposal> } -> (), callers: [PEER_COORDINATOR], bulk: true;
     /// Returns some of the latest records in `versions`, newest first.
     Primary GetRecords { versions: Range<Version> } -> Vec<Arc<SignedVersion>>, callers: [PEER_COORDINATOR];
 
@@ -267,6 +267,8 @@ pub struct LedgerStatus {
     pub refusal: Option<String>,
     /// The HPKE key that phones seal to.
     pub sealing_key_id: SealingKeyId,
+    /// See [`KeyWindow::first_needed`](duet_control::KeyWindow::first_needed).
+    pub first_needed_key_expiry: Option<Day>,
     /// The outstanding work.
     #[serde(flatten)]
     pub progress: Progress,

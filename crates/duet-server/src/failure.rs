@@ -32,6 +32,7 @@ impl From<duet_protocol::Error> for Failure {
         let code = match error {
             Error::WrongDeployment { .. } => ErrorCode::WrongDeployment,
             Error::WireVersion { .. } => ErrorCode::UnsupportedVersion,
+            Error::ExpiredKey(_) => ErrorCode::KeyExpired,
             // One flipped bit causes these in a valid upload, which an earlier attempt may have put in a round.
             Error::Signature(_) | Error::WrongKind | Error::Encoding(_) => ErrorCode::Unauthenticated,
             _ => ErrorCode::Malformed,

@@ -6,8 +6,9 @@ use duet_protocol::{
 };
 
 pub(crate) fn create_deployment() -> Deployment {
-    let create_profile =
-        |byte| Profile::new(OperatorSecret(Secret([byte; 32])).derive_public_keys(), Parameters::new(1024, 1, 100));
+    let create_profile = |byte| {
+        Profile::new(OperatorSecret::from_root(Secret([byte; 32])).derive_public_keys(), Parameters::new(1024, 1, 100))
+    };
     Deployment::new(create_profile(1), create_profile(2)).unwrap()
 }
 

@@ -1,7 +1,7 @@
 //! Service discovery: the cached sealing keys and the current workers of the leader.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use duet_protocol::http::{Pacing, SERVICE_PATH, ServiceInfo};
 use duet_protocol::{Party, SealingKeys};
@@ -35,13 +35,15 @@ struct Service {
 }
 
 impl Connection {
-    /// Returns both operators' current sealing keys, verified. Old keys stay valid, so a failed refresh returns those.
+    /// Returns both operators' current sealing keys, verified. After a failed refresh it returns the earlier ones,
+    /// until they expire.
     pub async fn get_sealing_keys(&self) -> Result<SealingKeys, Error> {
         self.update_service().await;
         self.check_diagnosis()?;
         let cache = self.shared.service_cache.lock();
         let keys = cache.service.as_ref().map(|service| service.sealing_keys.clone());
-        keys.ok_or_else(|| Error::Discovery(cache.last_error.clone()))
+        keys.filter(|keys| keys.check_expiry(read_unix_time()).is_ok())
+            .ok_or_else(|| Error::Discovery(cache.last_error.clone()))
     }
 
     /// Returns the leader's last advice on the time of sessions.
@@ -116,7 +118,11 @@ impl Connection {
         let (is_due, is_usable, is_failing) = {
             let cache = self.shared.service_cache.lock();
             let is_younger = |factor: u32| {
-                cache.service.as_ref().is_some_and(|service| service.received_at.elapsed() < service.max_age * factor)
+                cache.service.as_ref().is_some_and(|service| {
+                    // The monotonic clock stops while a phone sleeps.
+                    service.received_at.elapsed() < service.max_age * factor
+                        && service.sealing_keys.check_expiry(read_unix_time()).is_ok()
+                })
             };
             let is_allowed = cache.attempted_at.is_none_or(|at| at.elapsed() >= MIN_REFRESH_INTERVAL);
             let is_failing = cache.service.is_some() && !cache.last_error.is_empty();
@@ -157,6 +163,7 @@ impl Connection {
                 return Err(duet_protocol::Error::WrongDeployment { expected, actual }.into());
             }
             info.sealing_keys.verify(deployment)?;
+            info.sealing_keys.check_expiry(read_unix_time())?;
             Ok(info)
         });
         let result = result.await.map(|(info, source)| {
@@ -179,6 +186,10 @@ impl Connection {
             Err(errors) => cache.last_error = Error::from(errors).to_string(),
         }
     }
+}
+
+fn read_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 fn find_common_diagnosis(ReadErrors(errors): &ReadErrors) -> Option<Diagnosis> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_client::*;
-use duet_protocol::{Party, RequestKind, SealingKeyId};
+use duet_protocol::{Day, Party, RequestKind, SealingKeyId};
 
 use crate::mock::*;
 
@@ -20,6 +20,20 @@ async fn nothing_is_sealed_to_a_key_that_the_helper_did_not_sign() {
     let error = cluster.create_phone_without_retries().fetch_rows(&[1]).await.err().unwrap();
     assert!(error.to_string().contains("invalid signature on the sealing key"), "{error}");
     assert!(cluster.lock().requests.is_empty());
+}
+
+#[tokio::test]
+async fn nothing_is_sealed_to_an_old_key_that_the_leader_keeps_relaying() {
+    let today = Day::from_unix_time(std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap());
+    for old_id in [SealingKeyId::new(today, [0; 10]), SealingKeyId::default()] {
+        let cluster = MockCluster::start(1);
+        let leader_key = cluster.lock().service.sealing_keys.leader.clone();
+        cluster.lock().rotate_sealing_keys(old_id);
+        cluster.lock().service.sealing_keys.leader = leader_key;
+        let error = cluster.create_phone_without_retries().fetch_rows(&[1]).await.err().unwrap();
+        assert!(error.to_string().contains("the sealing key of the Helper has expired"), "{error}");
+        assert!(cluster.lock().requests.is_empty());
+    }
 }
 
 #[tokio::test]
@@ -54,7 +68,7 @@ async fn expired_keys_are_refreshed_and_outlive_a_failed_refresh() {
     let mut cluster = MockCluster::start(1);
     cluster.lock().service.max_age_seconds = 0;
     let connection = cluster.connect();
-    let new_id = SealingKeyId([1; 16]);
+    let new_id = SealingKeyId::new(Day(u16::MAX), [1; 10]);
     assert_ne!(connection.get_sealing_keys().await.unwrap().helper.value.id, new_id);
     cluster.lock().rotate_sealing_keys(new_id);
     tokio::time::sleep(REFRESH_INTERVAL).await;

@@ -135,6 +135,8 @@ pub struct Source {
 pub struct ReducePlan {
     /// The sealed round.
     pub round: Round,
+    /// The hash of the round's list, which a worker records before it releases a total.
+    pub list_hash: Digest,
     /// What each total must carry. It comes from the co-signed batches.
     pub multiset_hash: MultisetHash,
     /// Whether the round holds an upload without a checksum. Only replicated totals are then released, because a

@@ -17,7 +17,7 @@ use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash
 use mismatch::MismatchDetector;
 pub use status::{PeerStatus, WorkerShortage};
 
-use crate::{Conditions, Scheduler, TIMING, WorkerDirectory};
+use crate::{Conditions, KeyWindow, Scheduler, TIMING, WorkerDirectory};
 
 /// One primary's side of the cooperation with the other, for one term.
 pub struct Cosigner {
@@ -128,7 +128,13 @@ impl Cosigner {
     }
 
     /// Returns the input of the scheduler's next step.
-    pub fn get_conditions(&self, now: Duration, ledger: &Ledger, own_key: &Signed<SealingKey>) -> Conditions {
+    pub fn get_conditions(
+        &self,
+        now: Duration,
+        ledger: &Ledger,
+        own_key: &Signed<SealingKey>,
+        key_window: KeyWindow,
+    ) -> Conditions {
         let settings = ledger.get_settings();
         let outage = self.find_outage(now).filter(|_| now >= TIMING.first_contact_delay);
         let last_status = self.peer_status.as_ref().map(|(_, status)| status);
@@ -139,6 +145,7 @@ impl Cosigner {
         Conditions {
             unavailability: self.is_paused(settings).then_some("rounds are paused").or(outage),
             sealing_keys: last_status.map(get_keys),
+            key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
             peer_blobs: last_status.map(|status| status.next_blobs.clone()).unwrap_or_default(),

@@ -165,7 +165,9 @@ impl Aggregation {
         }
         let multiset_hash = earlier.map_or_else(|| list_batches(chain, round).collect(), |plan| plan.multiset_hash);
         let holds_legacy_uploads = chain.holds_legacy_uploads(round);
-        let plan = Arc::new(ReducePlan { round, multiset_hash, holds_legacy_uploads, sources, running_passes });
+        let list_hash = chain.get_sealed_round(round).expect("the round is sealed").summary.hash;
+        let plan =
+            Arc::new(ReducePlan { round, list_hash, multiset_hash, holds_legacy_uploads, sources, running_passes });
         membership.broadcast_command(WorkerCommand::SetPlan(plan.clone()));
         self.plan.insert(plan).clone()
     }

@@ -35,6 +35,7 @@ impl Scheduler {
             serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),
             refusal: refusal.map(|(code, reason)| (code, reason.into())),
             sealing_keys: conditions.sealing_keys.clone(),
+            key_window: conditions.key_window,
             copy_count: self.policy.copy_count as u32,
             batch_interval_ms: self.get_batch_interval().as_millis() as u32,
             upload_interval_ns: (self.policy.round_interval / chain.clamp_round_size(self.policy.round_size)).as_nanos()

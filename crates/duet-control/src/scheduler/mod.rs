@@ -33,8 +33,8 @@ use storage::Storage;
 
 use crate::aggregation::ReducePlan;
 use crate::{
-    Admission, Event, FailureDetector, Registration, RoundStatus, Session, TIMING, WorkerCommand, WorkerDirectory,
-    WorkerId, WorkerInfo, WorkerLoad, WorkerState,
+    Admission, Event, FailureDetector, KeyWindow, Registration, Release, RoundStatus, Session, TIMING, WorkerCommand,
+    WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
 };
 
 /// The least time between two scans of all blobs.
@@ -49,6 +49,8 @@ pub struct Conditions {
     pub unavailability: Option<&'static str>,
     /// Both operators' current sealing keys, once the other operator has been reached.
     pub sealing_keys: Option<SealingKeys>,
+    /// Which of this operator's HPKE keys are in use.
+    pub key_window: KeyWindow,
     /// The other operator's workers.
     pub peer_directory: Option<Arc<WorkerDirectory>>,
     /// The newest version that nearly all of the other operator's workers have in memory.
@@ -85,6 +87,8 @@ pub struct Scheduler {
     notices: Vec<(String, Notice)>,
     storage: Storage,
     aggregation: Aggregation,
+    /// The release records that workers have reported in this term.
+    releases: BTreeSet<Release>,
     status: Option<Arc<RoundStatus>>,
     peer_directory: Option<Arc<WorkerDirectory>>,
     distributed_version: Option<Version>,
@@ -106,6 +110,7 @@ impl Scheduler {
             notices: Vec::new(),
             storage: Storage::default(),
             aggregation: Aggregation::default(),
+            releases: BTreeSet::new(),
             status: None,
             peer_directory: None,
             distributed_version: None,
@@ -178,6 +183,7 @@ impl Scheduler {
                     }
                 }
                 Event::Fault(target, fault) => self.record_fault(now, id, target, fault),
+                Event::Released(release) => _ = self.releases.insert(release),
                 Event::ProbePassed => self.health.record_probe(now, id),
             }
         }
@@ -197,8 +203,7 @@ impl Scheduler {
         self.synchronize(now, chain);
         self.remove_silent_workers(now);
         self.mark_draining_workers(conditions);
-        let is_registration_complete = chain.get_latest_version().is_none()
-            || now >= self.start_time + TIMING.registration_period + 4 * self.get_batch_interval();
+        let is_registration_complete = chain.get_latest_version().is_none() || now >= self.get_registration_deadline();
         if is_registration_complete && self.membership.is_refresh_due(now) {
             self.update_states(now, chain);
         }
@@ -213,7 +218,8 @@ impl Scheduler {
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
                 && self.membership.directory.list_active().len() >= self.policy.copy_count;
-            if has_workers || chain.get_latest_version().is_some() {
+            let has_releases = self.releases.iter().all(|release| release.is_in_chain(chain));
+            if has_releases && (has_workers || chain.get_latest_version().is_some()) {
                 self.aggregation.step(now, (chain, &self.storage), &mut self.membership, self.policy.copy_count);
             }
         }
@@ -301,6 +307,16 @@ impl Scheduler {
             members.iter().filter(|member| member.has_space).count() < self.policy.copy_count.min(members.len())
         };
         is_full(&self.membership.directory) || self.peer_directory.as_ref().is_some_and(is_full)
+    }
+
+    /// Returns the release records that workers have reported.
+    pub fn get_releases(&self) -> &BTreeSet<Release> {
+        &self.releases
+    }
+
+    /// Returns the time by which the running workers have registered with a new primary.
+    pub fn get_registration_deadline(&self) -> Duration {
+        self.start_time + TIMING.registration_period + 4 * self.get_batch_interval()
     }
 
     /// Returns the number of registered workers.

@@ -11,7 +11,9 @@ const START: Duration = Duration::ZERO;
 
 /// Returns the leader's state at the start of a term, and the status of a healthy helper.
 fn create_leader(pair: &LedgerPair) -> (Cosigner, PeerStatus) {
-    let key = OperatorSecret(Secret([2; 32])).sign_sealing_key(pair.get_chain().get_deployment(), Default::default());
+    let key = OperatorSecret::from_root(Secret([2; 32]))
+        .sign_sealing_key(pair.get_chain().get_deployment(), Default::default())
+        .unwrap();
     let scheduler = Scheduler::new(duet_protocol::Party::Leader, pair.policy.clone(), START);
     let status = Cosigner::new(Party::Helper, &pair.policy).create_status(START, &scheduler, &pair.helper, key);
     (Cosigner::new(Party::Leader, &pair.policy), PeerStatus { is_synchronized: true, worker_count: 2, ..status })
@@ -21,8 +23,9 @@ fn create_leader(pair: &LedgerPair) -> (Cosigner, PeerStatus) {
 fn uploads_need_a_recent_status_and_a_ledger_that_advances() {
     let pair = LedgerPair::with_initial_version(4);
     let (mut leader, status) = create_leader(&pair);
-    let get_refusal =
-        |leader: &Cosigner, now| leader.get_conditions(now, &pair.leader, &status.sealing_key).unavailability;
+    let get_refusal = |leader: &Cosigner, now| {
+        leader.get_conditions(now, &pair.leader, &status.sealing_key, Default::default()).unavailability
+    };
     assert_eq!(get_refusal(&leader, START), None);
     let now = TIMING.first_contact_delay;
     assert_eq!(get_refusal(&leader, now), Some("the other operator is unreachable"));
@@ -46,7 +49,8 @@ fn an_outage_does_not_end_the_other_operators_pause() {
     let pair = LedgerPair::with_initial_version(4);
     let (mut leader, status) = create_leader(&pair);
     leader.handle_peer_status(START, PeerStatus { is_paused: true, ..status.clone() });
-    let conditions = leader.get_conditions(Duration::from_hours(1), &pair.leader, &status.sealing_key);
+    let conditions =
+        leader.get_conditions(Duration::from_hours(1), &pair.leader, &status.sealing_key, Default::default());
     assert_eq!(conditions.unavailability, Some("rounds are paused"));
 }
 

@@ -8,6 +8,7 @@ mod fixture;
 #[path = "../../../duet-ledger/tests/ledger/fuzzer.rs"]
 mod fuzzer;
 mod health;
+mod key_schedule;
 mod leadership;
 mod passes;
 mod roles;

@@ -27,7 +27,7 @@ use crate::{Batch, Block, Manifest, Policy, Rules, SegmentId};
 /// Each unpublished round costs every worker an accumulator of the size of the table.
 const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
 /// A segment may be submitted during its own epoch and the next two.
-const OPEN_EPOCH_COUNT: u64 = 3;
+pub const OPEN_EPOCH_COUNT: u64 = 3;
 
 /// A round whose list is final and whose version is not yet published.
 #[derive(Clone, Debug)]

@@ -32,7 +32,7 @@ impl Keys {
     }
 
     pub fn with_parameters(parameters: Parameters) -> Self {
-        let secrets = [1, 2].map(|byte| OperatorSecret(Secret([byte; 32])));
+        let secrets = [1, 2].map(|byte| OperatorSecret::from_root(Secret([byte; 32])));
         let [leader, helper] =
             secrets.each_ref().map(|secret| Profile::new(secret.derive_public_keys(), parameters.clone()));
         let deployment = Arc::new(Deployment::new(leader, helper).unwrap());

@@ -15,6 +15,8 @@ pub const DEVICE_SEED: Secret = Secret([3; 32]);
 pub const FETCHED_ROWS: [u32; 3] = [CATALOG_ROWS - 1, 0, 4097];
 pub const UPDATED_ROWS: [(u32, Row); 2] = [(5, [-7; LANE_COUNT]), (CATALOG_ROWS - 1, [i32::MAX; LANE_COUNT])];
 
+pub const KEY_EXPIRY: duet_protocol::Day = duet_protocol::Day(20_830);
+
 pub struct Fixture {
     pub deployment: Deployment,
     pub sealing_keys: SealingKeys,
@@ -23,8 +25,9 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let deployment = Deployment::new(create_profile(Party::Leader), create_profile(Party::Helper)).unwrap();
-        let [leader, helper] = [(Party::Leader, 0x11), (Party::Helper, 0x22)]
-            .map(|(party, byte)| get_secret(party).sign_sealing_key(&deployment, SealingKeyId([byte; 16])));
+        let [leader, helper] = [(Party::Leader, 0x11), (Party::Helper, 0x22)].map(|(party, byte)| {
+            get_secret(party).sign_sealing_key(&deployment, SealingKeyId::new(KEY_EXPIRY, [byte; 10])).unwrap()
+        });
         Self { deployment, sealing_keys: SealingKeys { leader, helper } }
     }
 
@@ -104,12 +107,12 @@ impl Fixture {
 }
 
 pub fn get_secret(party: Party) -> OperatorSecret {
-    OperatorSecret(Secret([if party == Party::Leader { 1 } else { 2 }; 32]))
+    OperatorSecret::from_root(Secret([if party == Party::Leader { 1 } else { 2 }; 32]))
 }
 
 pub fn derive_opening_key(request: &Request, party: Party) -> OpeningKey {
     let id = request.get_key_id(party);
-    OpeningKey::from_seed(id, &get_secret(party).derive_opening_seed(id))
+    OpeningKey::from_seed(id, &get_secret(party).derive_opening_seed(id).unwrap())
 }
 
 pub fn create_profile(party: Party) -> Profile {

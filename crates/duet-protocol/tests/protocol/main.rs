@@ -4,6 +4,7 @@ mod acks;
 mod decoders;
 mod deployments;
 mod fixture;
+mod key_expiry;
 mod releases;
 mod requests;
 #[cfg(feature = "tokens")]

@@ -31,7 +31,7 @@ fn derive_vectors(fixture: &Fixture, fetch: &Request, upload: &Request) -> Vec<(
     list.insert(40, upload.get_upload_id());
     let version = fixture.sign_version(Round(0), &list);
     let [block_ack, list_ack] = fixture.create_acks(Round(0), &list, upload.get_upload_id());
-    let opening_seeds = PARTIES.map(|party| get_secret(party).derive_opening_seed(upload.get_key_id(party)));
+    let opening_seeds = PARTIES.map(|party| get_secret(party).derive_opening_seed(upload.get_key_id(party)).unwrap());
     let rows_to_json = |rows: &[(u32, duet_dpf::Row)]| -> Vec<Value> {
         rows.iter().map(|(index, lanes)| json!({"index": index, "lanes": lanes.as_slice()})).collect()
     };

@@ -108,8 +108,9 @@ impl PrimaryState {
                     &block.header,
                     &signature,
                 )?;
-                // Both ledgers hold the block now, so its acks need not wait for the third commit.
                 let head = proposal.attach_signature(signature);
+                self.check_block_releases(|| Command::Commit(Box::new(head.clone()))).await?;
+                // Both ledgers hold the block now, so its acks need not wait for the third commit.
                 let results = block.list_results(&head);
                 for (responder, result) in
                     std::mem::take(responders).into_responders(block.header.height).into_iter().zip(results)
@@ -122,23 +123,31 @@ impl PrimaryState {
             CosignReply::HelperIsBehind => {
                 tracing::warn!("the helper's ledger is behind; sending it the co-signed checkpoint");
                 let checkpoint = coordinator.read_chain(|chain| chain.export_checkpoint());
-                coordinator.peer.call(PutCheckpoint { checkpoint }, CHECKPOINT_TIMEOUT).await?;
+                coordinator
+                    .peer
+                    .call(PutCheckpoint { checkpoint, pending: Some(proposal.clone()) }, CHECKPOINT_TIMEOUT)
+                    .await?;
             }
             CosignReply::LeaderIsBehind => {
                 coordinator.replica.confirm_primary().await?;
-                self.adopt_checkpoint(coordinator.peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?).await?;
+                self.adopt_checkpoint(coordinator.peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?, None).await?;
                 self.proposer.lock().request_block();
             }
         }
         Ok(())
     }
 
-    async fn adopt_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
+    /// The helper can have acted on a block that the leader has not committed, so the releases in `pending` count too.
+    async fn adopt_checkpoint(&self, checkpoint: Checkpoint, pending: Option<Proposal>) -> Result<()> {
         tracing::warn!(
             height = checkpoint.get_height(),
             "this ledger is behind; adopting the other operator's checkpoint"
         );
-        self.commit_command(Command::Adopt(Box::new(checkpoint))).await
+        let adoption = Command::Adopt(Box::new(checkpoint));
+        self.wait_for_releases().await;
+        let append = pending.map(|proposal| Command::Append(Box::new(proposal)));
+        self.check_releases([adoption.clone()].into_iter().chain(append).collect()).await?;
+        self.commit_command(adoption).await
     }
 
     pub(super) async fn handle_cosign(self: Arc<Self>, Cosign { proposal }: Cosign) -> Result<CosignReply> {
@@ -146,6 +155,7 @@ impl PrimaryState {
         let get_reply = || self.coordinator.read_ledger(|ledger| ledger.get_cosign_reply(&header));
         match get_reply() {
             None => {
+                self.check_block_releases(|| Command::Append(Box::new(proposal.clone()))).await?;
                 self.proposal_guard.lock().check_proposal(self.get_time(), &proposal)?;
                 self.commit_command(Command::Append(Box::new(proposal))).await?;
             }
@@ -163,7 +173,7 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_put_checkpoint(self: Arc<Self>, request: PutCheckpoint) -> Result<()> {
-        self.adopt_checkpoint(request.checkpoint).await
+        self.adopt_checkpoint(request.checkpoint, request.pending).await
     }
 }
 

@@ -27,7 +27,7 @@ pub(super) struct LeadershipMonitor<S> {
     replica: Replica<S>,
     start_time: Instant,
     leadership: Mutex<Leadership>,
-    clock: Clock,
+    pub(super) clock: Clock,
     /// Wakes the term that a handover has ended.
     pub(super) handover_signal: Notify,
 }

@@ -11,7 +11,9 @@ mod peer;
 mod queries;
 mod quorum;
 mod refusal;
+mod releases;
 mod scheduling;
+mod sealing_keys;
 mod term;
 mod throughput;
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{Conditions, PeerStatus, TIMING};
-use duet_protocol::{SealingKey, Signed};
 use tokio::time::timeout;
 
 use super::term::{PrimaryState, wait_for_signal};
@@ -45,12 +44,12 @@ impl PrimaryState {
     }
 
     pub(super) fn get_conditions(&self) -> Conditions {
-        let (key, cosigner) = (self.get_sealing_key(), self.cosigner.lock());
-        self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key))
+        let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());
+        self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window))
     }
 
     fn create_peer_status(&self) -> PeerStatus {
-        let (key, scheduler, cosigner) = (self.get_sealing_key(), self.scheduler.lock(), self.cosigner.lock());
+        let (key, scheduler, cosigner) = (self.update_sealing_keys().0, self.scheduler.lock(), self.cosigner.lock());
         self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key))
     }
 
@@ -58,13 +57,5 @@ impl PrimaryState {
         self.cosigner.lock().handle_peer_status(self.get_time(), status);
         self.scheduler_signal.notify_one();
         self.proposer_signal.notify_one();
-    }
-
-    fn get_sealing_key(&self) -> Signed<SealingKey> {
-        let coordinator = &self.coordinator;
-        let id = coordinator.read_ledger(|ledger| ledger.get_settings().sealing_key_id);
-        let mut key = self.sealing_key.lock();
-        key.take_if(|key| key.value.id != id);
-        key.get_or_insert_with(|| coordinator.secret.sign_sealing_key(&coordinator.deployment, id)).clone()
     }
 }

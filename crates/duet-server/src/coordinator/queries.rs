@@ -5,13 +5,13 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use duet_control::PeerStatus;
 use duet_ledger::{Change, Command, Manifest, RetainedModel};
-use duet_protocol::{OperatorUpdate, Payload, Secret, SignedVersion, encode_list};
+use duet_protocol::{OperatorUpdate, Payload, SignedVersion, encode_list};
 
 use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
 use crate::api::{
-    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOpeningSeed, GetOperatorUpdates, GetVersion,
-    LedgerStatus, ListModels, PeerSummary, ReadList,
+    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOperatorUpdates, GetVersion, LedgerStatus,
+    ListModels, PeerSummary, ReadList,
 };
 
 impl PrimaryState {
@@ -71,10 +71,6 @@ impl PrimaryState {
         Ok(list.map(|list| encode_list(&list).into()))
     }
 
-    pub(super) async fn handle_get_opening_seed(self: Arc<Self>, request: GetOpeningSeed) -> Result<Secret> {
-        Ok(self.coordinator.secret.derive_opening_seed(request.id))
-    }
-
     pub(super) async fn handle_configure(self: Arc<Self>, Configure { change }: Configure) -> Result<()> {
         match &change {
             Change::SetApproval(Some(approval)) => {
@@ -90,6 +86,7 @@ impl PrimaryState {
     }
 
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
+        let (sealing_key, key_window) = self.update_sealing_keys();
         let scheduler = self.scheduler.lock();
         let (cosigner, now) = (self.cosigner.lock(), self.get_time());
         let peer = cosigner.get_peer_status(now).map(
@@ -116,7 +113,8 @@ impl PrimaryState {
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: settings.is_paused,
                 refusal: None,
-                sealing_key_id: settings.sealing_key_id,
+                sealing_key_id: sealing_key.value.id,
+                first_needed_key_expiry: key_window.first_needed,
                 progress: scheduler.get_progress(chain),
                 workers: scheduler.list_workers(),
                 draining_addresses: settings.draining_addresses.iter().cloned().collect(),

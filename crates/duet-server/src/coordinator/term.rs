@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Cosigner, Scheduler, WorkerId};
+use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
 use duet_ledger::{Command, ProposalGuard, Proposer, SubmissionResult};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ pub(super) struct PrimaryState {
     pub(super) proposal_guard: Mutex<ProposalGuard>,
     pub(super) cosigner: Mutex<Cosigner>,
     pub(super) throughput: Mutex<Throughput>,
+    pub(super) key_schedule: Mutex<KeySchedule>,
     /// This operator's key, which costs a signature to derive.
     pub(super) sealing_key: Mutex<Option<Signed<SealingKey>>>,
     /// Wakes each worker's `PollCommands` call.
@@ -46,6 +47,7 @@ impl PrimaryState {
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             throughput: Mutex::default(),
+            key_schedule: Mutex::default(),
             sealing_key: Mutex::default(),
             command_signals: Mutex::default(),
             scheduler_signal: Notify::new(),

@@ -1,6 +1,7 @@
 //! Bounds the calls to the primary that requests cause by naming HPKE keys that a worker does not have.
 //!
-//! Any ID names a key, so only a failure to open a share shows that an ID is invented, and that comes after the call.
+//! Any ID with a current expiry names a key, so only a failure to open a share shows that an ID is invented, and that comes
+//! after the call.
 
 use std::collections::VecDeque;
 use std::time::Duration;

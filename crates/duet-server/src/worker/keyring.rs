@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use duet_control::KeyWindow;
 use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::{VerifiedToken, verify_token};
@@ -178,12 +179,23 @@ impl Keyring {
         key.cloned().map_err(|error| Failure::from_outage("an operator's ledger is unreachable", error))
     }
 
+    /// Drops the keys that no round needs.
+    pub(super) fn retain_keys(&self, window: KeyWindow) {
+        let mut keys = self.opening_keys.lock();
+        for id in Vec::from_iter(keys.iter().map(|(id, _)| *id).filter(|id| !window.needs_key(*id))) {
+            keys.pop(&id);
+        }
+    }
+
     /// The current key is always looked up, so no flood of other IDs can keep it from a worker that has just started.
     fn admit_key_id(&self, id: SealingKeyId, device: DeviceId) -> Result<(), Failure> {
+        let status = self.view.get_status()?;
+        if !status.key_window.accepts_key(id) {
+            return Err(duet_protocol::Error::ExpiredKey(self.identity.party).into());
+        }
         if self.opening_keys.lock().contains(&id) {
             return Ok(());
         }
-        let status = self.view.get_status()?;
         let get_current_id = |keys: &SealingKeys| match self.identity.party {
             Party::Leader => keys.leader.value.id,
             Party::Helper => keys.helper.value.id,

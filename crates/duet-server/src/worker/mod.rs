@@ -32,6 +32,7 @@ mod network;
 mod operator_updates;
 mod pacing;
 mod problem;
+mod release_log;
 mod session;
 mod storage;
 mod utilization;
@@ -60,6 +61,7 @@ use self::keyring::Keyring;
 use self::limits::Limits;
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
+use self::release_log::ReleaseLog;
 use self::session::PrimarySession;
 use self::storage::Storage;
 use self::storage::disk::{Disk, FileSystemDisk};
@@ -142,6 +144,7 @@ pub(crate) struct Shared {
     evaluator: Arc<Evaluator>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
+    releases: Arc<ReleaseLog>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
@@ -201,6 +204,7 @@ impl Shared {
             )),
             view,
             events,
+            releases: Arc::default(),
             admission: Arc::default(),
             faults: Arc::default(),
             metrics,
@@ -256,6 +260,7 @@ impl Worker {
             .fold(rpc_router, |router, address| router.require_address(address));
 
         let mut loops = JoinSet::new();
+        loops.spawn(shared.releases.clone().open(storage.store.clone()));
         loops.spawn(Arc::new(session).run_sessions());
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());

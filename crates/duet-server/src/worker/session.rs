@@ -4,8 +4,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::Result;
+use duet_control::aggregation::ReducePlan;
 use duet_control::{
-    Event, Registration, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad, WorkerState,
+    Event, Registration, Release, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad,
+    WorkerState,
 };
 use duet_io::Backoff;
 use duet_protocol::{Party, Version};
@@ -19,6 +21,7 @@ use super::events::EventQueue;
 use super::fetch::ServingTables;
 use super::keyring::Keyring;
 use super::network::Network;
+use super::release_log::ReleaseLog;
 use super::storage::Storage;
 use super::utilization::UtilizationMeter;
 use super::view::View;
@@ -33,6 +36,7 @@ use crate::stall::StallMonitor;
 pub(crate) struct PrimarySession {
     identity: Arc<Identity>,
     keyring: Arc<Keyring>,
+    releases: Arc<ReleaseLog>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
@@ -58,6 +62,7 @@ impl PrimarySession {
         Self {
             identity: shared.identity.clone(),
             keyring: shared.keyring.clone(),
+            releases: shared.releases.clone(),
             view: shared.view.clone(),
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
@@ -122,6 +127,9 @@ impl PrimarySession {
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         self.storage.store.report_damaged_copies();
+        if let Some(release) = self.releases.get_latest() {
+            self.events.push(Event::Released(release), true);
+        }
         let registration = Registration {
             session,
             info: self.identity.info.clone(),
@@ -159,7 +167,7 @@ impl PrimarySession {
                     WorkerCommand::SetStatus(status) => self.set_status(status),
                     WorkerCommand::SetDirectory(directory) => self.set_directory(directory),
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
-                    WorkerCommand::SetPlan(plan) => self.aggregator.set_plan(plan),
+                    WorkerCommand::SetPlan(plan) => self.set_plan(plan),
                     WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
                     WorkerCommand::SetPasses(passes) => self.aggregator.set_passes(passes),
                     WorkerCommand::Aggregate(command) => self.aggregator.handle_command(command),
@@ -195,6 +203,14 @@ impl PrimarySession {
         self.events.push(Event::TaskEnded(task), true);
     }
 
+    fn set_plan(&self, plan: Arc<ReducePlan>) {
+        if self.releases.admit_release(Release { round: plan.round, list_hash: plan.list_hash }) {
+            self.aggregator.set_plan(plan);
+        } else {
+            tracing::warn!(round = %plan.round, "ignoring a plan that precedes or contradicts this worker's last release");
+        }
+    }
+
     fn set_directory(&self, directory: Arc<WorkerDirectory>) {
         if let Some(state) = directory.get_member(self.identity.id).map(|member| member.state)
             && self.view.state.send_replace(state) != state
@@ -216,6 +232,9 @@ impl PrimarySession {
     fn set_status(&self, status: Arc<RoundStatus>) {
         let previous = self.view.status.send_replace(Some(status.clone()));
         self.aggregator.handle_status(status.next_version);
+        if previous.as_ref().is_none_or(|previous| previous.key_window != status.key_window) {
+            self.keyring.retain_keys(status.key_window);
+        }
         if previous.is_none_or(|previous| previous.open_round != status.open_round) {
             self.events.flush();
         }

@@ -80,7 +80,7 @@ impl Files {
 
     /// Flips one bit of the file `name`, if it is here and intact.
     pub fn corrupt_file(&mut self, name: &str) {
-        if self.has_intact_copy(name) {
+        if self.has_intact_copy(name) && !self.contents[name].is_empty() {
             let mut bytes = self.contents[name].to_vec();
             bytes[rand::random_range(0..self.contents[name].len())] ^= 1;
             self.contents.insert(name.to_owned(), bytes.into());

@@ -65,7 +65,7 @@ impl Phone {
         let account = if self.index == 6 { 0 } else { self.index };
         let (subject, key) = (format!("account-{account}"), SigningKey::from_seed(&Secret(rand::random())));
         let token =
-            issue_token(&self.topology.token_issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 86_400);
+            issue_token(&self.topology.token_issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 7 * 86_400);
         let device = Device { id: DeviceId(hash_value(Domain::Device, &subject).truncate()), key, token };
         let (mut version, max_pause_ms) = (Version(0), choose(&[2000, 8000, 8000]));
         loop {
@@ -105,6 +105,8 @@ impl Phone {
                 .await
             {
                 Ok(body) => body,
+                // The phone goes on to upload with the same keys, which an SDK would not.
+                Err(Some(ErrorCode::KeyExpired)) => return Some(min_version),
                 Err(code) => {
                     assert_ne!(code.map(ErrorCode::get_outcome), Some(Outcome::Rejected), "a valid fetch got {code:?}");
                     return None;
@@ -164,7 +166,7 @@ impl Phone {
             };
             self.checkers.lock().observe_answer(attempt, &answer);
             match answer {
-                Answer::Acked(_) | Answer::Failed(ErrorCode::ListsDeleted) => Some(true),
+                Answer::Acked(_) | Answer::Failed(ErrorCode::ListsDeleted | ErrorCode::KeyExpired) => Some(true),
                 Answer::Failed(ErrorCode::Unauthenticated) if defect == Some(Defect::WrongSignature) => Some(true),
                 Answer::Failed(ErrorCode::DeviceBusy) => Some(false),
                 Answer::Failed(code) => (code.get_outcome() == Outcome::Rejected).then_some(true),

@@ -2,6 +2,7 @@
 
 use duet_control::Fault;
 use duet_protocol::{Party, Round};
+use duet_server::embedded::RELEASE_FILE_PREFIX;
 use duet_transport::Role;
 
 use crate::checkers::Checkers;
@@ -46,7 +47,10 @@ impl World {
             }
         }
         disks.iter().find_map(|(id, files)| {
-            let name = files.contents.keys().find(|name| !checkers.storage.is_needed(name))?;
+            let name = files
+                .contents
+                .keys()
+                .find(|name| !checkers.storage.is_needed(name) && !name.starts_with(RELEASE_FILE_PREFIX))?;
             Some(format!("{id:?} has not deleted {name}"))
         })
     }

@@ -27,6 +27,7 @@ struct State {
     entropy_call_count: u64,
     time: Duration,
     clock_skew_seconds: i64,
+    skipped_seconds: i64,
 }
 
 thread_local! {
@@ -35,7 +36,13 @@ thread_local! {
 
 /// Makes the calling thread deterministic. It must not have drawn a random number or created a hash map yet.
 pub fn take_over_thread(seed: u64) {
-    STATE.set(Some(State { seed, entropy_call_count: 0, time: Duration::ZERO, clock_skew_seconds: 0 }));
+    STATE.set(Some(State {
+        seed,
+        entropy_call_count: 0,
+        time: Duration::ZERO,
+        clock_skew_seconds: 0,
+        skipped_seconds: 0,
+    }));
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().unwrap();
     let limit = rustix::process::Rlimit { current: Some(CPU_LIMIT_SECONDS), maximum: Some(CPU_LIMIT_SECONDS) };
     rustix::process::setrlimit(rustix::process::Resource::Cpu, limit).unwrap();
@@ -55,15 +62,23 @@ pub fn set_clock_skew(clock_skew_seconds: i64) {
     STATE.set(STATE.get().map(|state| State { clock_skew_seconds, ..state }));
 }
 
+/// Moves all wall clocks to `day_count` days after their usual time, unless they are further ahead.
+pub fn skip_days(day_count: i64) {
+    let skip = |state: State| State { skipped_seconds: state.skipped_seconds.max(day_count * 86_400), ..state };
+    STATE.set(STATE.get().map(skip));
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: clockid_t, output: *mut timespec) -> c_int {
-    let Some(State { time, clock_skew_seconds, .. }) = STATE.get() else {
+    let Some(State { time, clock_skew_seconds, skipped_seconds, .. }) = STATE.get() else {
         // SAFETY: the system call has the contract of the function.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, output) as c_int };
     };
     let (seconds, nanoseconds) = (time.as_secs() as i64, time.subsec_nanos().into());
     let (tv_sec, tv_nsec) = match clock {
-        libc::CLOCK_REALTIME => (START_UNIX_SECONDS as i64 + clock_skew_seconds + seconds, nanoseconds),
+        libc::CLOCK_REALTIME => {
+            (START_UNIX_SECONDS as i64 + skipped_seconds + clock_skew_seconds + seconds, nanoseconds)
+        }
         // Computation takes no virtual time.
         libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID => (0, 0),
         _ => (START_MONOTONIC_SECONDS as i64 + seconds, nanoseconds),

@@ -104,7 +104,7 @@ impl Topology {
             coordinators.chain((0..worker_count).map(move |index| NodeId::new(party, Role::Worker, index)))
         };
         let nodes: Vec<_> = PARTIES.into_iter().flat_map(create_nodes).collect();
-        let secrets = PARTIES.map(|_| OperatorSecret(Secret(rand::random())));
+        let secrets = PARTIES.map(|_| OperatorSecret::from_root(Secret(rand::random())));
         let token_issuer = SigningKey::from_seed(&Secret(rand::random()));
         let [leader, helper] = PARTIES.map(|party| Profile {
             coordinators: (0..coordinator_count)

@@ -111,7 +111,7 @@ impl History {
 }
 
 fn get_secret(party: Party) -> OperatorSecret {
-    OperatorSecret(Secret([party as u8; 32]))
+    OperatorSecret::from_root(Secret([party as u8; 32]))
 }
 
 fn build_profile(party: Party) -> Profile {

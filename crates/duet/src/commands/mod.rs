@@ -18,6 +18,7 @@ mod parameters;
 mod pause;
 mod recover;
 mod remove;
+mod revoke;
 mod rotate;
 mod seal;
 mod simulate;
@@ -60,6 +61,7 @@ pub enum Command {
     Drain(drain::Arguments),
     Remove(remove::Arguments),
     Rotate(rotate::Arguments),
+    Revoke(revoke::Arguments),
     Recover(recover::Arguments),
     Model(model::Arguments),
     Parameters(parameters::Arguments),
@@ -96,6 +98,7 @@ impl Command {
             Self::Drain(arguments) => drain::run(arguments),
             Self::Remove(arguments) => remove::run(arguments),
             Self::Rotate(arguments) => rotate::run(arguments),
+            Self::Revoke(arguments) => revoke::run(arguments),
             Self::Recover(arguments) => recover::run(arguments),
             Self::Model(arguments) => model::run(arguments),
             Self::Parameters(arguments) => parameters::run(arguments),

@@ -1,8 +1,10 @@
 //! `duet rotate`.
 
-use anyhow::Result;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
 use duet_config::DEFAULT_CREDENTIAL_DAYS;
-use duet_protocol::SealingKeyId;
+use duet_protocol::{Day, SealingKeyId};
 use duet_server::Change;
 
 use crate::operator::ConfigArgument;
@@ -20,9 +22,14 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Target {
-    /// Advertise a new HPKE key. Uploads that are sealed to an earlier key stay valid
-    SealingKey,
-    /// Write a new worker.pem, coordinator.pem and admin.pem. A node loads its replaced file by itself
+    /// Advertise a new HPKE key now, as happens daily by itself. Earlier keys stay valid until they expire, within 3 days
+    SealingKey {
+        /// Also rewrite root.key, so that it cannot derive the expired keys that no round needs
+        #[arg(long)]
+        delete_expired: bool,
+    },
+    /// Write a new worker.pem, coordinator.pem and admin.pem. A node loads its replaced file by itself, and then refuses
+    /// the earlier admin.pem
     Credentials {
         /// The validity of the certificates
         #[arg(long, default_value_t = DEFAULT_CREDENTIAL_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
@@ -32,14 +39,30 @@ enum Target {
 
 pub fn run(Arguments { target, config }: Arguments) -> Result<()> {
     match target {
-        Target::SealingKey => {
-            let id = SealingKeyId(rand::random());
-            runtime::block_on(async { config.open_admin()?.configure(Change::RotateSealingKey(id)).await })?;
-            println!("Phones now get the sealing key {id}.");
+        Target::SealingKey { delete_expired } => {
+            let status = runtime::block_on(async {
+                let admin = config.open_admin()?;
+                admin.configure(Change::RotateSealingKey(SealingKeyId(rand::random()))).await?;
+                admin.get_ledger_status().await
+            })?;
+            println!("Phones now get the sealing key {}.", status.sealing_key_id);
+            if delete_expired {
+                let first_expiry = status.first_needed_key_expiry.context(
+                    "no key was deleted, because a round may still need it; try again once the primary has run for a \
+                     minute and has then published the open round",
+                )?;
+                // A cluster whose clocks are ahead must not cause the deletion of valid keys.
+                let tomorrow = Day::from_unix_time(SystemTime::UNIX_EPOCH.elapsed()?).add_days(1);
+                config.open()?.delete_sealing_keys(first_expiry.min(tomorrow))?;
+                println!(
+                    "Rewrote root.key. Replace every copy and backup of it, and restart the coordinators one at a time."
+                );
+            }
         }
         Target::Credentials { days } => {
             config.open()?.renew_credentials(days)?;
             println!("Wrote credentials that are valid for {days} days. Copy each to the nodes of its role.");
+            println!("That revokes the earlier admin.pem. Then run `duet revoke` for the other two.");
         }
     }
     Ok(())

@@ -107,7 +107,7 @@ async fn invented_key_ids_are_refused_without_a_lookup_and_block_no_current_key(
         wait_until_ok(async || {
             let (mut keys, deployment) = (current_keys.clone(), cluster.nodes.get_deployment());
             let key = if party == Party::Leader { &mut keys.leader } else { &mut keys.helper };
-            key.value.id = SealingKeyId(rand::random());
+            key.value.id = SealingKeyId::new(key.value.id.get_expiry().unwrap(), rand::random());
             let sealed = Request::seal_upload(deployment, &keys, &device.key, Version(0), &shares, &mut rand::rng())?;
             let mut request =
                 RawRequest::start_post(&cluster, UPLOAD_PATH, &device.token, sealed.as_bytes().len()).await;

@@ -22,16 +22,16 @@ const MIN_ROUND_SIZE: usize = 3;
 const PASSES: [(PassKind, Width); 3] =
     [(PassKind::Predicted, Width::Bits8), (PassKind::Widened, Width::Bits16), (PassKind::Replicated, Width::Bits32)];
 
-struct DeviatingLeader {
-    cluster: TestCluster,
-    ledger: Ledger,
+pub struct DeviatingLeader {
+    pub cluster: TestCluster,
+    pub ledger: Ledger,
     worker_client: Client,
     helper_primary: PrimaryClient,
     helper_workers: Vec<String>,
 }
 
 /// An upload that the helper has checked and stored.
-struct StoredUpload {
+pub struct StoredUpload {
     request: Request,
     token: String,
     submission: Submission,
@@ -39,7 +39,7 @@ struct StoredUpload {
 
 impl DeviatingLeader {
     /// Returns the leader, and one more upload than a round needs. The helper has stored them, and no block holds them.
-    async fn start() -> (Self, Vec<StoredUpload>) {
+    pub async fn start() -> (Self, Vec<StoredUpload>) {
         let cluster = TestCluster::start_with_memory_faults(MIN_ROUND_SIZE as u32, 2).await;
         let uploads =
             join_all((0..=MIN_ROUND_SIZE).map(async |_| cluster.create_upload(&cluster.create_device(), 0).await))
@@ -89,7 +89,7 @@ impl DeviatingLeader {
     }
 
     /// Returns a copy of the ledger with a pending block, which tries to seal the open round whatever its size.
-    fn propose_block(&self, submissions: Vec<Submission>) -> (Ledger, Proposal) {
+    pub fn propose_block(&self, submissions: Vec<Submission>) -> (Ledger, Proposal) {
         let mut ledger = self.ledger.clone();
         let seal = Some(ledger.get_chain().get_open_round());
         ledger.apply(Command::Propose(BlockBody { submissions, seal, round_size: 0, ..BlockBody::default() })).unwrap();
@@ -97,7 +97,7 @@ impl DeviatingLeader {
         (ledger, proposal)
     }
 
-    async fn commit_block(&mut self, submissions: Vec<Submission>) -> anyhow::Result<Vec<Verdict>> {
+    pub async fn commit_block(&mut self, submissions: Vec<Submission>) -> anyhow::Result<Vec<Verdict>> {
         let (mut ledger, proposal) = self.propose_block(submissions);
         let reply = self.call_primary(Cosign { proposal: proposal.clone() }).await?;
         let CosignReply::Signed(signature) = reply else { anyhow::bail!("the helper answered {reply:?}") };
@@ -115,7 +115,7 @@ impl DeviatingLeader {
         ledger
     }
 
-    async fn call_primary<M: PrimaryMethod>(&self, request: M) -> Result<M::Output, RpcError> {
+    pub async fn call_primary<M: PrimaryMethod>(&self, request: M) -> Result<M::Output, RpcError> {
         self.helper_primary.call_with_retry(request, TIMEOUT).await
     }
 
@@ -145,7 +145,7 @@ impl DeviatingLeader {
 
     /// Waits until the helper releases the total of round 0 in each kind of pass. It must be that of exactly `uploads`, with
     /// no bit above its width and no trace of a partial sum.
-    async fn assert_total(&self, uploads: &[StoredUpload]) {
+    pub async fn assert_total(&self, uploads: &[StoredUpload]) {
         let requests: Vec<_> = uploads.iter().map(|upload| upload.request.clone()).collect();
         let row_count = self.cluster.nodes.get_deployment().get_parameters().get_shard_rows(0).end;
         let expected = self.cluster.evaluate_uploads(Party::Helper, &requests, row_count);
@@ -177,12 +177,12 @@ fn create_ledger(cluster: &TestCluster, party: Party) -> Ledger {
     Ledger::new(Arc::new(cluster.nodes.get_deployment().clone()), party, identity_key, &Policy::new(0))
 }
 
-fn list_submissions(uploads: &[StoredUpload]) -> Vec<Submission> {
+pub fn list_submissions(uploads: &[StoredUpload]) -> Vec<Submission> {
     uploads.iter().map(|upload| upload.submission.clone()).collect()
 }
 
 #[track_caller]
-fn assert_failure<T>(result: Result<T, RpcError>, expected_text: &str) {
+pub fn assert_failure<T>(result: Result<T, RpcError>, expected_text: &str) {
     let error = result.err().expect("the helper refuses the call").to_string();
     assert!(error.contains(expected_text), "{error}");
 }
@@ -209,7 +209,7 @@ async fn the_helper_releases_no_total_of_a_small_or_unsigned_list() {
     let without_upload = Proposal { body: leader.propose_block(Vec::new()).1.body, ..sealing.clone() };
     assert_failure(leader.call_primary(Cosign { proposal: without_upload }).await, "differs");
     let checkpoint = leader.forge_chain(sealing).get_chain().get_checkpoint().clone();
-    assert_failure(leader.call_primary(PutCheckpoint { checkpoint }).await, "signature");
+    assert_failure(leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await, "signature");
     leader.assert_no_total(0).await;
 
     leader.commit_block(list_submissions(&uploads[2..3])).await.unwrap();
@@ -237,7 +237,7 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
     assert_failure(leader.call_primary(Cosign { proposal: proposal.clone() }).await, "differs");
     rival_chain.apply(Command::Append(Box::new(proposal))).unwrap();
     let checkpoint = rival_chain.get_chain().get_checkpoint().clone();
-    assert_failure(leader.call_primary(PutCheckpoint { checkpoint }).await, "signature");
+    assert_failure(leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await, "signature");
 
     // Nor can the second list become the next round.
     let relay_again =

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use duet_client::{Connection, ConnectionOptions, Error, Phone, PhoneOptions, RetryPolicy, Storage, VerifiedAck};
 use duet_config::PARTIES;
 use duet_dpf::{Backend, Evaluator, KeyShares, Row};
-use duet_local::{LocalCluster, LocalOptions, Node};
+use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
 use duet_protocol::{
     OpeningKey, OperatorSecret, Parameters, Party, Request, Round, Secret, SigningKey, UploadId, Version,
 };
@@ -179,13 +179,38 @@ impl TestCluster {
         wait_until_ok(check_workers).await;
     }
 
+    /// Erases the disks of the nodes of `party` that have one of `roles`, and restarts them as after `duet recover`.
+    pub fn lose_disks(&self, party: Party, roles: &[NodeRole]) {
+        let nodes =
+            self.nodes.list_nodes().iter().filter(|node| node.id.party == party && roles.contains(&node.id.role));
+        for node in nodes.clone() {
+            self.nodes.kill(node.id).unwrap();
+            std::fs::remove_dir_all(&node.data_directory).unwrap();
+            if node.id.role == NodeRole::Coordinator {
+                let (directory, address) = (node.data_directory.clone(), node.rpc.advertised.to_string());
+                let (policy, secret) = (duet_ledger::Policy::new(0), self.load_secret(party));
+                duet_server::bind_coordinator_directory(
+                    &directory,
+                    self.nodes.get_deployment(),
+                    party,
+                    &policy,
+                    &secret,
+                )
+                .unwrap();
+                let group = duet_consensus::Options { directory, addresses: vec![address.clone()], address };
+                duet_consensus::recreate_group(&group).unwrap();
+            }
+        }
+        nodes.for_each(|node| self.nodes.start(node.id).unwrap());
+    }
+
     pub fn load_secret(&self, party: Party) -> OperatorSecret {
         self.nodes.get_operator(party).load_secret(self.nodes.get_deployment()).unwrap()
     }
 
     pub fn derive_opening_key(&self, party: Party, request: &Request) -> OpeningKey {
         let id = request.get_key_id(party);
-        OpeningKey::from_seed(id, &self.load_secret(party).derive_opening_seed(id))
+        OpeningKey::from_seed(id, &self.load_secret(party).derive_opening_seed(id).unwrap())
     }
 
     pub fn create_evaluator(&self) -> Evaluator {

@@ -66,7 +66,7 @@ pub struct Operators {
 
 impl Operators {
     pub fn new(authority_pem: &str, urls: Vec<String>, learning: Settings) -> Self {
-        let secrets = PARTIES.map(|_| OperatorSecret(Secret::generate(&mut rand::rng())));
+        let secrets = PARTIES.map(|_| OperatorSecret::from_root(Secret::generate(&mut rand::rng())));
         let parameters = Parameters { learning, ..Parameters::new(CATALOG_ROWS, 1, 100) };
         let [leader, helper] = secrets.each_ref().map(|secret| Profile {
             endpoints: urls[..1].to_vec(),
@@ -76,7 +76,11 @@ impl Operators {
         let deployment = Deployment::new(leader, helper).unwrap();
         let service = ServiceInfo {
             deployment_id: deployment.get_id(),
-            sealing_keys: sign_sealing_keys(&secrets, &deployment, SealingKeyId::default()),
+            sealing_keys: sign_sealing_keys(
+                &secrets,
+                &deployment,
+                SealingKeyId::new(duet_protocol::Day(u16::MAX), [0; 10]),
+            ),
             endpoints: urls.into_iter().map(|url| Endpoint { url, weight: 1 }).collect(),
             out_of_service_urls: Vec::new(),
             max_age_seconds: 3600,
@@ -203,7 +207,7 @@ impl Operators {
 
     fn derive_opening_key(&self, request: &Request, party: Party) -> OpeningKey {
         let id = request.get_key_id(party);
-        OpeningKey::from_seed(id, &self.secrets[usize::from(party == Party::Helper)].derive_opening_seed(id))
+        OpeningKey::from_seed(id, &self.secrets[usize::from(party == Party::Helper)].derive_opening_seed(id).unwrap())
     }
 
     fn sign_header(&self, ack_root: Digest, record_hash: Digest) -> CosignedHeader {
@@ -216,7 +220,7 @@ impl Operators {
 }
 
 fn sign_sealing_keys(secrets: &[OperatorSecret; 2], deployment: &Deployment, id: SealingKeyId) -> SealingKeys {
-    let [leader, helper] = secrets.each_ref().map(|secret| secret.sign_sealing_key(deployment, id));
+    let [leader, helper] = secrets.each_ref().map(|secret| secret.sign_sealing_key(deployment, id).unwrap());
     SealingKeys { leader, helper }
 }
 

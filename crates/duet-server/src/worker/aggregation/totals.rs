@@ -1,6 +1,7 @@
 //! This operator's total for one shard, which is the only sum that the other operator gets.
 //!
-//! Whatever the plan, a total is released only if its multiset hash matches the co-signed list.
+//! Whatever the plan, a total is released only if its multiset hash matches the co-signed list, and that list is in
+//! the release log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use crate::worker::events::EventQueue;
 use crate::worker::keyring::Keyring;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::network::Network;
+use crate::worker::release_log::ReleaseLog;
 use crate::worker::view::View;
 use crate::worker::voting::Voting;
 use crate::worker::{Identity, Shared};
@@ -36,6 +38,7 @@ pub(super) struct Totals {
     identity: Arc<Identity>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
+    releases: Arc<ReleaseLog>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     faults: Arc<MemoryFaults>,
@@ -60,6 +63,7 @@ impl Totals {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
+            releases: shared.releases.clone(),
             view: shared.view.clone(),
             events: shared.events.clone(),
             faults: shared.faults.clone(),
@@ -212,6 +216,7 @@ impl Totals {
         if sum.multiset_hash != self.plans.wait_for_plan(round).await.multiset_hash {
             return Err(anyhow!("the accumulators do not hold exactly the uploads of round {round}").into());
         }
+        self.releases.wait_until_recorded(round).await?;
         let sampler = self.create_sampler(round, shard.query.shard_index)?;
         if sampler.is_none() && shard.query.kind != PassKind::Replicated {
             return Ok(Total { totals: sum.totals, hash: None, input_hashes: Vec::new() });

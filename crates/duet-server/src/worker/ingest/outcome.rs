@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use duet_ledger::{CheckShare, CheckedUpload, Receipt, SegmentId, Submission, Verdict};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Ack, OutcomeQuery, Signed};
+use duet_protocol::{Ack, OutcomeQuery, Request, Signed};
 use duet_transport::Side;
 
 use super::Ingest;
@@ -41,6 +41,24 @@ impl Ingest {
             _ => return Err(Failure::new(ErrorCode::NoVerdict, "the ledger sent no verdict")),
         };
         self.create_ack(query.upload_id, query.base_version, verdict, &result).await
+    }
+
+    /// Leader: returns the encoded ack of an upload that has met `key_failure`, because its HPKE key has expired.
+    pub(super) async fn answer_by_id(
+        &self,
+        request: &Request,
+        token: Token,
+        key_failure: Failure,
+    ) -> Result<Vec<u8>, Failure> {
+        let _permit = self.admission.admit_public_read().await?;
+        let query = OutcomeQuery::from_request(request.get_upload_id(), request.as_bytes())?;
+        let max_staleness = self.identity.deployment.get_parameters().max_staleness;
+        // A copy that was accepted just before the expiry may still be on its way to the ledger.
+        let may_enter_round = self.view.get_status()?.open_round.0 < query.base_version.0 + u64::from(max_staleness);
+        match self.handle_outcome_query(query, token).await {
+            Err(failure) if failure.code == ErrorCode::Expired && may_enter_round => Err(key_failure),
+            result => result.map(|ack| ack.encode()),
+        }
     }
 
     /// Helper: signs the receipt that puts the query to the ledger.

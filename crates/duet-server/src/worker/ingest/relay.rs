@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use duet_control::MAX_EPOCH_LEAD;
 use duet_control::aggregation::CLAIM_LIFETIME;
 use duet_dpf::CheckState;
 use duet_ledger::{BlobId, CheckedUpload, Receipt, SegmentId};
+use duet_protocol::http::ErrorCode;
 use duet_protocol::{DeviceId, Request, RequestKind, Signed};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -41,6 +43,10 @@ impl Ingest {
             Err(failure) => return Ok(Err(failure)),
         };
         let segment = self.compute.run(Priority::Check, || Segment::from_bytes(segment)).await?;
+        // A receipt for a later epoch could list an upload after its HPKE key is deleted.
+        if !self.view.get_status().is_ok_and(|status| segment.id.epoch <= status.epoch + MAX_EPOCH_LEAD) {
+            return Ok(Err(Failure::new(ErrorCode::Unavailable, "a helper worker is behind the ledger")));
+        }
         let uploads = segment.split_uploads(&self.identity.deployment)?;
         ensure!(tokens.len() == uploads.len(), "the segment has {} uploads and {} tokens", uploads.len(), tokens.len());
         let check = async {

@@ -57,7 +57,10 @@ impl Ingest {
         if base_version > self.view.get_status()?.next_version {
             return Err(create_unknown_version_failure(base_version));
         }
-        self.queue.process_request(request, token).await
+        match self.queue.process_request(request.clone(), token.clone()).await {
+            Err(failure) if failure.code == ErrorCode::KeyExpired => self.answer_by_id(&request, token, failure).await,
+            result => result,
+        }
     }
 
     pub(crate) async fn run_uploads(self: Arc<Self>) -> Result<()> {
@@ -71,6 +74,8 @@ impl Ingest {
     }
 
     async fn process_uploads(self: Arc<Self>, jobs: Vec<Job>, slot: OwnedSemaphorePermit) {
+        // The segment's epoch must not be later than the status that accepts its HPKE keys.
+        let epoch = self.view.get_status().map_or(0, |status| status.epoch);
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let opened = self.open_uploads(requests).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
@@ -78,7 +83,7 @@ impl Ingest {
             return;
         }
         let stored = tokio::select! {
-            result = self.store_segment(&jobs, opened.into_iter().map(|upload| upload.key).collect()) => result,
+            result = self.store_segment(epoch, &jobs, opened.into_iter().map(|upload| upload.key).collect()) => result,
             refusal = self.view.wait_for_outage() => Err(refusal),
         };
         drop(slot);
@@ -106,7 +111,12 @@ impl Ingest {
     }
 
     /// Has both operators store, check and evaluate the uploads at the same time.
-    async fn store_segment(self: &Arc<Self>, jobs: &[Job], keys: Vec<UpdateKey>) -> Result<StoredSegment, Failure> {
+    async fn store_segment(
+        self: &Arc<Self>,
+        epoch: u64,
+        jobs: &[Job],
+        keys: Vec<UpdateKey>,
+    ) -> Result<StoredSegment, Failure> {
         let mut helpers =
             self.network.list_neighbors(Side::Peer, |member| member.has_space && member.role.evaluates_uploads());
         if helpers.is_empty() {
@@ -118,7 +128,7 @@ impl Ingest {
         let status = self.view.get_status()?;
         let requests: Vec<Request> = jobs.iter().map(|job| job.request.clone()).collect();
         let base_versions: Vec<_> = requests.iter().map(|request| request.get_header().version).collect();
-        let (epoch, round) = (status.epoch, status.arrival_round);
+        let round = status.arrival_round;
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let tokens = jobs.iter().map(|job| job.token.text.clone()).collect();
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };

@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use super::DiskBudget;
 use super::effects::Effect;
 use crate::disk::DiskMode;
-use crate::system::get_time;
+use crate::system::{get_time, skip_days};
 use crate::topology::{NodeId, choose, draw_duration, get_other_party};
 use crate::world::World;
 
@@ -59,6 +59,8 @@ define_kinds! {
     PauseRounds,
     Drain,
     RotateKey,
+    /// Days pass on every wall clock, so that the HPKE keys change or expire.
+    SkipDays,
     FlipBit,
     StuckBit,
 }
@@ -129,6 +131,10 @@ impl World {
             FaultKind::Drain => Effect::Draining(target),
             FaultKind::RotateKey => {
                 self.settings[party as usize].lock().sealing_key_id = Some(SealingKeyId(rand::random()));
+                Effect::None
+            }
+            FaultKind::SkipDays => {
+                skip_days(choose(&[1, 3, 3, 6]));
                 Effect::None
             }
             FaultKind::FlipBit | FaultKind::StuckBit => self.draw_memory_fault(target, kind == FaultKind::StuckBit)?,

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use super::disk::{Disk, TEMPORARY_PREFIX, is_media_error};
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
+use crate::worker::release_log::RELEASE_FILE_PREFIX;
 
 /// Free space that uploads never use, beyond one model, so that a full disk can still publish and then drain.
 const RESERVE_BYTES: u64 = 64 << 20;
@@ -36,6 +37,8 @@ pub(crate) struct DiskLimits {
 pub(crate) struct BlobStore {
     worker: WorkerId,
     disk: Box<dyn Disk>,
+    /// The release records that the directory held when it was opened.
+    release_files: Vec<String>,
     timer: OperationTimer,
     /// When a write last succeeded.
     write_time: Mutex<Option<Instant>>,
@@ -67,10 +70,11 @@ impl BlobStore {
         events: Arc<EventQueue>,
         corrupt_blobs: Counter,
     ) -> Result<Self> {
-        let mut inventory = Inventory::default();
+        let (mut inventory, mut release_files) = (Inventory::default(), Vec::new());
         for (name, size_bytes) in disk.list_files().context("cannot list the stored blobs")? {
             match parse_name(&name) {
                 Some(id) => inventory.insert(id, size_bytes),
+                None if name.starts_with(RELEASE_FILE_PREFIX) => release_files.push(name),
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
         }
@@ -78,6 +82,7 @@ impl BlobStore {
         Ok(Self {
             worker,
             disk,
+            release_files,
             timer,
             write_time,
             limits,
@@ -86,6 +91,14 @@ impl BlobStore {
             events,
             corrupt_blobs,
         })
+    }
+
+    pub(crate) fn get_disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
+    pub(crate) fn get_release_files(&self) -> &[String] {
+        &self.release_files
     }
 
     /// Returns the blobs whose copies are not known to be damaged.
@@ -186,7 +199,7 @@ impl BlobStore {
         }
     }
 
-    async fn write_file(&self, name: String, bytes: Payload) -> io::Result<()> {
+    pub(crate) async fn write_file(&self, name: String, bytes: Payload) -> io::Result<()> {
         let result = self.timer.measure(self.disk.write_file(name, bytes)).await;
         match &result {
             Ok(()) => *self.write_time.lock() = Some(Instant::now()),

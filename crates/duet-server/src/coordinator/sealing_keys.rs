@@ -1,0 +1,37 @@
+//! The HPKE keys that the primary advertises, and those that it gives to workers.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use duet_control::KeyWindow;
+use duet_protocol::{Day, SealingKey, Secret, Signed};
+
+use super::term::PrimaryState;
+use crate::api::GetOpeningSeed;
+
+impl PrimaryState {
+    /// Follows the operator's agreed time and the ledger, and returns the advertised key and the keys in use.
+    pub(super) fn update_sealing_keys(&self) -> (Signed<SealingKey>, KeyWindow) {
+        let (coordinator, secret) = (&self.coordinator, &self.coordinator.secret);
+        let is_synchronized = self.cosigner.lock().is_synchronized();
+        let (mut schedule, mut key) = (self.key_schedule.lock(), self.sealing_key.lock());
+        let today = Day::from_unix_time(coordinator.leadership.clock.get_unix_time());
+        let (window, salt) = coordinator.read_ledger(|ledger| {
+            let chain = is_synchronized.then(|| ledger.get_chain());
+            (schedule.advance_window(today, secret.get_first_expiry(), chain), ledger.get_settings().sealing_key_id)
+        });
+        let id = secret.derive_sealing_key_id(window.advertised, salt);
+        key.take_if(|key| key.value.id != id);
+        let sign = || secret.sign_sealing_key(&coordinator.deployment, id).expect("the advertised key is not deleted");
+        (key.get_or_insert_with(sign).clone(), window)
+    }
+
+    pub(super) async fn handle_get_opening_seed(
+        self: Arc<Self>,
+        GetOpeningSeed { id }: GetOpeningSeed,
+    ) -> Result<Secret> {
+        let is_needed = self.key_schedule.lock().get_window().needs_key(id);
+        let seed = is_needed.then(|| self.coordinator.secret.derive_opening_seed(id)).flatten();
+        seed.with_context(|| format!("the HPKE key {id} has expired, and no round needs it"))
+    }
+}

@@ -1,0 +1,74 @@
+//! An operator that has lost its ledger gets an old one from the other, which would let it seal a round a second time.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::ensure;
+use duet_local::{NodeId, NodeRole};
+use duet_protocol::Party;
+use duet_server::api::{Cosign, GetHeight, PutCheckpoint};
+
+use crate::deviating_leader::{DeviatingLeader, assert_failure, list_submissions};
+use crate::support::{TestCluster, wait_until_ok};
+
+const REFUSAL: &str = "whose totals were released";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_helper_refuses_a_checkpoint_that_omits_or_contradicts_a_release() {
+    let (mut leader, uploads) = DeviatingLeader::start().await;
+    leader.commit_block(list_submissions(&uploads[..2])).await.unwrap();
+    let old_checkpoint = leader.ledger.get_chain().get_checkpoint().clone();
+    let [sealing, rival] = [2, 3].map(|index| leader.propose_block(list_submissions(&uploads[index..=index])).1);
+    leader.commit_block(list_submissions(&uploads[2..3])).await.unwrap();
+    leader.assert_total(&uploads[..3]).await;
+
+    // The workers restart too, so only their disks remember the release.
+    let nodes = &leader.cluster.nodes;
+    let workers = [0, 1].map(|index| NodeId { party: Party::Helper, role: NodeRole::Worker, index });
+    workers.iter().for_each(|id| nodes.kill(*id).unwrap());
+    leader.cluster.lose_disks(Party::Helper, &[NodeRole::Coordinator]);
+    workers.iter().for_each(|id| nodes.start(*id).unwrap());
+    let admin = nodes.get_admin(Party::Helper).unwrap();
+    wait_until_ok(async || {
+        ensure!(admin.get_ledger_status().await?.workers.len() == workers.len(), "a worker is missing");
+        Ok(())
+    })
+    .await;
+
+    let offer = |pending| leader.call_primary(PutCheckpoint { checkpoint: old_checkpoint.clone(), pending });
+    assert_failure(offer(None).await, REFUSAL);
+    assert_failure(offer(Some(rival.clone())).await, REFUSAL);
+    assert_eq!(leader.call_primary(GetHeight {}).await, Ok(0));
+
+    // An honest leader may not have received the signature of the sealing block. That block must then come next.
+    offer(Some(sealing.clone())).await.unwrap();
+    assert_failure(leader.call_primary(Cosign { proposal: rival }).await, REFUSAL);
+    leader.call_primary(Cosign { proposal: sealing }).await.unwrap();
+    leader.assert_total(&uploads[..3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back() {
+    let cluster = TestCluster::start(2, |_| {}).await;
+    let [leader, helper] = [Party::Leader, Party::Helper]
+        .map(|party| cluster.nodes.get_node(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap());
+    let backup = helper.data_directory.with_file_name("backup");
+    cluster.nodes.kill(helper.id).unwrap();
+    assert!(Command::new("cp").arg("-r").args([&helper.data_directory, &backup]).status().unwrap().success());
+    cluster.nodes.start(helper.id).unwrap();
+    cluster.complete_round(0, &[]).await;
+
+    // Both are stopped, because the leader's intact ledger would repair the helper's.
+    cluster.nodes.pause(leader.id).unwrap();
+    cluster.nodes.kill(helper.id).unwrap();
+    fs::remove_dir_all(&helper.data_directory).unwrap();
+    fs::rename(backup, &helper.data_directory).unwrap();
+    cluster.nodes.start(helper.id).unwrap();
+    cluster.lose_disks(Party::Leader, &[NodeRole::Coordinator]);
+    wait_until_ok(async || {
+        ensure!(fs::read_to_string(&leader.log_file)?.contains(REFUSAL), "the leader has refused nothing");
+        Ok(())
+    })
+    .await;
+    assert!(cluster.nodes.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().refusal.is_some());
+}
