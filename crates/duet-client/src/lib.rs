@@ -18,7 +18,7 @@ pub use connection::{
 pub use diagnosis::Diagnosis;
 pub use duet_model::{Rating, Row};
 pub use duet_protocol::http::{ErrorCode, Outcome, Window};
-pub use duet_protocol::{Deployment, PublicKey, Round, UploadId, Version, join_tokens};
+pub use duet_protocol::{Deployment, MutableParameters, PublicKey, Round, UploadId, Version, join_tokens};
 pub use error::Error;
 pub use pacing::PacingLimits;
 pub use phone::{

@@ -117,6 +117,7 @@ impl Config {
 
     /// Returns an error unless this operator may approve `changed`.
     pub fn check_changed_parameters(&self, changed: MutableParameters) -> Result<()> {
+        self.parameters.validate_changes(changed)?;
         Self { parameters: self.parameters.apply_changes(Some(changed)), ..self.clone() }.validate()
     }
 

@@ -3,9 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, FetchDecoder, ServingRow};
 
-use crate::{
-    Deployment, Digest, Domain, Error, OperatorChanges, Payload, Secret, SignedVersion, Version, VersionRecord,
-};
+use crate::{Deployment, Digest, Domain, Error, Payload, Secret, SignedVersion, Version, VersionRecord};
 
 /// The bytes of the mask that are generated at once.
 const MASK_CHUNK_BYTES: usize = 4096;
@@ -46,7 +44,11 @@ impl MaskSecret {
     }
 
     fn apply_mask(&self, record: &VersionRecord, nonce: [u8; 16], answer: &mut [u8]) {
-        let key = self.secret.derive(Domain::FetchMask, &(self.message_id, record.compute_hash(), nonce));
+        let mut key = self.secret.derive(Domain::FetchMask, &(self.message_id, record.compute_hash(), nonce));
+        // The leader could otherwise hide changed parameters from a phone, by sending the folded record.
+        if let Some(parameters) = &record.changes.parameters {
+            key = key.derive(Domain::ChangedParameters, parameters);
+        }
         let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&key.0).finalize_xof(), [0; MASK_CHUNK_BYTES]);
         for chunk in answer.chunks_mut(MASK_CHUNK_BYTES) {
             stream.fill(&mut mask[..chunk.len()]);
@@ -67,7 +69,7 @@ pub struct MaskedAnswer {
 /// The body of a successful fetch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FetchResponse {
-    /// The version that both operators answered from.
+    /// The version that both operators answered from. The hashes that a phone does not need are folded into `model_hash`.
     pub version: SignedVersion,
     /// The XOR of both operators' answers.
     pub answer: MaskedAnswer,
@@ -75,14 +77,15 @@ pub struct FetchResponse {
 
 impl FetchResponse {
     /// Combines both operators' answers from `version`.
-    pub fn new(version: SignedVersion, mut leader_answer: Vec<u8>, helper_answer: &MaskedAnswer) -> Self {
+    pub fn new(mut version: SignedVersion, mut leader_answer: Vec<u8>, helper_answer: &MaskedAnswer) -> Self {
         duet_dpf::add_answer(&mut leader_answer, &helper_answer.bytes);
+        version.record = version.record.fold_hashes();
         Self { version, answer: MaskedAnswer { nonce: helper_answer.nonce, bytes: leader_answer.into() } }
     }
 
     /// Returns a bound on the encoded length, for clients that limit what they read.
     pub fn get_max_length(catalog: &Catalog) -> usize {
-        catalog.fetch_answer_bytes() + 640 + OperatorChanges::MAX_ENCODED_BYTES
+        catalog.fetch_answer_bytes() + 640
     }
 
     /// Verifies the version and the answer, and returns the rows as [`FetchDecoder::decode`] does.

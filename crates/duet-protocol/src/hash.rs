@@ -44,6 +44,7 @@ pub enum Domain {
     Approval = 81,
     EndorsementSignature = 82,
     ChangedModel = 83,
+    ChangedParameters = 84,
 }
 
 /// Hashes the domain byte followed by the Borsh encoding of `value`.

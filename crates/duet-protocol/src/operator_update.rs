@@ -1,11 +1,13 @@
 //! What the two operators change together: rows, through operator updates, and parameters.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Row;
+use duet_model::Settings;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, Error, Parameters, UploadId, Version, hash_value};
@@ -29,9 +31,6 @@ pub struct OperatorChanges {
 }
 
 impl OperatorChanges {
-    /// Bounds the length of the binary encoding.
-    pub const MAX_ENCODED_BYTES: usize = size_of::<Self>();
-
     /// Returns whether this is the default value, which a record's encodings omit.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
@@ -49,32 +48,66 @@ impl OperatorChanges {
 }
 
 /// The [`Parameters`] that the operators can change together while a deployment runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct MutableParameters {
     /// See [`Parameters::min_round_size`].
     pub min_round_size: u32,
     /// See [`Parameters::max_round_size`].
     pub max_round_size: u32,
+    /// See [`Settings::rounds_per_epoch`].
+    pub rounds_per_epoch: u32,
+    /// See [`Settings::rating_mean`].
+    pub rating_mean: f64,
+    /// See [`Settings::rating_deviation`].
+    pub rating_deviation: f64,
+}
+
+// Neither encoding can represent NaN.
+impl Eq for MutableParameters {}
+
+impl Hash for MutableParameters {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.min_round_size, self.max_round_size, self.rounds_per_epoch).hash(state);
+    }
 }
 
 impl From<&Parameters> for MutableParameters {
-    fn from(&Parameters { min_round_size, max_round_size, .. }: &Parameters) -> Self {
-        Self { min_round_size, max_round_size }
+    fn from(parameters: &Parameters) -> Self {
+        let Parameters { min_round_size, max_round_size, .. } = *parameters;
+        let Settings { rounds_per_epoch, rating_mean, rating_deviation, .. } = parameters.learning;
+        Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation }
     }
 }
 
 impl std::fmt::Display for MutableParameters {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { min_round_size, max_round_size } = self;
-        write!(formatter, "min_round_size={min_round_size}, max_round_size={max_round_size}")
+        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation } = self;
+        write!(
+            formatter,
+            "min_round_size={min_round_size}, max_round_size={max_round_size}, rounds_per_epoch={rounds_per_epoch}, \
+             rating_mean={rating_mean}, rating_deviation={rating_deviation}"
+        )
     }
 }
 
 impl Parameters {
+    /// Returns an error unless a deployment with these first parameters can change to `changed`.
+    pub fn validate_changes(&self, changed: MutableParameters) -> Result<(), Error> {
+        let (expected, actual) = (self.learning.rounds_per_epoch, changed.rounds_per_epoch);
+        if self.learning.noise.is_some() && actual != expected {
+            return Err(Error::Deployment(format!(
+                "rounds_per_epoch={actual} must stay {expected} in the differential-privacy mode, which decodes rows with it"
+            )));
+        }
+        self.apply_changes(Some(changed)).validate()
+    }
+
     /// Returns these parameters with the values in `changed`, if there are any.
     pub fn apply_changes(&self, changed: Option<MutableParameters>) -> Self {
-        let MutableParameters { min_round_size, max_round_size } = changed.unwrap_or_else(|| self.into());
-        Self { min_round_size, max_round_size, ..self.clone() }
+        let MutableParameters { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation } =
+            changed.unwrap_or_else(|| self.into());
+        let learning = Settings { rounds_per_epoch, rating_mean, rating_deviation, ..self.learning.clone() };
+        Self { min_round_size, max_round_size, learning, ..self.clone() }
     }
 }
 

@@ -164,18 +164,29 @@ impl BorshDeserialize for VersionRecord {
 impl VersionRecord {
     /// Returns the hash that a header and the next record name.
     pub fn compute_hash(&self) -> Digest {
-        hash_value(Domain::VersionRecord, &self.fold_serving_hash())
+        hash_value(Domain::VersionRecord, &self.fold_optional_fields())
     }
 
     /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash` and `changes`. Every release
     /// can verify it.
-    pub fn fold_serving_hash(&self) -> Self {
+    pub fn fold_optional_fields(&self) -> Self {
+        let mut record = self.fold_hashes();
+        if let Some(parameters) = record.changes.parameters.take() {
+            record.model_hash = hash_value(Domain::ChangedParameters, &(record.model_hash, parameters));
+        }
+        record
+    }
+
+    /// Returns the shortest record with the same hash that still shows the parameters in force.
+    pub(crate) fn fold_hashes(&self) -> Self {
         let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
         let mut model_hash = self.serving_hash.map_or(self.model_hash, fold);
-        if !self.changes.is_empty() {
-            model_hash = hash_value(Domain::ChangedModel, &(model_hash, &self.changes));
+        let folded_changes = OperatorChanges { parameters: None, ..self.changes };
+        if !folded_changes.is_empty() {
+            model_hash = hash_value(Domain::ChangedModel, &(model_hash, folded_changes));
         }
-        Self { model_hash, serving_hash: None, changes: OperatorChanges::default(), ..self.clone() }
+        let changes = OperatorChanges { parameters: self.changes.parameters, ..OperatorChanges::default() };
+        Self { model_hash, serving_hash: None, changes, ..self.clone() }
     }
 
     /// Hashes a manifest: the BLAKE3 hash of each shard's rows, as little-endian `i32`.

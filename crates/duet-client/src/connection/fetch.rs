@@ -1,7 +1,7 @@
 //! One attempt of a fetch.
 
 use duet_dpf::FetchDecoder;
-use duet_protocol::{FetchResponse, MaskSecret, Request, Version};
+use duet_protocol::{FetchResponse, MaskSecret, MutableParameters, Request, Version};
 
 use super::{AttemptOptions, Connection, Worker};
 use crate::{Error, Row};
@@ -21,6 +21,8 @@ pub struct SealedFetch {
 pub struct FetchedRows {
     /// The version that all rows come from.
     pub version: Version,
+    /// The parameters in force at that version, if the operators have changed them.
+    pub changed_parameters: Option<MutableParameters>,
     /// The rows in the order requested. A row is `None` if it had no slot in the key, about once in 2^39 fetches.
     ///
     /// Lanes 0 to 63 are within 1% of the largest of them, lanes 64 to 66 are exact, and lane 67 is zero.
@@ -35,8 +37,16 @@ impl Connection {
             let response: FetchResponse = duet_protocol::decode(body)?;
             let rows = response.open(self.get_deployment(), mask_secret, decoder, request.get_header().version)?;
             let version = response.version.record.version;
+            let changed_parameters = response.version.record.changes.parameters;
             self.record_version(version);
-            Ok((FetchedRows { version, rows: rows.iter().map(|row| row.map(|row| row.decode())).collect() }, None))
+            Ok((
+                FetchedRows {
+                    version,
+                    changed_parameters,
+                    rows: rows.iter().map(|row| row.map(|row| row.decode())).collect(),
+                },
+                None,
+            ))
         };
         self.make_attempt(worker, token, request, AttemptOptions::default(), verify).await
     }

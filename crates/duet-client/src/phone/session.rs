@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use duet_model::{Listener, SessionInput, select_cover_rows, select_ratings, train};
-use duet_protocol::Version;
+use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 use tokio::time::timeout;
 
@@ -23,6 +23,8 @@ const _: () = assert!(duet_model::MAX_RATING_COUNT <= duet_dpf::MAX_ROWS);
 pub struct TrainingInput {
     /// The version that the rows come from.
     pub version: Version,
+    /// The parameters in force at that version, if the operators have changed them.
+    pub changed_parameters: Option<MutableParameters>,
     /// The selected ratings, without those whose row had no slot in the fetch key.
     pub ratings: Vec<Rating>,
     /// `rows[i]` is the row of `ratings[i]`.
@@ -164,7 +166,7 @@ impl Phone {
         mut rng: ChaCha12Rng,
     ) -> Result<PreparedUpload, Error> {
         let connection = self.connection.clone();
-        let TrainingInput { version, ratings, rows, cover_rows, tree, .. } = input;
+        let TrainingInput { version, changed_parameters, ratings, rows, cover_rows, tree, .. } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         self.validate_ratings(&ratings)?;
         let upload = self.fill_outbox(version, tree, move |participation, tree| {
@@ -176,7 +178,8 @@ impl Phone {
             let deployment = connection.get_deployment();
             let input =
                 SessionInput { version: version.0, ratings: &ratings, rated_rows: &rows, cover_rows: &cover_rows };
-            let update = train(&deployment.get_parameters().learning, participation, input, &mut rng);
+            let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
+            let update = train(&settings, participation, input, &mut rng);
             Draft::new(deployment.get_catalog(), tree, update.rows, update.pending)
         });
         upload.await
@@ -204,7 +207,8 @@ impl Phone {
         for row_indices in candidates.chunks(duet_dpf::MAX_ROWS) {
             rows.extend(self.fetch_rows(row_indices).await?.rows);
         }
-        let settings = &self.connection.get_deployment().get_parameters().learning;
+        let settings =
+            &self.connection.get_deployment().get_parameters().apply_changes(input.changed_parameters).learning;
         let fetched = candidates.iter().zip(&rows).filter_map(|(&index, row)| Some((index, row.as_ref()?)));
         let unrated = fetched.filter(|(index, _)| excluded_rows.insert(*index));
         Ok(Listener::fit(settings, &input.ratings, &input.rows).rank(unrated, count))
@@ -221,7 +225,8 @@ impl Phone {
         let mut fetched_rows = fetched.rows.into_iter();
         let (ratings, rows) = ratings.into_iter().filter_map(|rating| Some((rating, fetched_rows.next()??))).unzip();
         let cover_rows = cover_indices.into_iter().filter_map(|index| Some((index, fetched_rows.next()??))).collect();
-        Ok(TrainingInput { version: fetched.version, ratings, rows, cover_rows, dropped_row_count, tree })
+        let (version, changed_parameters) = (fetched.version, fetched.changed_parameters);
+        Ok(TrainingInput { version, changed_parameters, ratings, rows, cover_rows, dropped_row_count, tree })
     }
 
     /// Returns the rated rows.

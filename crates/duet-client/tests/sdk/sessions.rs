@@ -30,10 +30,19 @@ async fn seeded_sessions_equal_plaintext_training() {
     compare_sessions_with_plaintext(5).await;
 }
 
+/// Changes the learning settings from the next version on, and returns them.
+fn change_parameters(cluster: &MockCluster) -> duet_model::Settings {
+    let first = cluster.deployment.get_parameters();
+    let changed = Some(MutableParameters { rounds_per_epoch: 1, rating_mean: 2.0, ..first.into() });
+    cluster.lock().changed_parameters = changed;
+    first.apply_changes(changed).learning
+}
+
 async fn compare_sessions_with_plaintext(rating_count: u32) {
     let cluster = MockCluster::start(1);
     let (mut phone, _) = cluster.create_phone();
-    let (ratings, settings) = (create_ratings(rating_count), &cluster.deployment.get_parameters().learning);
+    let (ratings, parameters) = (create_ratings(rating_count), cluster.deployment.get_parameters());
+    let changed_settings = change_parameters(&cluster);
     let mut expected_rows = cluster.lock().get_latest_rows().to_vec();
     let mut participation = Participation::default();
     for round in 0..3 {
@@ -50,6 +59,7 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
         let cover_indices = select_cover_rows(&participation, &selected, expected_rows.len() as u32, &mut rng);
         let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, served_rows[index as usize])));
         let input = SessionInput { version: round, ratings: &selected, rated_rows: &fetched, cover_rows };
+        let settings = if round == 0 { &parameters.learning } else { &changed_settings };
         let update = train(settings, &participation, input, &mut rng);
         participation.record_ack(&update.pending, round);
         assert!(upload.rows == update.rows && upload.dropped_rows.is_empty());
@@ -147,7 +157,10 @@ async fn restarted_phone_never_accepts_an_older_version() {
 #[tokio::test]
 async fn recommend_ranks_unrated_candidates_with_ordinary_fetches() {
     let cluster = MockCluster::start(1);
+    let settings = change_parameters(&cluster);
+    cluster.lock().publish_version();
     let (mut phone, _) = cluster.create_phone();
+    phone.raise_min_version(Version(1)).await.unwrap();
     let ratings = create_ratings(100);
     let candidates: Vec<u32> = (0..400).chain(390..400).collect();
     let actual = phone.recommend(&ratings, &candidates, 1000).await.unwrap();
@@ -157,7 +170,7 @@ async fn recommend_ranks_unrated_candidates_with_ordinary_fetches() {
     let rows = operators.list_served_rows();
     let rated_rows: Vec<Row> = ratings.iter().map(|rating| rows[rating.row as usize]).collect();
     let unrated = (0..400).filter(|index| index % 2 == 1 || *index >= 200).map(|index| (index, &rows[index as usize]));
-    let listener = Listener::fit(&cluster.deployment.get_parameters().learning, &ratings, &rated_rows);
+    let listener = Listener::fit(&settings, &ratings, &rated_rows);
     assert!(actual.len() == 300 && actual == listener.rank(unrated, 1000));
     let fetches = operators.list_requests(RequestKind::Fetch);
     assert_eq!(fetches.len(), 4);
@@ -172,6 +185,7 @@ async fn invalid_arguments_are_refused_before_any_request() {
     let create_rng = || ChaCha12Rng::seed_from_u64(1);
     let create_input = |ratings: Vec<Rating>| TrainingInput {
         tree: Default::default(),
+        changed_parameters: None,
         version: Version(0),
         rows: vec![[0; 68]; ratings.len()],
         ratings,

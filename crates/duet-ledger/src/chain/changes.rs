@@ -70,7 +70,7 @@ impl Chain {
             return Err(LedgerError::StaleApproval { expected, actual });
         }
         if let CosignedChange::SetParameters(parameters) = approval.change {
-            self.deployment.get_parameters().apply_changes(Some(parameters)).validate()?;
+            self.deployment.get_parameters().validate_changes(parameters)?;
         }
         Ok(())
     }

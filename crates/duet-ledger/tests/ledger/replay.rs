@@ -8,6 +8,7 @@ use duet_protocol::{CosignedHeader, Deployment, Parameters, Party, Round, Versio
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
+use crate::changes::{create_restore, create_size_change, sign_agreement};
 use crate::fixture::{Keys, LedgerPair, PARTIES, create_manifest, create_upload};
 use crate::reference::generate_body;
 
@@ -232,8 +233,11 @@ fn record_the_latest_rules() {
         shares.for_each(|share| share[0] ^= u8::from(rng.random_bool(0.2)));
         if let Some(mut manifest) = body.publication.clone().map(|publication| publication.manifest) {
             manifest.serving_shards = if rng.random() { create_manifest(Version(height)).shards } else { Vec::new() };
+            manifest.reversal_parts.extend(manifest.serving_shards.first().map(|hash| (0, *hash)));
             body.publication = pair.keys.sign_publication(pair.get_chain(), manifest);
         }
+        let change = if rng.random() { create_restore() } else { create_size_change(&pair, 2, rng.random_range(2..6)) };
+        body.agreement = (height % 7 == 0).then(|| sign_agreement(&pair, change, Party::Helper));
         record(Party::Leader, &mut pair.leader, Command::Propose(body), height % 20 == 0);
         let proposal = pair.leader.get_pending().unwrap().0.clone();
         let helper_key = pair.keys.get_identity_key(Party::Helper);

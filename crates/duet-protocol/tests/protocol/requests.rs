@@ -123,6 +123,24 @@ fn fetch_response_is_bound_to_its_request_and_version() {
 }
 
 #[test]
+fn a_fetch_response_omits_the_hashes_of_operator_updates_and_cannot_omit_changed_parameters() {
+    let fixture = Fixture::new();
+    let (request, secret, decoder) = fixture.seal_fetch(1);
+    let parameters = Some(MutableParameters { rounds_per_epoch: 400, ..fixture.deployment.get_parameters().into() });
+    let changes =
+        OperatorChanges { change_count: 1, parameters, reversal: Some(Digest([1; 32])), ..Default::default() };
+    let record =
+        VersionRecord { changes, serving_hash: Some(Digest([2; 32])), ..fixture.sign_version(Round(0), &[]).record };
+    let header = fixture.sign_header(Digest::default(), record.compute_hash());
+    let mut response = fixture.answer_fetch(&request, SignedVersion { record, header });
+    let open = |response: &FetchResponse| response.open(&fixture.deployment, &secret, &decoder, Version(0)).map(drop);
+    assert_eq!(response.version.record.changes, OperatorChanges { parameters, ..Default::default() });
+    open(&response).unwrap();
+    response.version.record = response.version.record.fold_optional_fields();
+    assert!(matches!(open(&response), Err(Error::Answer(duet_dpf::Error::InvalidAnswer))));
+}
+
+#[test]
 fn each_answer_has_its_own_mask_up_to_the_last_byte_of_the_tag() {
     let fixture = Fixture::new();
     let (secret, record) = (fixture.seal_fetch(1).1, fixture.sign_version(Round(0), &[]).record);
@@ -137,7 +155,7 @@ fn longest_fetch_response_is_within_its_bound() {
     let fixture = Fixture::new();
     let mut response = fixture.answer_fetch(&fixture.seal_fetch(1).0, fixture.sign_version(Round(0), &[]));
     response.version.record.noise_contributions = Some(Default::default());
-    response.version.record.serving_hash = Some(Default::default());
+    response.version.record.changes.parameters = Some(fixture.deployment.get_parameters().into());
     assert!(encode(&response).len() <= FetchResponse::get_max_length(fixture.deployment.get_catalog()));
 }
 

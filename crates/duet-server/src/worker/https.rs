@@ -262,7 +262,7 @@ async fn request_upgrade(code: ErrorCode) -> Failure {
 /// Returns the latest version in the form that an SDK of wire version 1 can verify. See [`request_upgrade`].
 async fn get_folded_version(state: ApiState) -> Result<Json<SignedVersion>, Failure> {
     let Json(SignedVersion { record, header }) = get_version(state, Path("latest".into())).await?;
-    Ok(Json(SignedVersion { record: record.fold_serving_hash(), header }))
+    Ok(Json(SignedVersion { record: record.fold_optional_fields(), header }))
 }
 
 async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceInfo>, Failure> {

@@ -31,7 +31,15 @@ pub fn draw_changes(parameters: &Parameters) -> Vec<PlannedChange> {
         }
         false => {
             let (min_round_size, max_round_size) = (rand::random_range(1..=2), choose(&[2, 3, 100]));
-            ChangeKind::SetParameters(MutableParameters { min_round_size, max_round_size })
+            let is_epoch_fixed = parameters.learning.noise.is_some();
+            let rounds_per_epoch =
+                if is_epoch_fixed { parameters.learning.rounds_per_epoch } else { choose(&[1, 200]) };
+            ChangeKind::SetParameters(MutableParameters {
+                min_round_size,
+                max_round_size,
+                rounds_per_epoch,
+                ..parameters.into()
+            })
         }
     };
     let draw_change = |_| PlannedChange {

@@ -22,6 +22,15 @@ pub struct Arguments {
     /// No round holds more uploads
     #[arg(long, value_name = "UPLOADS")]
     max_round_size: Option<u32>,
+    /// The number of rounds in which every phone uploads about once
+    #[arg(long, value_name = "ROUNDS")]
+    rounds_per_epoch: Option<u32>,
+    /// The mean of all ratings
+    #[arg(long, value_name = "RATING", allow_negative_numbers = true)]
+    rating_mean: Option<f64>,
+    /// The standard deviation of all ratings
+    #[arg(long, value_name = "RATING")]
+    rating_deviation: Option<f64>,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -34,6 +43,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let parameters = MutableParameters {
             min_round_size: arguments.min_round_size.unwrap_or(current.min_round_size),
             max_round_size: arguments.max_round_size.unwrap_or(current.max_round_size),
+            rounds_per_epoch: arguments.rounds_per_epoch.unwrap_or(current.rounds_per_epoch),
+            rating_mean: arguments.rating_mean.unwrap_or(current.rating_mean),
+            rating_deviation: arguments.rating_deviation.unwrap_or(current.rating_deviation),
         };
         if parameters == current {
             println!("In force: {current}.");

@@ -53,6 +53,8 @@ pub enum Fault {
 pub struct Operators {
     pub deployment: Deployment,
     pub service: ServiceInfo,
+    /// What the records of further versions name.
+    pub changed_parameters: Option<MutableParameters>,
     pub faults: VecDeque<Fault>,
     /// Every fetch and upload that arrived whole.
     pub requests: Vec<Request>,
@@ -89,9 +91,19 @@ impl Operators {
         let mut next_rows = vec![[0; LANE_COUNT]; CATALOG_ROWS as usize];
         duet_model::generate_initial_rows(&deployment.get_parameters().learning, 0, 0, &mut next_rows);
         let evaluator = Evaluator::new(deployment.get_catalog().clone(), Backend::detect());
-        let (faults, requests, lists, versions) = Default::default();
-        let mut operators =
-            Self { deployment, service, faults, requests, lists, versions, next_rows, secrets, evaluator };
+        let (changed_parameters, faults, requests, lists, versions) = Default::default();
+        let mut operators = Self {
+            deployment,
+            service,
+            changed_parameters,
+            faults,
+            requests,
+            lists,
+            versions,
+            next_rows,
+            secrets,
+            evaluator,
+        };
         operators.publish_version();
         operators
     }
@@ -122,7 +134,7 @@ impl Operators {
             list: list.unwrap_or_default(),
             noise_contributions: None,
             model_hash: hash_bytes(&encode_rows(&self.next_rows)),
-            changes: Default::default(),
+            changes: OperatorChanges { parameters: self.changed_parameters, ..Default::default() },
             serving_hash: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());

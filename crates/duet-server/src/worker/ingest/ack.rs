@@ -92,7 +92,7 @@ impl Ingest {
             if let Some(proof) =
                 search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?
             {
-                return Ok(Some(Ack { header, record: Some(record), proof }));
+                return Ok(Some(Ack { header, record: Some(record.fold_optional_fields()), proof }));
             }
         }
         match deleted_round {
