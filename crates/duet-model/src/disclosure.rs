@@ -9,7 +9,7 @@ use rand::{Rng, RngExt};
 
 use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT};
-use crate::{MAX_RATING_COUNT, Participation, Row, SessionInput, Settings};
+use crate::{Mark, Participation, Row, SessionInput, Settings};
 
 /// The lowest rate at which a row is frequent, if every round has the same devices.
 const BASE_RATE: f32 = 2.0;
@@ -60,18 +60,19 @@ impl Disclosure {
 }
 
 /// Returns a disclosure for each row of [`SessionInput::list_rows`], or `None` if the row is withheld, and the row's
-/// history as of this fetch.
+/// history as of this fetch. `is_sampled` says that the phone may have more ratings than the session.
 pub(crate) fn choose_disclosures(
     settings: &Settings,
     participation: &Participation,
     input: &SessionInput,
+    is_sampled: bool,
     rng: &mut impl Rng,
 ) -> Vec<(Option<Disclosure>, RowHistory)> {
     let SessionInput { version, ratings, rated_rows, .. } = *input;
     let session = participation.session_count;
     let policy = Policy::new(settings, version);
     // A row that is new in a sampled session may have been rated long ago, so it is treated as old.
-    let first_session = if ratings.len() >= MAX_RATING_COUNT { 0 } else { session };
+    let first_session = if is_sampled { 0 } else { session };
 
     let mut choices = Vec::new();
     let (mut rare_indices, mut cover_index) = (Vec::new(), None);
@@ -81,7 +82,7 @@ pub(crate) fn choose_disclosures(
             first_session: previous.map_or(first_session, |previous| previous.first_session),
             version,
             activity: row[ACTIVITY_LANE],
-            role: previous.map_or(Role::Uncounted, |previous| previous.role),
+            role: previous.map_or(Role::Uncounted, |previous| previous.get_role(row)),
         };
         let is_rated = index < ratings.len();
         let repeat_count = history.count_repeats(session);
@@ -95,7 +96,9 @@ pub(crate) fn choose_disclosures(
             }
             None => {
                 let disclosure = policy.disclose_if_frequent(row, previous, repeat_count);
-                if disclosure.is_none() && history.is_countable(row) {
+                // Anyone can cause a reversal, so one must not make a phone send a rare row twice while the lists vary.
+                let is_unsent = history.role != Role::Reversed || policy.absence == 0.0;
+                if disclosure.is_none() && history.is_countable(row) && is_unsent {
                     rare_indices.push(index);
                 }
                 disclosure
@@ -167,6 +170,13 @@ impl Policy {
         }
         let previous = previous?;
         let round_count = self.version.saturating_sub(previous.version).max(1) as f32;
+        if self.absence == 0.0
+            && let Some(age) = Mark::from_fetched_row(row).map(|mark| mark.count_rounds_until(self.version) as f32)
+            && age <= round_count
+        {
+            // A reversal has removed the activity since the last fetch, so all raters start again together.
+            return Some((row[COUNT_LANE] as f32, (age - 1.0).max(1.0)));
+        }
         Some((row[ACTIVITY_LANE].wrapping_sub(previous.activity) as f32 / round_count, round_count))
     }
 
@@ -201,7 +211,15 @@ impl Policy {
 impl RowHistory {
     /// Returns whether the phone's next contribution adds it to the rater count of `row`.
     pub fn is_countable(&self, row: &Row) -> bool {
-        self.role == Role::Uncounted && row[COUNT_LANE] < MAX_RATER_COUNT as i32
+        matches!(self.role, Role::Uncounted | Role::Reversed) && row[COUNT_LANE] < MAX_RATER_COUNT as i32
+    }
+
+    /// Returns the phone's role in `row`, whose mark may say that the count no longer includes the phone.
+    fn get_role(&self, row: &Row) -> Role {
+        match (self.role, Mark::from_fetched_row(row)) {
+            (Role::RaterSince(version), Some(mark)) if mark.reverses_round(version) => Role::Reversed,
+            (role, _) => role,
+        }
     }
 
     /// Returns the number of sessions before `session` in which the row's rate could have been known.

@@ -3,12 +3,15 @@
 //! The operators only add updates, so a [`Row`] stores sums and the phone divides them by a count
 //! after fetching. A training session is [`select_ratings`], [`select_cover_rows`], a private fetch of the
 //! selected rows, [`train`], an upload, and [`Participation::record_ack`]. A [`Listener`] predicts and ranks.
+//! The operators run the [`Guard`] on each round's sums.
 
 mod cover;
 mod differential_privacy;
 mod disclosure;
+mod guard;
 mod linear;
 mod listener;
+mod mark;
 #[cfg(feature = "noise")]
 mod noise;
 mod participation;
@@ -20,13 +23,18 @@ mod settings_encoding;
 
 pub use cover::select_cover_rows;
 pub use differential_privacy::NoiseSettings;
+pub use guard::{GUARD_BLOCK_ROWS, Guard, GuardState, RoundCheck, RuleBounds, StepBounds};
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;
+pub use mark::Mark;
 #[cfg(feature = "noise")]
 pub use noise::NoiseSampler;
 pub use participation::{Participation, PendingUpdate};
-pub use row::{DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track, convert_to_max_unit, generate_initial_rows};
+pub use row::{
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, Row, Track,
+    convert_to_max_unit, generate_initial_rows,
+};
 pub use rule::{
     MAX_RATING_COUNT, Rating, SessionInput, Update, compute_rare_update_norm, compute_step_decay, select_ratings, train,
 };
-pub use settings::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Settings};
+pub use settings::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Rule, Settings};

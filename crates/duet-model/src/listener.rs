@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::linear::{Vector, dot};
+use crate::mark::awaits_reversal;
 use crate::regression::Regression;
+use crate::rule::select_usable_rows;
 use crate::{Rating, Row, Settings, Track};
 
 /// The weight in a ranking of the cosine between a track and the rated tracks (`journal/training-rule.md`).
@@ -22,13 +24,14 @@ pub struct Listener {
 impl Listener {
     /// Fits a listener to any number of ratings. `fetched[i]` is the row of `ratings[i]`.
     pub fn fit(settings: &Settings, ratings: &[Rating], fetched: &[Row]) -> Self {
+        let (ratings, fetched) = &select_usable_rows(ratings, fetched);
         let Regression { vector, bias, center, .. } = Regression::solve(settings, ratings, fetched);
         Self { settings: settings.clone(), vector, bias, history_direction: normalize(&center) }
     }
 
     /// Predicts the listener's rating of a track, clamped to the rating range.
     pub fn predict(&self, row: &Row) -> f32 {
-        let score = self.predict_standardized(&Track::decode(&self.settings, row));
+        let score = self.predict_standardized(&self.decode_track(row));
         let rating = self.settings.rating_mean + self.settings.rating_deviation * f64::from(score);
         rating.max(self.settings.min_rating).min(self.settings.max_rating) as f32
     }
@@ -43,12 +46,17 @@ impl Listener {
         scored.into_iter().take(count).map(|(_, row, lanes)| Rating { row, value: self.predict(lanes) }).collect()
     }
 
+    /// A row that awaits a reversal counts as a track that nobody has rated.
+    fn decode_track(&self, row: &Row) -> Track {
+        Track::decode(&self.settings, if awaits_reversal(row) { &[0; _] } else { row })
+    }
+
     fn predict_standardized(&self, track: &Track) -> f32 {
         self.bias + track.bias + dot(&track.embedding, &self.vector)
     }
 
     fn score_row(&self, row: &Row) -> f32 {
-        let track = Track::decode(&self.settings, row);
+        let track = self.decode_track(row);
         let similarity = dot(&normalize(&track.embedding), &self.history_direction);
         (track.rater_count as f32).ln_1p() + self.predict_standardized(&track) + SIMILARITY_WEIGHT * similarity
     }

@@ -38,10 +38,14 @@ pub(crate) struct RowHistory {
 pub(crate) enum Role {
     /// The count does not include the phone.
     Uncounted,
-    /// The phone has contributed a rating.
+    /// The phone has contributed a rating, with a release that did not record the version.
     Rater,
     /// The phone has contributed noise, and has not rated the row.
     Cover,
+    /// The phone has contributed a rating that it trained on this version.
+    RaterSince(u64),
+    /// The phone has contributed a rating, and the guard has reversed that round's change to the row.
+    Reversed,
 }
 
 impl Participation {

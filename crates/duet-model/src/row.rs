@@ -12,11 +12,14 @@ pub type Row = [i32; LANE_COUNT];
 /// The largest magnitude of a decoded embedding component or bias. Trained components stay below 1.
 pub const MAX_COMPONENT: f32 = 4.0;
 
-pub(crate) const BIAS_LANE: usize = DIMENSION;
-/// Counts distinct raters, until [`MAX_RATER_COUNT`].
-pub(crate) const COUNT_LANE: usize = DIMENSION + 1;
+/// The sum from which the bias is decoded.
+pub const BIAS_LANE: usize = DIMENSION;
+/// Counts distinct raters, until 2^20.
+pub const COUNT_LANE: usize = DIMENSION + 1;
 /// Counts contributions modulo 2^32. Phones only take differences of it.
-pub(crate) const ACTIVITY_LANE: usize = DIMENSION + 2;
+pub const ACTIVITY_LANE: usize = DIMENSION + 2;
+/// The spare lane is not served. A fetched row holds its [`Mark`](crate::Mark) there, or zero.
+pub const MARK_LANE: usize = DIMENSION + 3;
 
 /// The weight of an embedding that nobody has rated, in raters.
 const EMBEDDING_PRIOR: f32 = 128.0;
@@ -117,7 +120,7 @@ pub(crate) fn limit_increment(unit: u32, increment: i32, sum: i32) -> i32 {
     increment.clamp(min, max)
 }
 
-const fn get_max_increment(unit: u32) -> i32 {
+pub(crate) const fn get_max_increment(unit: u32) -> i32 {
     MAX_COMPONENT as i32 * unit as i32 - 1
 }
 

@@ -10,6 +10,7 @@ use rand_distr::StandardNormal;
 
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm};
+use crate::mark::awaits_reversal;
 use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
@@ -19,15 +20,15 @@ use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, 
 pub const MAX_RATING_COUNT: usize = 300;
 
 /// The embedding step of a first repeat. At 2, rounds that hold every phone oscillate.
-const EMBEDDING_STEP: f32 = 1.7;
+pub(crate) const EMBEDDING_STEP: f32 = 1.7;
 /// After `n` repeats the step is divided by `1 + n * STEP_DECAY`, for up to `MAX_DECAY_REPEAT_COUNT` repeats.
 const STEP_DECAY: f32 = 0.1;
 const MAX_DECAY_REPEAT_COUNT: u32 = 30;
 /// The penalty on an embedding's squared norm, which its raters share.
-const WEIGHT_DECAY: f32 = 50.0;
+pub(crate) const WEIGHT_DECAY: f32 = 50.0;
 
 /// The largest norm of a gradient, and of one that gets noise.
-const MAX_GRADIENT_NORM: f32 = 4.0;
+pub(crate) const MAX_GRADIENT_NORM: f32 = 4.0;
 const MAX_NOISY_GRADIENT_NORM: f32 = 1.5;
 /// A noisy gradient is weighted by its signal share times `GAIN + rater_count / RATERS_PER_GAIN`, up to 1. The noise of
 /// many raters averages out, so their row tolerates more of it.
@@ -85,16 +86,21 @@ pub fn select_ratings(ratings: &[Rating], rng: &mut impl Rng) -> Vec<Rating> {
 }
 
 /// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.
+///
+/// A row with a pending [`Mark`](crate::Mark) is treated as if it had not been fetched.
 pub fn train(settings: &Settings, participation: &Participation, input: SessionInput, rng: &mut impl Rng) -> Update {
     let rating_count = input.ratings.len().min(input.rated_rows.len()).min(MAX_RATING_COUNT);
-    let input = SessionInput { ratings: &input.ratings[..rating_count], ..input };
+    let is_sampled = rating_count == MAX_RATING_COUNT;
+    let (ratings, rated_rows) = &select_usable_rows(&input.ratings[..rating_count], input.rated_rows);
+    let cover_rows = &Vec::from_iter(input.cover_rows.iter().filter(|(_, row)| !awaits_reversal(row)).copied());
+    let input = SessionInput { version: input.version, ratings, rated_rows, cover_rows };
     let regression = Regression::solve(settings, input.ratings, input.rated_rows);
     let session = participation.session_count;
     let mut pending = PendingUpdate { histories: Vec::new(), session_count: session.saturating_add(1) };
     let (mut targets, mut contributions) = (Vec::new(), Vec::new());
-    let choices = choose_disclosures(settings, participation, &input, rng);
+    let choices = choose_disclosures(settings, participation, &input, is_sampled, rng);
     for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {
-        let is_rated = index < rating_count;
+        let is_rated = index < ratings.len();
         if let Some(disclosure) = disclosure {
             let (bias, embedding) =
                 if is_rated { regression.compute_gradient(index) } else { regression.sample_cover_gradient(rng) };
@@ -102,7 +108,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             contribution.add_noise(disclosure.signal_share, rng);
             contribution.scale_to_step(settings, row, disclosure);
             if contribution.is_first || history.role == Role::Cover {
-                history.role = if is_rated { Role::Rater } else { Role::Cover };
+                history.role = if is_rated { Role::RaterSince(input.version) } else { Role::Cover };
             }
             targets.push((row_index, row));
             contributions.push(contribution);
@@ -117,6 +123,11 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
     let rows = (targets.into_iter().zip(&contributions))
         .map(|((row_index, row), contribution)| (row_index, contribution.quantize(settings, row, rng)));
     Update { rows: rows.collect(), pending }
+}
+
+/// Returns the ratings whose rows await no reversal, and those rows. `fetched[i]` is the row of `ratings[i]`.
+pub(crate) fn select_usable_rows(ratings: &[Rating], fetched: &[Row]) -> (Vec<Rating>, Vec<Row>) {
+    ratings.iter().zip(fetched).filter(|(_, row)| !awaits_reversal(row)).map(|(rating, row)| (*rating, *row)).unzip()
 }
 
 /// Returns the divisor of the step on a frequent row after `repeat_count` repeats.

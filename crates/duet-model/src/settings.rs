@@ -38,6 +38,19 @@ pub struct Settings {
     /// by default because it costs most of the model's quality unless rows have many thousands of raters.
     /// Turn it on when a formal guarantee is required. See `journal/differential-privacy.md`.
     pub noise: Option<NoiseSettings>,
+    /// Who computes the updates.
+    #[serde(skip_serializing_if = "is_built_in")]
+    pub rule: Rule,
+}
+
+/// The source of a deployment's updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    /// The SDK's rule. The [`Guard`](crate::Guard) reverses changes that this rule does not make.
+    BuiltIn,
+    /// The app computes its own updates. Their bounds are unknown, so there is no guard.
+    AppSupplied,
 }
 
 /// A configuration that cannot be trained safely.
@@ -77,6 +90,7 @@ impl Default for Settings {
             rounds_per_epoch: 200,
             unit: DEFAULT_UNIT,
             noise: None,
+            rule: Rule::BuiltIn,
         }
     }
 }
@@ -125,6 +139,10 @@ impl Settings {
         let clamped = f64::from(value).max(self.min_rating).min(self.max_rating);
         ((clamped - self.rating_mean) / self.rating_deviation).clamp(-LIMIT, LIMIT) as f32
     }
+}
+
+fn is_built_in(rule: &Rule) -> bool {
+    *rule == Rule::BuiltIn
 }
 
 fn is_max_unit(unit: &u32) -> bool {

@@ -1,16 +1,18 @@
 //! Properties of single sessions, and of one row under loads that a data set cannot reach.
 
 use duet_model::{
-    DIMENSION, LANE_COUNT, Listener, MAX_RATING_COUNT, NoiseSettings, Participation, Rating, Row, SessionInput,
-    Settings, Track, Update, compute_rare_update_norm, generate_initial_rows, select_cover_rows, select_ratings, train,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Listener, MARK_LANE, MAX_RATING_COUNT, NoiseSettings,
+    Participation, Rating, Row, SessionInput, Settings, Track, Update, compute_rare_update_norm, generate_initial_rows,
+    select_cover_rows, select_ratings, train,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
-const BIAS_LANE: usize = DIMENSION;
-const COUNT_LANE: usize = DIMENSION + 1;
-const ACTIVITY_LANE: usize = DIMENSION + 2;
+/// Says that round 0 awaits its reversal.
+const PENDING_MARK: i32 = 0b11;
+/// Says that round 0 has been reversed.
+const REVERSED_MARK: i32 = 0b10;
 
 /// A phone that rates the first rows of a model.
 struct Phone {
@@ -45,10 +47,25 @@ fn create_rows(row_count: usize) -> Vec<Row> {
     rows
 }
 
-/// Returns lanes of every magnitude.
+/// Returns lanes of every magnitude, without marks. Some results have many extreme lanes, and some have equal
+/// embeddings up to the sign, which makes the regression as ill-conditioned as it can be.
 fn create_arbitrary_rows(rng: &mut ChaCha12Rng, row_count: usize) -> Vec<Row> {
-    let shift = rng.random_range(0..24);
-    (0..row_count).map(|_| std::array::from_fn(|_| rng.random::<i32>() >> (shift + rng.random_range(0..8)))).collect()
+    let (shift, extreme_share, is_collinear) =
+        (rng.random_range(0..24), rng.random::<f64>().powi(3), rng.random_bool(0.3));
+    let mut draw_lane = |_| match rng.random_bool(extreme_share) {
+        true => [i32::MIN, -1, 0, 1, i32::MAX][rng.random_range(0..5)],
+        false => rng.random::<i32>() >> (shift + rng.random_range(0..8)),
+    };
+    let create_row = |_| {
+        let mut row: Row = std::array::from_fn(&mut draw_lane);
+        if is_collinear {
+            let first_lane = row[0];
+            row[..DIMENSION].fill(first_lane);
+        }
+        row[MARK_LANE] = 0;
+        row
+    };
+    (0..row_count).map(create_row).collect()
 }
 
 /// Returns the number of rows that a phone updates in each epoch, when its one row has `rater_count` raters and
@@ -181,6 +198,20 @@ fn the_length_of_a_rare_update_does_not_depend_on_the_session_count() {
     assert!(mean_norms.iter().all(|norm| (norm / expected - 1.0).abs() < 0.05), "{mean_norms:?}, expected {expected}");
 }
 
+/// Otherwise a phone that causes reversals could make a row's raters send it until the lists name them.
+#[test]
+fn a_reversed_contribution_is_counted_again_only_on_a_frequent_row() {
+    for (rate, expected) in [(1, vec![]), (1_000, vec![1, 0])] {
+        let (mut phone, mut rows) = (Phone::new(Settings::default(), 1, 1), create_rows(1));
+        assert_eq!(phone.run_session(0, &rows).rows.len(), 1);
+        let counts = [1, 2].into_iter().flat_map(|epoch| {
+            rows[0][COUNT_LANE..].copy_from_slice(&[200 * rate, epoch * 200 * rate, REVERSED_MARK]);
+            phone.run_session(200 * epoch as u64, &rows).rows.into_iter().map(|(_, lanes)| lanes[COUNT_LANE])
+        });
+        assert_eq!(Vec::from_iter(counts), expected, "rate={rate}");
+    }
+}
+
 #[test]
 fn an_ack_takes_effect_once() {
     let mut phone = Phone::new(Settings::default(), 1, 5);
@@ -260,17 +291,27 @@ proptest! {
     })]
 
     #[test]
-    fn any_input_gives_bounded_and_repeatable_output(seed: u64, rating_count in 0..=300_usize, value: f32, version: u64) {
+    fn any_input_gives_bounded_and_repeatable_output(
+        seed: u64,
+        rating_count in 0..=300_usize,
+        value: f32,
+        version: u64,
+        rounds_per_epoch in prop::sample::select(&[1, 2, 200]),
+        unit in prop::sample::select(&[1, 8, 64]),
+    ) {
         let run_sessions = || {
-            let mut phone = Phone::new(Settings::default(), seed, rating_count);
+            let mut phone = Phone::new(Settings { rounds_per_epoch, unit, ..Settings::default() }, seed, rating_count);
             phone.ratings.iter_mut().zip([value, f32::NAN, f32::INFINITY]).for_each(|(rating, value)| rating.value = value);
             [version, version.saturating_add(1), 0].map(|version| {
-                let rows = create_arbitrary_rows(&mut phone.rng, rating_count);
+                let mut rows = create_arbitrary_rows(&mut phone.rng, rating_count + 5);
+                rows.iter_mut().step_by(7).for_each(|row| row[MARK_LANE] = phone.rng.random());
                 let listener = Listener::fit(&phone.settings, &phone.ratings, &rows);
+                // Borsh refuses to encode NaN.
                 assert!(borsh::to_vec(&listener).is_ok());
                 assert!(rows.iter().all(|row| (1.0..=5.0).contains(&listener.predict(row))));
                 let update = phone.run_session(version, &rows).rows;
                 for (row, lanes) in &update {
+                    assert!(matches!(lanes[COUNT_LANE..], [0 | 1, 1, 0]));
                     for (increment, sum) in lanes[..=BIAS_LANE].iter().zip(rows[*row as usize]) {
                         assert!(increment.unsigned_abs() < 4 * phone.settings.unit);
                         assert!(sum.unsigned_abs() < 1 << 29 || increment * sum.signum() <= 0);
@@ -282,22 +323,24 @@ proptest! {
         assert_eq!(run_sessions(), run_sessions());
     }
 
-    /// A fetch does not return the spare lane.
     #[test]
-    fn the_spare_lane_is_neither_read_nor_written(seed: u64, spare: i32, has_noise: bool) {
-        let run_sessions = |spare| {
+    fn the_values_of_a_row_with_a_pending_mark_have_no_effect(seed: u64, value: i32, has_noise: bool) {
+        let run_sessions = |value| {
             let noise = has_noise.then_some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 3 });
             let mut phone = Phone::new(Settings { noise, ..Settings::default() }, seed, 20);
             [0, 100, 300].map(|version| {
                 let mut rows = create_arbitrary_rows(&mut phone.rng, 40);
-                rows.iter_mut().for_each(|row| row[LANE_COUNT - 1] = spare);
+                for row in rows.iter_mut().step_by(2) {
+                    *row = [value; LANE_COUNT];
+                    row[MARK_LANE] = PENDING_MARK;
+                }
                 let ranked = Listener::fit(&phone.settings, &phone.ratings, &rows).rank((0..).zip(&rows), 40);
                 let update = phone.run_session(version, &rows).rows;
-                assert!(update.iter().all(|(_, lanes)| lanes[LANE_COUNT - 1] == 0));
+                assert!(update.iter().all(|(row, _)| row % 2 == 1));
                 (ranked, update, borsh::to_vec(&phone.participation).unwrap())
             })
         };
-        assert_eq!(run_sessions(spare), run_sessions(0));
+        assert_eq!(run_sessions(value), run_sessions(0));
     }
 
     #[test]

@@ -144,6 +144,7 @@ pub(crate) struct WorkerMetrics {
     batch_size: Family<Labels<1>, Histogram>,
     pub(crate) evaluated_uploads: Counter,
     evaluated_rows: Family<Labels<2>, Counter>,
+    pub(crate) guard_failed_rows: Counter,
     pub(crate) undecided_votes: Counter,
     pub(crate) hedged_calls: Counter,
     pub(crate) loaded_version: Gauge,
@@ -187,6 +188,11 @@ impl WorkerMetrics {
                 "evaluated_rows",
                 "The rows of the totals that this worker has opened, by pass and width",
                 Family::default(),
+            ),
+            guard_failed_rows: monitor.register_metric(
+                "guard_failed_rows",
+                "The rows that failed the plausibility guard in the shards that this worker has built",
+                Counter::default(),
             ),
             undecided_votes: monitor.register_metric(
                 "undecided_votes",

@@ -1,13 +1,19 @@
 //! The rows that phones fetch, and zlib's CRC-32 of them as little-endian `i32`.
 
+use std::borrow::Cow;
+
 use crc32fast::Hasher;
 use duet_dpf::serve_row;
-use duet_model::Row;
+use duet_model::{MARK_LANE, Row};
 use rayon::prelude::*;
 
-/// Returns the checksum of `rows`.
+/// Returns the checksum of `rows` with zero for the guard's marks, which a model's rows do not determine.
 pub(crate) fn compute_crc32(rows: &[Row]) -> u32 {
-    crc32fast::hash(bytemuck::cast_slice(rows))
+    let mut rows = Cow::from(rows);
+    if rows.iter().any(|row| row[MARK_LANE] != 0) {
+        rows.to_mut().iter_mut().for_each(|row| row[MARK_LANE] = 0);
+    }
+    crc32fast::hash(bytemuck::cast_slice(&rows))
 }
 
 /// The checksum of each served row of a model. Combining these reads 4 bytes for each fetched row instead of 272, and so

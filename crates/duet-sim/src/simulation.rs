@@ -27,6 +27,7 @@ use crate::recorder::{Recorder, wait_until};
 use crate::report::{Report, ServerUsage};
 use crate::restores::run_restores;
 use crate::scenario::Scenario;
+use crate::scenario::UpdateSource;
 
 /// Rounds are sealed by size, so the deadline is longer than any run.
 const ROUND_DEADLINE: Duration = Duration::from_hours(365 * 24);
@@ -79,6 +80,9 @@ fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, direc
     let mut parameters =
         Parameters { seed: scenario.seed, ..Parameters::new(scenario.catalog_rows, 1, scenario.phones_per_round) };
     parameters.learning.noise = scenario.differential_privacy.clone();
+    if scenario.updates.source != UpdateSource::Rule {
+        parameters.learning.rule = duet_model::Rule::AppSupplied;
+    }
     let defaults = LocalOptions::new(&options.node_program, directory, parameters);
     LocalOptions {
         round_deadline: ROUND_DEADLINE,

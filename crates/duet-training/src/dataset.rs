@@ -1,5 +1,6 @@
 //! Ratings grouped by user, with tracks mapped to rows.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use duet_model::{Rating, Settings};
@@ -43,6 +44,17 @@ impl Dataset {
         for rating in self.test_ratings.values_mut().flatten() {
             rating.row = rating.row.map(|row| new_rows[row as usize]);
         }
+    }
+
+    /// Returns every row, starting with the one that has the most training ratings.
+    pub fn list_rows_by_popularity(&self) -> Vec<u32> {
+        let mut rating_counts = vec![0_u32; self.track_ids.len()];
+        for rating in self.ratings.iter().flatten() {
+            rating_counts[rating.row as usize] += 1;
+        }
+        let mut rows: Vec<u32> = (0..self.track_ids.len() as u32).collect();
+        rows.sort_by_key(|&row| Reverse(rating_counts[row as usize]));
+        rows
     }
 
     /// Returns the number of training ratings.

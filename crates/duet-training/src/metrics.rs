@@ -1,13 +1,11 @@
 //! Recommendation quality on held-out ratings.
 
-use std::cmp::Reverse;
-
-use duet_model::{Listener, Rating, Row, Settings};
+use duet_dpf::serve_row;
+use duet_model::{Listener, MARK_LANE, Rating, Row, Settings};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::Dataset;
-use crate::plaintext::gather_rows;
 
 /// Length of the recommendation lists that are scored.
 const LIST_LENGTH: usize = 10;
@@ -27,6 +25,7 @@ pub struct RankingQuality {
 /// Returns the root mean squared error over all held-out ratings, or `None` if there are none. An unseen
 /// user is a listener with no ratings, and an unseen track is a row of zeros.
 pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<f64> {
+    let rows = &clear_spare_lanes(rows);
     // Summed in a fixed order, so that the result does not depend on thread scheduling.
     let squared_errors: Vec<f64> = (dataset.test_ratings.par_iter())
         .map(|(user, held_out)| {
@@ -45,13 +44,8 @@ pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Opt
 /// Scores the model's recommendations and a popularity baseline. Returns `None` if no known user has a
 /// relevant held-out rating.
 pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<RankingQuality> {
-    let mut rating_counts = vec![0_u32; rows.len()];
-    for rating in dataset.ratings.iter().flatten() {
-        rating_counts[rating.row as usize] += 1;
-    }
-    let mut rows_by_popularity: Vec<u32> = (0..rows.len() as u32).collect();
-    rows_by_popularity.sort_by_key(|&row| Reverse(rating_counts[row as usize]));
-
+    let rows = &clear_spare_lanes(rows);
+    let rows_by_popularity = dataset.list_rows_by_popularity();
     let users = dataset.test_ratings.iter().filter_map(|(user, held_out)| {
         let liked = held_out.iter().filter(|test| f64::from(test.value) >= settings.rating_mean);
         let relevant_rows: Vec<Option<u32>> = liked.map(|test| test.row).collect();
@@ -74,8 +68,16 @@ pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> 
         .then(|| RankingQuality { ndcg_at_10: average_column(0), popularity_ndcg_at_10: average_column(1) })
 }
 
+/// Phones never fetch the spare lane, and a [`Listener`] would take what a faulty phone has added to it for a mark.
+fn clear_spare_lanes(rows: &[Row]) -> Vec<Row> {
+    let mut rows = rows.to_vec();
+    rows.iter_mut().for_each(|row| row[MARK_LANE] = 0);
+    rows
+}
+
 fn fit_listener(settings: &Settings, ratings: &[Rating], rows: &[Row]) -> Listener {
-    Listener::fit(settings, ratings, &gather_rows(rows, ratings))
+    let fetched = Vec::from_iter(ratings.iter().map(|rating| serve_row(&rows[rating.row as usize])));
+    Listener::fit(settings, ratings, &fetched)
 }
 
 fn compute_ndcg(ranked_rows: impl Iterator<Item = u32>, relevant_rows: &[Option<u32>]) -> f64 {

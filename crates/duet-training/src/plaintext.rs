@@ -2,30 +2,34 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::Range;
 
-use duet_dpf::serve_row;
 use duet_model::{
-    NoiseSampler, Participation, Rating, Row, SessionInput, Update, generate_initial_rows, select_cover_rows,
-    select_ratings, train,
+    NoiseSampler, Participation, Row, SessionInput, Update, generate_initial_rows, select_cover_rows, select_ratings,
+    train,
 };
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
+use crate::guarded_model::{GuardedModel, add_update};
 use crate::{Backend, CurvePoint, Plan, Progress, run_training};
 
 /// Number of updates held in memory at once: at most 84 MB.
 const BATCH_SIZE: usize = 1024;
 
 /// Executes a plan in this process.
+#[derive(Clone)]
 pub struct PlaintextBackend<'a> {
     plan: &'a Plan,
     participations: Vec<Participation>,
     /// The latest version first, followed by up to `max_staleness` older ones.
-    versions: VecDeque<Vec<Row>>,
+    versions: VecDeque<GuardedModel>,
     max_staleness: usize,
+    /// The uploads that the next round has besides those of its users.
+    added_uploads: Vec<Vec<(u32, Row)>>,
     /// Seeds the operators' noise. Whoever knows its seed can subtract that noise, so it is independent of the plan.
-    noise_rng: ChaCha12Rng,
+    noise_seed: [u8; 32],
 }
 
 impl<'a> PlaintextBackend<'a> {
@@ -34,12 +38,19 @@ impl<'a> PlaintextBackend<'a> {
         let mut rows = vec![[0; _]; plan.get_row_count() as usize];
         generate_initial_rows(&plan.settings, plan.seed, 0, &mut rows);
         let participations = vec![Participation::default(); plan.dataset.ratings.len()];
-        Self { plan, participations, versions: [rows].into(), max_staleness: 0, noise_rng: rand::make_rng() }
+        Self {
+            plan,
+            participations,
+            versions: [GuardedModel::new(rows)].into(),
+            max_staleness: 0,
+            added_uploads: Vec::new(),
+            noise_seed: rand::random(),
+        }
     }
 
     /// Makes the operators' noise reproducible, for tests. The model then has no differential privacy.
     pub fn with_public_noise_seed(self, seed: u64) -> Self {
-        Self { noise_rng: ChaCha12Rng::seed_from_u64(seed), ..self }
+        Self { noise_seed: ChaCha12Rng::seed_from_u64(seed).random(), ..self }
     }
 
     /// Makes every phone train on the oldest version that is at most `max_staleness` rounds old and
@@ -50,7 +61,12 @@ impl<'a> PlaintextBackend<'a> {
 
     /// Returns the rows of the latest version.
     pub fn get_latest_rows(&self) -> &[Row] {
-        &self.versions[0]
+        &self.versions[0].rows
+    }
+
+    /// Adds an upload of `rows` to the next round.
+    pub fn add_upload(&mut self, rows: Vec<(u32, Row)>) {
+        self.added_uploads.push(rows);
     }
 
     /// Calls [`run_training`] and blocks until it ends.
@@ -59,23 +75,31 @@ impl<'a> PlaintextBackend<'a> {
         curve
     }
 
+    /// Runs `rounds` of the schedule. Returns the index of a row for each time that one failed the guard.
+    pub fn run_rounds(&mut self, rounds: Range<u64>) -> Vec<u32> {
+        let mut failed_rows = Vec::new();
+        for round in rounds {
+            self.run_observed_round(round, &self.plan.schedule.rounds[round as usize], |_, _| {});
+            failed_rows.extend(self.versions[0].reversals.iter().map(|&(index, _)| index));
+        }
+        failed_rows
+    }
+
     /// Runs a round and shows each user's update to `observe_update`.
     pub fn run_observed_round(&mut self, round: u64, users: &[u32], mut observe_update: impl FnMut(u32, &Update)) {
-        let mut next_rows = self.versions[0].clone();
+        let mut sums = vec![[0; _]; self.get_latest_rows().len()];
+        let upload_count = (users.len() + self.added_uploads.len()) as u32;
+        self.added_uploads.drain(..).for_each(|rows| add_update(&mut sums, &rows));
         for batch in users.chunks(BATCH_SIZE) {
             let updates: Vec<Update> = batch.par_iter().map(|&user| self.run_session(round, user)).collect();
             for (&user, update) in batch.iter().zip(&updates) {
-                for (row, lanes) in &update.rows {
-                    for (sum, lane) in next_rows[*row as usize].iter_mut().zip(lanes) {
-                        *sum = sum.wrapping_add(*lane);
-                    }
-                }
+                add_update(&mut sums, &update.rows);
                 self.participations[user as usize].record_ack(&update.pending, round);
                 observe_update(user, update);
             }
         }
-        self.add_operator_noise(&mut next_rows);
-        self.versions.push_front(next_rows);
+        self.add_operator_noise(&mut sums);
+        self.versions.push_front(self.versions[0].apply_round(&self.plan.settings, round, upload_count, &sums));
         self.versions.truncate(self.max_staleness + 1);
     }
 
@@ -84,15 +108,13 @@ impl<'a> PlaintextBackend<'a> {
         let staleness = (self.versions.len() as u64 - 1).min(round - participation.get_min_version());
         let mut rng = self.plan.create_session_rng(round, user);
         let ratings = select_ratings(&self.plan.get_ratings(round, user), &mut rng);
-        let rows = &self.versions[staleness as usize];
+        let model = &self.versions[staleness as usize];
         let cover_indices = select_cover_rows(participation, &ratings, self.plan.get_row_count(), &mut rng);
         let input = SessionInput {
             version: round - staleness,
             ratings: &ratings,
-            rated_rows: &gather_rows(rows, &ratings),
-            cover_rows: &Vec::from_iter(
-                cover_indices.into_iter().map(|index| (index, serve_row(&rows[index as usize]))),
-            ),
+            rated_rows: &Vec::from_iter(ratings.iter().map(|rating| model.fetch_row(rating.row))),
+            cover_rows: &Vec::from_iter(cover_indices.into_iter().map(|index| (index, model.fetch_row(index)))),
         };
         train(&self.plan.settings, participation, input, &mut rng)
     }
@@ -101,7 +123,9 @@ impl<'a> PlaintextBackend<'a> {
     fn add_operator_noise(&mut self, rows: &mut [Row]) {
         const SHARD_ROW_COUNT: usize = 256;
         let Some(noise) = &self.plan.settings.noise else { return };
-        let seeds: Vec<[[u8; 32]; 2]> = rows.chunks(SHARD_ROW_COUNT).map(|_| self.noise_rng.random()).collect();
+        let mut rng = ChaCha12Rng::from_seed(self.noise_seed);
+        self.noise_seed = rng.random();
+        let seeds: Vec<[[u8; 32]; 2]> = rows.chunks(SHARD_ROW_COUNT).map(|_| rng.random()).collect();
         rows.par_chunks_mut(SHARD_ROW_COUNT).zip(seeds).for_each(|(rows, operator_seeds)| {
             for seed in operator_seeds {
                 NoiseSampler::new(noise, seed).add_to_rows(0, rows);
@@ -113,6 +137,11 @@ impl<'a> PlaintextBackend<'a> {
 impl Backend for PlaintextBackend<'_> {
     type Error = Infallible;
 
+    async fn inject_upload(&mut self, rows: &[(u32, Row)]) -> Result<(), Infallible> {
+        self.add_upload(rows.to_vec());
+        Ok(())
+    }
+
     async fn run_round(&mut self, round: u64, users: &[u32]) -> Result<(), Infallible> {
         self.run_observed_round(round, users, |_, _| {});
         Ok(())
@@ -121,9 +150,4 @@ impl Backend for PlaintextBackend<'_> {
     async fn get_rows(&mut self) -> Result<&[Row], Infallible> {
         Ok(self.get_latest_rows())
     }
-}
-
-/// Returns the row of each rating, as a phone fetches it.
-pub(crate) fn gather_rows(rows: &[Row], ratings: &[Rating]) -> Vec<Row> {
-    ratings.iter().map(|rating| serve_row(&rows[rating.row as usize])).collect()
 }

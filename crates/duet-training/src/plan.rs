@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 
 use duet_model::{NoiseSettings, Rating, Settings};
-use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
 
-use crate::{Dataset, Schedule, churn};
+use crate::{Dataset, InjectedUpdate, Schedule, churn};
 
 /// The choices that a caller makes for a run.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct Plan {
     pub schedule: Schedule,
     /// The seed of version 0 and of the sessions.
     pub seed: u64,
+    /// The upload of a faulty phone, which is not among the users.
+    pub injected_update: Option<InjectedUpdate>,
     has_churn: bool,
 }
 
@@ -52,7 +54,7 @@ impl Plan {
         let settings =
             Settings { rounds_per_epoch: schedule.rounds_per_epoch, noise: options.noise, ..dataset.derive_settings() };
         settings.validate(schedule.round_size, 0)?;
-        Ok(Self { dataset, settings, schedule, seed: options.seed, has_churn: false })
+        Ok(Self { dataset, settings, schedule, seed: options.seed, injected_update: None, has_churn: false })
     }
 
     /// Makes users join late and upload at different frequencies, adds ratings during the run, and lets some tracks
@@ -60,6 +62,16 @@ impl Plan {
     pub fn with_churn(mut self) -> Self {
         self.schedule.apply_churn(self.seed, self.dataset.ratings.len() as u32);
         Self { has_churn: true, ..self }
+    }
+
+    /// Cuts half of the rounds to a half, a fifth or a twentieth of their users.
+    pub fn with_varying_round_sizes(mut self) -> Self {
+        const DIVISORS: [usize; 6] = [1, 1, 1, 2, 5, 20];
+        let mut rng = derive_rng(self.seed, "round sizes", [0, 0]);
+        for users in &mut self.schedule.rounds {
+            users.truncate(users.len().div_ceil(DIVISORS[rng.random_range(0..DIVISORS.len())]));
+        }
+        self
     }
 
     /// Returns the ratings that `user` has in `round`.

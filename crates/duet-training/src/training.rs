@@ -13,6 +13,9 @@ pub trait Backend {
     /// Why a round or a download failed.
     type Error;
 
+    /// Lets one more phone upload `rows` in the next round.
+    fn inject_upload(&mut self, rows: &[(u32, Row)]) -> impl Future<Output = Result<(), Self::Error>>;
+
     /// Lets each of `users` train on version `round` with [`Plan::create_session_rng`], and returns
     /// once version `round + 1` exists.
     fn run_round(&mut self, round: u64, users: &[u32]) -> impl Future<Output = Result<(), Self::Error>>;
@@ -64,6 +67,9 @@ pub async fn run_training<B: Backend>(
             curve.push(point);
         }
         if let Some(users) = rounds.get(version) {
+            if let Some(update) = plan.injected_update.as_ref().filter(|update| update.round == version as u64) {
+                backend.inject_upload(&update.rows).await?;
+            }
             backend.run_round(version as u64, users).await?;
             report_progress(Progress::Published { version: version as u64 + 1 });
         }

@@ -11,6 +11,11 @@ pub const SERVING_ROW_BYTES: usize = size_of::<ServingRow>();
 const EXACT_LANE_COUNT: usize = 3;
 /// At this shift the mantissas span the range of a lane.
 const MAX_SHIFT: u32 = i32::BITS - i8::BITS;
+/// Set in the byte of the shift if the annotations hold a mark.
+const MARK_FLAG: u8 = 0x80;
+/// The low bits of the annotations that a mark does not replace.
+const KEPT_ANNOTATION_BITS: u32 = 4;
+const KEPT_ANNOTATION_MASK: u8 = (1 << KEPT_ANNOTATION_BITS) - 1;
 
 /// A row with its embedding rounded to 8 bits. Every bit pattern is valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -40,21 +45,36 @@ impl ServingRow {
         Self { mantissas, exact_lanes: std::array::from_fn(|lane| scalars[lane]), shift: shift as u8, annotations }
     }
 
-    /// Returns the row as a phone uses it: the rounded embedding, lanes 64 to 66 exact, and zero in lane 67.
+    /// Replaces all but the lowest 4 bits of the annotations by the lowest 20 bits of `mark`.
+    pub fn set_mark(&mut self, mark: u32) {
+        let bits = mark << KEPT_ANNOTATION_BITS | u32::from(self.annotations[0] & KEPT_ANNOTATION_MASK);
+        self.annotations.copy_from_slice(&bits.to_le_bytes()[..3]);
+        self.shift |= MARK_FLAG;
+    }
+
+    /// Returns the row as a phone uses it: the rounded embedding, lanes 64 to 66 exact, and the mark or zero in lane 67.
     pub fn decode(&self) -> Row {
-        let (mut row, shift) = ([0; LANE_COUNT], u32::from(self.shift).min(MAX_SHIFT));
+        let (mut row, shift) = ([0; LANE_COUNT], u32::from(self.shift & !MARK_FLAG).min(MAX_SHIFT));
         row[..EMBEDDING_LANE_COUNT].copy_from_slice(&self.mantissas.map(|mantissa| i32::from(mantissa) << shift));
         row[EMBEDDING_LANE_COUNT..][..EXACT_LANE_COUNT].copy_from_slice(&{ self.exact_lanes });
+        if self.has_mark() {
+            let [low, middle, high] = self.annotations;
+            row[LANE_COUNT - 1] = i32::from_le_bytes([low, middle, high, 0]) >> KEPT_ANNOTATION_BITS;
+        }
         row
     }
 
-    /// Returns the bytes that were passed to [`new`](Self::new).
+    /// Returns the bytes that were passed to [`new`](Self::new), with zeros where a mark has replaced them.
     pub fn get_annotations(&self) -> [u8; 3] {
-        self.annotations
+        if self.has_mark() { [self.annotations[0] & KEPT_ANNOTATION_MASK, 0, 0] } else { self.annotations }
+    }
+
+    fn has_mark(&self) -> bool {
+        self.shift & MARK_FLAG != 0
     }
 }
 
-/// Returns `row` as a phone that fetches it sees it.
+/// Returns `row` as a phone that fetches it sees it, if it has no mark.
 pub fn serve_row(row: &Row) -> Row {
     ServingRow::new(row, [0; 3]).decode()
 }
@@ -91,6 +111,16 @@ mod tests {
                 assert_served_accurately(&std::array::from_fn(|lane| largest / (lane as i32 + 1)));
             }
         }
+    }
+
+    #[test]
+    fn a_mark_is_decoded_in_the_last_lane_and_changes_no_other() {
+        let row = std::array::from_fn(|lane| 1_000 * lane as i32);
+        let mut served = ServingRow::new(&row, [0xa7, 8, 9]);
+        served.set_mark(0xf_1234);
+        assert_eq!(bytemuck::bytes_of(&served)[76..], [0x89, 0x47, 0x23, 0xf1]);
+        assert_eq!(served.decode().split_last(), Some((&0xf_1234, &serve_row(&row)[..67])));
+        assert_eq!(served.get_annotations(), [7, 0, 0]);
     }
 
     #[test]

@@ -71,6 +71,7 @@ impl Topology {
     pub fn draw() -> Self {
         // The last of two or three shards is full or partial.
         let mut parameters = Parameters::new(choose(&[1100, 2048, 2300]), rand::random_range(1..=2), 100);
+        parameters.learning.rule = duet_model::Rule::AppSupplied;
         parameters.seed = rand::random();
         parameters.max_staleness = rand::random_range(1..=3);
         if rand::random_bool(0.12) {

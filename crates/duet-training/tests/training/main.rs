@@ -1,5 +1,6 @@
-//! Tests of rating files, model files, learning and leakage.
+//! Tests of rating files, model files, learning, the guard and leakage.
 
+mod guard;
 mod leakage;
 mod learning;
 mod model_files;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use duet_config::{PARTIES, files, get_party_name};
 use duet_local::{LocalCluster, LocalOptions, NodeId, NodeRole};
-use duet_model::DEFAULT_MIN_ROUND_SIZE;
+use duet_model::{DEFAULT_MIN_ROUND_SIZE, Rule};
 use duet_protocol::{Parameters, Party};
 
 use crate::runtime;
@@ -51,6 +51,9 @@ pub struct Arguments {
     /// The evaluation threads of each worker [default: an equal share of the cores]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
+    /// The app computes its own updates, so the plausibility guard is off. Fixed at the first start
+    #[arg(long)]
+    app_supplied_rule: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -77,6 +80,7 @@ impl Arguments {
         set_if_given(&mut options.round_deadline, self.round_deadline_ms.map(Duration::from_millis));
         set_if_given(&mut options.workers_per_operator, self.workers);
         set_if_given(&mut options.coordinators_per_operator, self.coordinators);
+        set_if_given(&mut options.parameters.learning.rule, self.app_supplied_rule.then_some(Rule::AppSupplied));
         Ok(options)
     }
 }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use duet_config::files::write_json;
 use duet_model::{DEFAULT_MIN_ROUND_SIZE, Row, Settings};
 use duet_training::{
-    Backend, CurvePoint, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking, model_file,
-    render_learning_curve, run_training,
+    Backend, CurvePoint, InjectedUpdate, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking,
+    model_file, render_learning_curve, run_training,
 };
 use serde::Serialize;
 
@@ -45,6 +45,9 @@ pub struct Arguments {
     /// Sum the same updates in memory, with no cluster. The model is the same, apart from the operators' noise
     #[arg(long)]
     plaintext: bool,
+    /// Add one faulty phone's upload, given as JSON: {"round": 40, "rows": {"TRACK_ID": [68 integers]}}
+    #[arg(long, value_name = "FILE")]
+    inject_update: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -73,7 +76,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let started_at = Instant::now();
     let (dataset, summary) = arguments.plan.read_dataset(&arguments.ratings)?;
     print!("{summary}");
-    let plan = Arc::new(arguments.plan.create_plan(dataset, arguments.round_size)?);
+    let mut plan = arguments.plan.create_plan(dataset, arguments.round_size)?;
+    if let Some(path) = &arguments.inject_update {
+        let read_update = || InjectedUpdate::parse(&fs::read_to_string(path)?, &plan);
+        plan.injected_update = Some(read_update().with_context(|| format!("cannot inject {}", path.display()))?);
+    }
+    let plan = Arc::new(plan);
     let directory = &arguments.output_dir;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     print_plan(&plan);

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use duet_client::{Connection, ConnectionOptions, MAX_CANDIDATE_COUNT, MemoryStorage, Phone, PhoneOptions};
+use duet_client::{
+    Connection, ConnectionOptions, MAX_CANDIDATE_COUNT, MemoryStorage, Phone, PhoneOptions, RetryPolicy,
+};
 use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
 use duet_model::{Rating, Row};
-use duet_protocol::{Parameters, Party, Round, Version};
+use duet_protocol::{Parameters, Party, Request, Round, Secret, SigningKey, Version};
 use duet_server::Admin;
 use duet_training::{Backend, Plan};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,10 +23,14 @@ const SESSION_CONCURRENCY: usize = 256;
 /// Covers the operators' noise for 100,000 rows on two cores. Without noise a publication takes under a second.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Longer than any round, so that none is sealed before it has all of the plan's uploads.
+const ROUND_DEADLINE: Duration = Duration::from_secs(24 * 3600);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A running cluster and its phones. Dropping it stops the nodes and deletes their data.
 pub struct ClusterBackend {
     plan: Arc<Plan>,
+    connection: Connection,
     phones: Vec<Arc<Mutex<Phone>>>,
     display: ProgressDisplay,
     leader: Admin,
@@ -37,16 +43,18 @@ pub struct ClusterBackend {
 }
 
 impl ClusterBackend {
-    /// Starts a cluster that seals each round at exactly the plan's round size, and enrolls the phones.
+    /// Starts a cluster that seals each round once it has all of the plan's uploads, and enrolls the phones.
     pub async fn start(plan: Arc<Plan>, display: ProgressDisplay) -> Result<Self> {
         let round_size = plan.schedule.round_size;
+        let faulty_phone_count = u32::from(plan.injected_update.is_some());
         let parameters = Parameters {
             seed: plan.seed,
             learning: plan.settings.clone(),
-            ..Parameters::new(plan.get_row_count(), round_size, round_size)
+            ..Parameters::new(plan.get_row_count(), round_size, round_size + faulty_phone_count)
         };
         let directory = TemporaryDirectory::create()?;
-        let cluster = LocalCluster::create(LocalOptions::new(std::env::current_exe()?, directory.path(), parameters))?;
+        let options = LocalOptions::new(std::env::current_exe()?, directory.path(), parameters);
+        let cluster = LocalCluster::create(LocalOptions { round_deadline: ROUND_DEADLINE, ..options })?;
         cluster.start_all()?;
         cluster.wait_until_ready().await?;
         println!("Started a leader and a helper, {} processes in all.", cluster.list_nodes().len());
@@ -61,7 +69,17 @@ impl ClusterBackend {
         };
         let phones = (0..plan.dataset.ratings.len()).map(enroll_phone).collect::<Result<_>>()?;
         let leader = cluster.get_admin(Party::Leader)?;
-        Ok(Self { plan, phones, display, leader, version: Version(0), rows: None, cluster, _directory: directory })
+        Ok(Self {
+            plan,
+            connection,
+            phones,
+            display,
+            leader,
+            version: Version(0),
+            rows: None,
+            cluster,
+            _directory: directory,
+        })
     }
 
     /// Lets the phone of `user` fetch the catalog privately, and returns its best `count` unrated tracks.
@@ -72,11 +90,18 @@ impl ClusterBackend {
         Ok(phone.recommend(&self.plan.dataset.ratings[user], &candidates, count).await?)
     }
 
-    async fn wait_for_publication(&self, version: Version) -> Result<()> {
+    /// Returns once `round`, whose uploads are all acked, is published.
+    async fn publish_round(&self, round: Round) -> Result<()> {
+        let version = round.get_output_version();
+        let is_full = self.plan.injected_update.as_ref().is_none_or(|update| update.round == round.0);
         let poll_head = async {
             // A query fails during an election, which is no reason to give up.
             while !matches!(self.leader.get_head().await, Ok(Some(head)) if head.record.version >= version) {
                 self.cluster.check_nodes()?;
+                if !is_full {
+                    // This is refused until the leader has committed the last ack, and again once the round is sealed.
+                    _ = self.leader.seal_round(round).await;
+                }
                 sleep(PUBLICATION_POLL_INTERVAL).await;
             }
             Ok(())
@@ -89,6 +114,20 @@ impl ClusterBackend {
 impl Backend for ClusterBackend {
     type Error = anyhow::Error;
 
+    async fn inject_upload(&mut self, rows: &[(u32, Row)]) -> Result<()> {
+        // A `Phone` would refuse these rows in the differential-privacy mode, so the request is sealed here.
+        let (deployment, connection) = (self.cluster.get_deployment(), &self.connection);
+        let (shares, dropped_rows) = duet_dpf::generate_update(deployment.get_catalog(), rows, &mut rand::rng())?;
+        ensure!(dropped_rows.is_empty(), "the key of the injected update omits {} rows", dropped_rows.len());
+        let key = SigningKey::from_seed(&Secret::generate(&mut rand::rng()));
+        let token = self.cluster.issue_token("faulty-phone", &key.get_public_key());
+        let sealing_keys = retry_call(async || connection.get_sealing_keys().await).await?;
+        let request = Request::seal_upload(deployment, &sealing_keys, &key, self.version, &shares, &mut rand::rng())?;
+        let send_upload =
+            async || connection.send_upload(&connection.choose_worker(None).await?, &token, &request).await;
+        retry_call(send_upload).await.map(drop).context("the injected update was not acked")
+    }
+
     async fn run_round(&mut self, round: u64, users: &[u32]) -> Result<()> {
         let sessions = stream::iter(users).map(|&user| {
             let phone = self.phones[user as usize].clone();
@@ -99,9 +138,8 @@ impl Backend for ClusterBackend {
         // The log of a node that ended explains a failed session better than the phone can.
         self.cluster.check_nodes()?;
         result.with_context(|| format!("a session of round {round} failed"))?;
-        let version = Round(round).get_output_version();
-        self.wait_for_publication(version).await?;
-        (self.version, self.rows) = (version, None);
+        self.publish_round(Round(round)).await?;
+        (self.version, self.rows) = (Round(round).get_output_version(), None);
         Ok(())
     }
 
@@ -112,6 +150,19 @@ impl Backend for ClusterBackend {
         };
         Ok(self.rows.insert(rows))
     }
+}
+
+/// Repeats `call` while it fails with a transient error.
+async fn retry_call<T>(call: impl AsyncFn() -> Result<T, duet_client::Error>) -> Result<T> {
+    let repeat_call = async {
+        loop {
+            match call().await {
+                Err(error) if error.is_transient() => sleep(RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    };
+    Ok(timeout(RetryPolicy::default().timeout, repeat_call).await??)
 }
 
 async fn run_session(plan: Arc<Plan>, phone: Arc<Mutex<Phone>>, user: u32, round: u64) -> Result<()> {

@@ -1,5 +1,6 @@
 //! `duet demo`, `duet train` and `duet leakage`.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
@@ -7,7 +8,7 @@ use std::path::Path;
 use duet_config::files::read_json;
 use duet_training::model_file::read_rows;
 use duet_training::{Dataset, GeneratorOptions};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{assert_failure, run_duet};
@@ -55,6 +56,59 @@ async fn the_private_model_equals_the_plaintext_model() {
     assert_eq!(private["test_rating_count"], fs::read_to_string(directory.join("test.dat")).unwrap().lines().count());
     assert!(private["test_rmse"].as_f64() < private["learning_curve"][0]["test_rmse"].as_f64());
     assert!(fs::read_to_string(directory.join("private/learning-curve.svg")).unwrap().starts_with("<svg"));
+}
+
+/// The upload has rows that fail at once and rows that fail as spikes, in both shards.
+#[tokio::test]
+async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
+    let directory = write_ratings(150, 1_100, 150);
+    let directory = directory.path();
+    let clean = train_model(directory, "clean", "--epochs 8 --plaintext").await;
+    let track_ids: Vec<String> = read_json(&directory.join("clean/tracks.json")).unwrap();
+    assert!(track_ids.len() > 1_050);
+    let forged_hit = [vec![100; 64], vec![2_000, 80, 80, 0]].concat();
+    let rows =
+        BTreeMap::from_iter(track_ids.iter().step_by(4).zip([vec![1 << 30; 68], forged_hit].into_iter().cycle()));
+    fs::write(directory.join("update.json"), json!({"round": 2, "rows": rows}).to_string()).unwrap();
+    let options = "--epochs 8 --inject-update update.json";
+    let private = train_model(directory, "private", options).await;
+    train_model(directory, "plaintext", &format!("{options} --plaintext")).await;
+
+    let [private_rows, plaintext_rows] =
+        ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
+    assert!(private_rows == plaintext_rows, "the models differ");
+    let compute_ratio = |version: usize| {
+        let get_rmse = |report: &Value| report["learning_curve"][version]["test_rmse"].as_f64().unwrap();
+        get_rmse(&private) / get_rmse(&clean)
+    };
+    assert!(compute_ratio(3) > 1.2 && compute_ratio(8) < 1.005, "{:?}", [3, 8].map(compute_ratio));
+}
+
+#[tokio::test]
+async fn an_injected_update_is_reversed_in_the_differential_privacy_mode() {
+    let directory = write_ratings(20, 60, 30);
+    let directory = directory.path();
+    fs::write(directory.join("update.json"), json!({"round": 0, "rows": {"t0": vec![1 << 30; 68]}}).to_string())
+        .unwrap();
+    train_model(directory, "private", "--epochs 2 --noise-multiplier 1 --inject-update update.json").await;
+    let rows = read_rows(&directory.join("private/model.npy")).unwrap();
+    assert!(rows.as_flattened().iter().all(|lane| lane.abs() < 1 << 20));
+}
+
+#[tokio::test]
+async fn an_invalid_injected_update_is_reported_with_its_cause() {
+    let directory = write_ratings(20, 40, 20);
+    let many_rows = BTreeMap::from_iter((0..400).map(|index| (format!("t{index}"), vec![0; 68])));
+    for (update, expected) in [
+        (json!({"round": 10, "rows": {}}), "round is 10, but the run has 10 rounds"),
+        (json!({"round": 0, "rows": {"t0": [1, 2]}}), "has 2 integers, expected 68"),
+        (json!({"round": 0, "rows": {"t0": vec![1_u64 << 31; 68]}}), "expected i32"),
+        (json!({"round": 0, "rows": {"other": vec![0; 68]}}), "track \"other\" has no training rating"),
+        (json!({"round": 0, "rows": many_rows}), "there are 400 rows"),
+    ] {
+        fs::write(directory.path().join("update.json"), update.to_string()).unwrap();
+        assert_failure(directory.path(), "train train.csv --inject-update update.json", expected).await;
+    }
 }
 
 /// The phones' updates are the same in both runs, so the models differ by four independent draws of noise.

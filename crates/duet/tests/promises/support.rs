@@ -63,7 +63,8 @@ impl TestCluster {
     /// Does the same as [`Self::start`], but starts no node.
     pub fn create(round_size: u32, configure: impl FnOnce(&mut LocalOptions)) -> Self {
         let directory = TempDir::new().unwrap();
-        let parameters = Parameters::new(CATALOG_ROWS, round_size, round_size);
+        let mut parameters = Parameters::new(CATALOG_ROWS, round_size, round_size);
+        parameters.learning.rule = duet_model::Rule::AppSupplied;
         let mut options = LocalOptions::new(env!("CARGO_BIN_EXE_duet"), directory.path(), parameters);
         (options.workers_per_operator, options.coordinators_per_operator, options.worker_thread_count) =
             (WORKER_COUNT, 1, 1);

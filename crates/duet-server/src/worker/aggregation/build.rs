@@ -8,13 +8,16 @@ use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
 use duet_control::{BaseShard, Event};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
+use duet_model::{Guard, GuardState};
 use duet_protocol::{Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 
 use super::exchange::Exchange;
+use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
+use crate::worker::fetch::split_serving_shard;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::storage::Storage;
 use crate::worker::{Identity, Shared};
@@ -24,15 +27,24 @@ const MAX_BULK_BUILDS: usize = 8;
 
 /// One shard of the preceding version, and its parts of the round's operator updates.
 struct ShardInputs {
+    round: Round,
+    upload_count: u32,
     first_row: u32,
     rows: Vec<Row>,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
+}
+
+/// What the preceding version's serving shard records about earlier rounds.
+struct ShardHistory {
+    widths: Vec<WidthHistory>,
+    guard_state: GuardState,
 }
 
 pub(super) struct Builder {
     identity: Arc<Identity>,
     compute: Arc<Compute>,
     events: Arc<EventQueue>,
+    metrics: Arc<WorkerMetrics>,
     faults: Arc<MemoryFaults>,
     storage: Arc<Storage>,
     exchange: Exchange,
@@ -54,6 +66,7 @@ impl Builder {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
             events: shared.events.clone(),
+            metrics: shared.metrics.clone(),
             faults: shared.faults.clone(),
             storage,
             exchange,
@@ -73,8 +86,8 @@ impl Builder {
             let generate = move |builder: &Self| builder.generate_shard(index);
             return self.store_blob(self.compute.run_with(self, Priority::Publication, generate).await).await;
         };
-        let histories = self.load_histories(round, index, base).await?;
-        let predicted_widths = histories.iter().map(|history| history.widths[0]).collect();
+        let history = self.load_history(round, index, base).await?;
+        let predicted_widths = history.widths.iter().map(|row| row.widths[0]).collect();
         let verifier = match base.upload_count {
             0 => None,
             _ => Some(self.exchange.verify_totals(round, index, predicted_widths).await?),
@@ -82,8 +95,7 @@ impl Builder {
 
         let _slot = self.bulk_slots.acquire().await?;
         let inputs = self.load_inputs(round, index, base).await?;
-        let apply =
-            move |builder: &Self| builder.apply_changes((version, index), inputs, &histories, verifier.as_ref());
+        let apply = move |builder: &Self| builder.apply_changes(index, inputs, history, verifier.as_ref());
         let blobs = self.compute.run_with(self, Priority::Publication, apply).await;
         try_join_all(blobs.into_iter().map(|blob| self.store_blob(blob))).await.map(drop)
     }
@@ -97,25 +109,32 @@ impl Builder {
         (BlobId::Shard { version: Version(0), index, hash: hash_bytes(&bytes) }, bytes)
     }
 
-    async fn load_histories(&self, round: Round, index: u32, base: BaseShard) -> Result<Vec<WidthHistory>> {
+    async fn load_history(&self, round: Round, index: u32, base: BaseShard) -> Result<ShardHistory> {
+        let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
         let Some(hash) = base.serving_hash else {
-            let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
-            return Ok(vec![WidthHistory::decode([0; 3]); row_count]);
+            let widths = vec![WidthHistory::decode([0; 3]); row_count];
+            return Ok(ShardHistory { widths, guard_state: GuardState::default() });
         };
         let _slot = self.bulk_slots.acquire().await?;
         let has_reversal = base.reversal_hash.is_some();
         let id = BlobId::ServingShard { version: round.get_input_version(), index, hash, has_reversal };
         let bytes = self.storage.load_blob(id, &[]).await?;
-        let rows: &[ServingRow] = bytemuck::cast_slice(&bytes);
-        Ok(rows.iter().map(|row| WidthHistory::decode(row.get_annotations())).collect())
+        let (rows, trailer) = split_serving_shard(&bytes, row_count)?;
+        let widths = rows.iter().map(|row| WidthHistory::decode(row.get_annotations())).collect();
+        Ok(ShardHistory { widths, guard_state: GuardState::decode(trailer)? })
     }
 
     async fn load_inputs(&self, round: Round, index: u32, base: BaseShard) -> Result<ShardInputs> {
         let (version, range) =
             (round.get_input_version(), self.identity.deployment.get_parameters().get_shard_rows(index));
         let bytes = self.storage.load_blob(BlobId::Shard { version, index, hash: base.hash }, &[]).await?;
-        let mut inputs =
-            ShardInputs { first_row: range.start, rows: bytemuck::pod_collect_to_vec(&bytes), updates: Vec::new() };
+        let mut inputs = ShardInputs {
+            round,
+            upload_count: base.upload_count,
+            first_row: range.start,
+            rows: bytemuck::pod_collect_to_vec(&bytes),
+            updates: Vec::new(),
+        };
         let reversal = base.reversal_hash.map(|hash| (UpdateOrigin::Reversal(version), hash));
         let restore = base.restore.map(|(sequence_number, hash)| (UpdateOrigin::Restore(sequence_number), hash));
         for (origin, hash) in reversal.into_iter().chain(restore) {
@@ -128,31 +147,50 @@ impl Builder {
     /// Returns the blobs of the new shard. A round without uploads has no `verifier`.
     fn apply_changes(
         &self,
-        (version, index): (Version, u32),
-        ShardInputs { first_row, mut rows, updates }: ShardInputs,
-        histories: &[WidthHistory],
+        index: u32,
+        ShardInputs { round, upload_count, first_row, mut rows, updates }: ShardInputs,
+        ShardHistory { widths, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> Vec<(BlobId, Payload)> {
         for (origin, part) in updates {
-            part.apply_to(origin, first_row, &mut rows);
+            let changes = part.apply_to(origin, first_row, &mut rows);
+            if matches!(origin, UpdateOrigin::Restore(_)) {
+                changes.iter().for_each(|(row_index, _)| guard_state.forget_row(row_index - first_row));
+            }
         }
-        let next_reversal = UpdatePart::default();
-        let mut serving_rows = Vec::with_capacity(histories.len());
+        let guard = Guard::from_settings(&self.identity.deployment.get_parameters().learning);
+        let mut check =
+            guard.as_ref().map(|guard| guard.start_round(&mut guard_state, round.0, upload_count, rows.len()));
+        let mut serving_rows = Vec::with_capacity(rows.len());
         let changes =
             verifier.into_iter().flat_map(ShardVerifier::list_changes).chain(std::iter::repeat([0; LANE_COUNT]));
-        for (row, (change, history)) in rows.iter_mut().zip(changes.zip(histories)) {
+        for ((offset, row), (change, history)) in (0..).zip(&mut rows).zip(changes.zip(widths)) {
+            if let Some(check) = &mut check {
+                check.inspect_row(offset, row, &change);
+            }
             *row = std::array::from_fn(|lane| row[lane].wrapping_add(change[lane]));
             serving_rows.push(ServingRow::new(row, history.advance(&change).encode()));
         }
+        let (mut next_reversal, mut trailer) = (UpdatePart::default(), Vec::new());
+        if let Some(reversals) = check.map(|check| check.finish()) {
+            self.metrics.guard_failed_rows.inc_by(reversals.len() as u64);
+            next_reversal.0.extend(reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
+            for (&offset, mark) in guard_state.get_marks() {
+                serving_rows[offset as usize].set_mark(mark.encode());
+            }
+            trailer = guard_state.encode();
+        }
         self.faults.corrupt_bytes(MemoryRegion::Shard, bytemuck::cast_slice_mut(&mut rows));
         let rows = Payload(Bytes::from_owner(RowBytes(rows)));
-        let serving_rows: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
-        let has_reversal = !next_reversal.0.is_empty();
+        let mut serving_bytes: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
+        serving_bytes.reserve_exact(trailer.len());
+        serving_bytes.extend(trailer);
+        let (version, has_reversal) = (round.get_output_version(), !next_reversal.0.is_empty());
         let mut blobs = vec![
             (BlobId::Shard { version, index, hash: hash_bytes(&rows) }, rows),
             (
-                BlobId::ServingShard { version, index, hash: hash_bytes(&serving_rows), has_reversal },
-                serving_rows.into(),
+                BlobId::ServingShard { version, index, hash: hash_bytes(&serving_bytes), has_reversal },
+                serving_bytes.into(),
             ),
         ];
         if has_reversal {

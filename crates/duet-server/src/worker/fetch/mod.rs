@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 
 pub(crate) use self::loader::TableLoader;
 use self::table::Table;
+pub(super) use self::table::split_serving_shard;
 pub(crate) use self::tables::ServingTables;
 use crate::Failure;
 use crate::monitor::WorkerMetrics;

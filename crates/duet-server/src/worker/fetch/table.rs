@@ -29,8 +29,10 @@ pub(super) struct Shard {
     /// The serving shard or, if the version has none, the exact shard from which it is derived.
     pub(super) source: BlobId,
     rows: Range<u32>,
-    /// The hash of the serving rows that were stored last.
+    /// The hash of the serving shard that was stored last.
     hash: Mutex<Digest>,
+    /// The guard's state, which follows the rows in that shard. It is kept only so that the shard can be passed on.
+    trailer: Mutex<Vec<u8>>,
     /// The widths of its rows in the version's two rounds. They are set once the shard is in memory.
     pub(super) widths: OnceCell<[RowWidths; 2]>,
 }
@@ -49,6 +51,7 @@ impl Table {
             source,
             rows: parameters.get_shard_rows(index),
             hash: Mutex::default(),
+            trailer: Mutex::default(),
             widths: OnceCell::new(),
         };
         let shards = (0..).zip(sources).map(create_shard).collect();
@@ -74,9 +77,10 @@ impl Table {
         let write = move |table: &Self| {
             let shard = table.get_shard(index)?;
             let (serving_bytes, hash) = shard.convert_source(bytes)?;
-            let rows: &[ServingRow] = bytemuck::cast_slice(&serving_bytes);
+            let (rows, trailer) = split_serving_shard(&serving_bytes, shard.rows.len())?;
             memory.write_rows(shard.rows.start, rows);
             *shard.hash.lock() = hash;
+            *shard.trailer.lock() = trailer.to_vec();
             let get_width =
                 |row: &ServingRow, offset: usize| WidthHistory::decode(row.get_annotations()).widths[offset];
             Ok([0, 1]
@@ -100,17 +104,17 @@ impl Table {
         }
     }
 
-    /// Returns the serving rows of a loaded shard as they are in memory. Their recipient verifies their hash.
+    /// Returns a loaded serving shard as it is in memory. Its recipient verifies its hash.
     pub(super) async fn read_shard(&self, shard: &Shard) -> Payload {
-        encode_rows(self.memory.read().await.read_rows(shard.rows.clone())).into()
+        shard.read_bytes(&*self.memory.read().await).into()
     }
 
     /// Returns whether a loaded shard still has the rows that were loaded.
     pub(super) async fn verify_rows(self: &Arc<Self>, compute: &Compute, index: u32) -> bool {
         let memory = self.memory.clone().read_owned().await;
         let verify = move |table: &Self| {
-            let Shard { rows, hash, .. } = &table.shards[index as usize];
-            hash_bytes(&encode_rows(memory.read_rows(rows.clone()))) == *hash.lock()
+            let shard = &table.shards[index as usize];
+            hash_bytes(&shard.read_bytes(&memory)) == *shard.hash.lock()
         };
         compute.run_with(self, Priority::Publication, verify).await
     }
@@ -139,24 +143,39 @@ impl Table {
 }
 
 impl Shard {
-    /// Returns the serving rows that follow from the `bytes` of the source, and their hash.
+    fn read_bytes(&self, memory: &ServingTable) -> Vec<u8> {
+        let trailer = self.trailer.lock();
+        let mut bytes = Vec::with_capacity(self.rows.len() * SERVING_ROW_BYTES + trailer.len());
+        memory.read_rows(self.rows.clone()).for_each(|row| bytes.extend_from_slice(bytemuck::bytes_of(&row)));
+        bytes.extend_from_slice(&trailer);
+        bytes
+    }
+
+    /// Returns the serving shard that follows from the `bytes` of the source, and its hash.
     fn convert_source(&self, bytes: Payload) -> Result<(Payload, Digest)> {
-        let is_exact = matches!(self.source, BlobId::Shard { .. });
-        let expected_bytes = self.rows.len() * if is_exact { ROW_BYTES } else { SERVING_ROW_BYTES };
+        if !matches!(self.source, BlobId::Shard { .. }) {
+            return Ok((bytes, self.source.get_hash()));
+        }
+        let expected_bytes = self.rows.len() * ROW_BYTES;
         ensure!(
             bytes.len() == expected_bytes,
             "{:?} has {} bytes, expected {expected_bytes}",
             self.source,
             bytes.len()
         );
-        if !is_exact {
-            return Ok((bytes, self.source.get_hash()));
-        }
         // No manifest has the hash of derived rows. The second derivation supplies one, so an error in either is found.
         let derive_row = |row| ServingRow::new(&bytemuck::pod_read_unaligned(row), [0; 3]);
         let derive_rows = || encode_rows(std::hint::black_box(&bytes).chunks_exact(ROW_BYTES).map(derive_row));
         Ok((derive_rows().into(), hash_bytes(&derive_rows())))
     }
+}
+
+/// Returns the `row_count` rows of a serving shard, and the bytes of the guard's state.
+pub(in crate::worker) fn split_serving_shard(bytes: &[u8], row_count: usize) -> Result<(&[ServingRow], &[u8])> {
+    let parts = bytes.split_at_checked(row_count * SERVING_ROW_BYTES);
+    let (rows, trailer) =
+        parts.with_context(|| format!("a serving shard has {} bytes, too few for {row_count} rows", bytes.len()))?;
+    Ok((bytemuck::cast_slice(rows), trailer))
 }
 
 fn encode_rows(rows: impl Iterator<Item = ServingRow>) -> Vec<u8> {

@@ -1,0 +1,92 @@
+use duet_model::{DEFAULT_UNIT, MAX_UNIT, NoiseSettings, Rating, Rule, Track};
+use duet_training::hostile::{HostileValues, scale_to_limits, select_target_rows};
+use duet_training::{PlaintextBackend, Plan, measure_rmse};
+
+use crate::{create_plan, generate_dataset};
+
+const MAX_RMSE_RATIO: f64 = 1.005;
+
+fn assert_no_failures(name: &str, plan: &Plan, max_staleness: usize) {
+    let mut backend = PlaintextBackend::new(plan).with_staleness(max_staleness).with_public_noise_seed(1);
+    assert_eq!(backend.run_rounds(0..plan.schedule.rounds.len() as u64), [0_u32; 0], "{name}");
+}
+
+/// Returns test RMSE 5 rounds after `round`, which is the next round of `backend`.
+fn measure_recovery(plan: &Plan, mut backend: PlaintextBackend, round: u64) -> f64 {
+    backend.run_rounds(round..round + 6);
+    measure_rmse(&plan.dataset, &plan.settings, backend.get_latest_rows()).unwrap()
+}
+
+#[test]
+fn the_model_recovers_from_one_upload_within_5_rounds() {
+    for (user_count, round_size, round) in [(600, 600, 9), (12_000, 120, 60)] {
+        let plan = create_plan(generate_dataset(user_count, 400), round_size, 15);
+        let mut backend = PlaintextBackend::new(&plan);
+        backend.run_rounds(0..round);
+        let clean_rmse = measure_recovery(&plan, backend.clone(), round);
+        let create_upload = |values: HostileValues| values.create_upload(&plan, &select_target_rows(&plan.dataset, 0));
+        let bias = HostileValues::Forged { count_share: 0.0, activity_share: 0.0, embedding: 0.0, bias: 2.0 };
+        let uploads = [
+            HostileValues::Random,
+            HostileValues::Wrapping,
+            HostileValues::Large(1_000.0),
+            HostileValues::NegativeCounts,
+            HostileValues::create_hit(0.6, 0.5, 3.0),
+        ];
+        let uploads =
+            uploads.map(create_upload).into_iter().chain([scale_to_limits(&backend, round, &create_upload(bias))]);
+        for (index, upload) in uploads.enumerate() {
+            let mut backend = backend.clone();
+            backend.add_upload(upload);
+            let ratio = measure_recovery(&plan, backend, round) / clean_rmse;
+            assert!(ratio < MAX_RMSE_RATIO, "upload {index} in rounds of {round_size} leaves a ratio of {ratio}");
+        }
+    }
+}
+
+#[test]
+fn one_upload_ruins_a_model_without_the_guard() {
+    let mut plan = create_plan(generate_dataset(300, 400), 300, 6);
+    plan.settings.rule = Rule::AppSupplied;
+    let mut backend = PlaintextBackend::new(&plan);
+    let clean_rmse = measure_recovery(&plan, backend.clone(), 0);
+    backend.add_upload(HostileValues::Large(1e6).create_upload(&plan, &select_target_rows(&plan.dataset, 0)));
+    assert!(measure_recovery(&plan, backend, 0) > 1.5 * clean_rmse);
+}
+
+#[test]
+fn honest_traffic_never_fails() {
+    for round_size in [1_000, 250, 5] {
+        let create_default = || create_plan(generate_dataset(1_000, 150), round_size, 5);
+        for (unit, noise_multiplier) in [(DEFAULT_UNIT, None), (MAX_UNIT, None), (MAX_UNIT, Some(0.5))] {
+            let mut plan = create_default();
+            plan.settings.unit = unit;
+            plan.settings.noise =
+                noise_multiplier.map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: 4 });
+            assert_no_failures(&format!("{:?}", plan.settings), &plan, 0);
+        }
+        assert_no_failures("churn and staleness", &create_default().with_churn(), 15);
+        assert_no_failures("varying sizes", &create_default().with_varying_round_sizes(), 0);
+    }
+}
+
+/// Each phone sends 20 rows in round 0, and one in each later round.
+#[test]
+fn phones_that_return_sooner_than_the_settings_say_do_not_fail() {
+    let mut plan = create_plan(generate_dataset(1_000, 150), 1_000, 4);
+    plan.settings.rounds_per_epoch = 200;
+    assert_no_failures("every phone in every round", &plan, 0);
+}
+
+/// From round 6 on, a third of each round are new phones that give an unknown track the highest rating.
+#[test]
+fn a_real_sudden_hit_does_not_fail() {
+    let mut dataset = generate_dataset(6_000, 100);
+    dataset.track_ids.push("hit".into());
+    dataset.ratings[3_600..].iter_mut().step_by(3).for_each(|ratings| ratings.push(Rating { row: 100, value: 5.0 }));
+    let mut plan = create_plan(dataset, 600, 1);
+    plan.schedule.rounds = (0..10).map(|round| Vec::from_iter(600 * round..600 * (round + 1))).collect();
+    let mut backend = PlaintextBackend::new(&plan);
+    assert_eq!(backend.run_rounds(0..10), [0_u32; 0]);
+    assert!(Track::decode(&plan.settings, &backend.get_latest_rows()[100]).rater_count >= 800);
+}
