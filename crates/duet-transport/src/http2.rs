@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use axum::body::Body;
 use bytes::Bytes;
+use duet_io::BatchingStream;
 use h2::{RecvStream, SendStream, server::SendResponse};
 use http::{
     Request, Response, StatusCode,
@@ -32,24 +33,28 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
 const MAX_CONCURRENT_STREAMS: u32 = 256;
 /// The limit of a request head: one TLS record.
 const MAX_HEAD_BYTES: u32 = 16 << 10;
+/// The largest write. It holds the answer to a fetch.
+pub(crate) const BATCH_BYTES: usize = 64 << 10;
 /// `100 Continue` is repeated at most this often while a body arrives.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A future that passes each request of one connection to a handler, in a task of its own.
 pub(crate) struct Http2Connection<S, H> {
-    connection: h2::server::Connection<S, Bytes>,
+    stream: BatchingStream<S>,
+    connection: h2::server::Connection<BatchingStream<S>, Bytes>,
     handler: H,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send, H: Unpin> Http2Connection<S, H> {
     pub(crate) async fn accept(stream: S, handler: H) -> Result<Self> {
+        let stream = BatchingStream::new(stream, BATCH_BYTES);
         let handshake = h2::server::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_header_list_size(MAX_HEAD_BYTES)
-            .handshake(stream);
-        Ok(Self { connection: handshake.await?, handler })
+            .handshake(stream.clone());
+        Ok(Self { stream, connection: handshake.await?, handler })
     }
 
     pub(crate) fn graceful_shutdown(mut self: Pin<&mut Self>) {
@@ -66,19 +71,22 @@ where
     type Output = Result<(), h2::Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        while let Some((request, responder)) = ready!(self.connection.poll_accept(context)).transpose()? {
-            let responder = Arc::new(Mutex::new(responder));
-            let headers = request.headers();
-            let length = headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
-            let expects_continue =
-                headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
-            let progress_responder = expects_continue.then(|| responder.clone());
-            let create_body =
-                |stream| Body::new(RequestBody { stream, length, responder: progress_responder, reported_at: None });
-            // An error means that the client has reset the stream or closed the connection.
-            tokio::spawn(send_response((self.handler)(request.map(create_body)), responder));
-        }
-        Poll::Ready(Ok(()))
+        self.stream.clone().poll_connection(context, |context| {
+            while let Some((request, responder)) = ready!(self.connection.poll_accept(context)).transpose()? {
+                let responder = Arc::new(Mutex::new(responder));
+                let headers = request.headers();
+                let length = headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+                let expects_continue =
+                    headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
+                let progress_responder = expects_continue.then(|| responder.clone());
+                let create_body = |stream| {
+                    Body::new(RequestBody { stream, length, responder: progress_responder, reported_at: None })
+                };
+                // An error means that the client has reset the stream or closed the connection.
+                tokio::spawn(send_response((self.handler)(request.map(create_body)), responder));
+            }
+            Poll::Ready(Ok(()))
+        })
     }
 }
 

@@ -24,7 +24,7 @@ use tower_service::Service;
 use crate::{
     ConnectionHandle, Tls,
     draining::DrainingBody,
-    http2::Http2Connection,
+    http2::{BATCH_BYTES, Http2Connection},
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
     socket::Socket,
     tls::ALPN_HTTP2,
@@ -37,7 +37,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that a closing connection has to send its buffered responses.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The limit of each of the HTTP and TLS buffers of a connection, and of a request head: one TLS record.
+/// The limit of each of the HTTP and TLS buffers of an HTTP/1.1 connection, and of a request head: one TLS record.
 const BUFFER_BYTES: usize = 16 << 10;
 
 /// Serves `router` over HTTP/1.1 and HTTP/2 with server-only TLS, until this future is dropped.
@@ -57,8 +57,8 @@ async fn serve_connection(stream: TcpStream, handle: ConnectionHandle, tls: Tls,
     let stream = Socket::new(stream, Some(ByteCounters::for_phones(tls.get_traffic())));
     let mut stream = timeout(HANDSHAKE_TIMEOUT, tls.get_https_acceptor().accept(stream)).await??;
     let session = stream.get_mut().1;
-    session.set_buffer_limit(Some(BUFFER_BYTES));
     let is_http2 = session.alpn_protocol() == Some(ALPN_HTTP2);
+    session.set_buffer_limit(Some(if is_http2 { BATCH_BYTES } else { BUFFER_BYTES }));
 
     let activity = Arc::new(Mutex::new(Activity { request_count: 0, progressed_at: Instant::now() }));
     let handler = |mut request: Request<Body>| {

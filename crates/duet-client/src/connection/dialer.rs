@@ -59,9 +59,8 @@ impl Dialer {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let name = ServerName::try_from(host).map_err(io::Error::other)?;
         let handshake = self.tls_connector.connect(name, MeteredStream::new(stream));
-        let mut stream = timeout(limit, handshake).await.map_err(create_error)??;
-        stream.get_mut().1.set_buffer_limit(Some(self.options.send_buffer_bytes.max(1)));
-        Socket::open(stream, round_trip_time).await
+        let stream = timeout(limit, handshake).await.map_err(create_error)??;
+        Socket::open(stream, round_trip_time, self.options.send_buffer_bytes).await
     }
 
     /// Neither connector limits its calls, so both are always ready.

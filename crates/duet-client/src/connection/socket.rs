@@ -1,5 +1,6 @@
 //! One HTTP/2 connection over TLS, and the check that it is alive.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -7,10 +8,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use duet_io::BatchingStream;
+use futures::FutureExt;
 use h2::client::SendRequest;
 use h2::{Ping, PingPong};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -20,6 +23,8 @@ use super::ConnectionOptions;
 
 /// The window of the connection and of its one stream. The list of a round of 200,000 uploads fits.
 const WINDOW_BYTES: u32 = 4 << 20;
+/// rustls asks for 4 KiB at a time, which would be one system call each.
+const READ_BUFFER_BYTES: usize = 32 << 10;
 /// A request pings this many times in `probe_delay`.
 const PINGS_PER_PROBE_DELAY: u32 = 3;
 /// A lost packet silences a connection for about one queueing delay, and TCP's slow start can double that delay.
@@ -38,13 +43,19 @@ pub(super) struct Socket {
 
 impl Socket {
     /// Starts HTTP/2 on `stream`, without waiting for the worker.
-    pub(super) async fn open(stream: TlsStream<MeteredStream>, round_trip_time: Duration) -> io::Result<Self> {
+    pub(super) async fn open(
+        mut stream: TlsStream<MeteredStream>,
+        round_trip_time: Duration,
+        send_buffer_bytes: usize,
+    ) -> io::Result<Self> {
         let meter = stream.get_ref().0.meter.clone();
+        stream.get_mut().1.set_buffer_limit(Some(send_buffer_bytes.max(1)));
+        let stream = BatchingStream::new(stream, send_buffer_bytes);
         let handshake = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .enable_push(false)
-            .handshake(stream);
+            .handshake(stream.clone());
         let (sender, mut connection) = handshake.await.map_err(io::Error::other)?;
         let pings = connection.ping_pong().expect("this is the first call");
         let monitor = LivenessMonitor {
@@ -55,7 +66,8 @@ impl Socket {
             pending_ping: None,
             pinged_bytes: 0,
         };
-        Ok(Self { sender, monitor, driver: tokio::spawn(connection) })
+        let driver = poll_fn(move |context| stream.poll_connection(context, |context| connection.poll_unpin(context)));
+        Ok(Self { sender, monitor, driver: tokio::spawn(driver) })
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -114,7 +126,7 @@ impl LivenessMonitor {
             Some(ping) => ping,
             None => self.send_ping()?,
         };
-        let mut pong = pin!(std::future::poll_fn(|context| self.pings.poll_pong(context)));
+        let mut pong = pin!(poll_fn(|context| self.pings.poll_pong(context)));
         let mut deadline = started_at;
         loop {
             let result = timeout_at(deadline, &mut pong).await;
@@ -153,13 +165,16 @@ struct Meter {
 
 /// Meters the stream below TLS, where a part of a record also counts.
 pub(super) struct MeteredStream {
-    stream: TcpStream,
+    stream: BufReader<TcpStream>,
     meter: Arc<Mutex<Meter>>,
 }
 
 impl MeteredStream {
     pub(super) fn new(stream: TcpStream) -> Self {
-        Self { stream, meter: Arc::new(Mutex::new(Meter { sent_bytes: 0, received_at: Instant::now() })) }
+        Self {
+            stream: BufReader::with_capacity(READ_BUFFER_BYTES, stream),
+            meter: Arc::new(Mutex::new(Meter { sent_bytes: 0, received_at: Instant::now() })),
+        }
     }
 }
 
