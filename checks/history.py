@@ -93,6 +93,8 @@ class Update:
     # The upload was cut off, or only one operator got it.
     is_incomplete: bool = False
     is_hostile: bool = False
+    # Any other operator update is a reversal by the guard.
+    is_restore: bool = False
 
 
 @dataclass
@@ -123,7 +125,7 @@ class History:
             rows = values[event["offset"] :][: len(row_indices)]
             if len(rows) < len(row_indices):
                 raise ValueError(f"updates.bin ends within the rows at offset={event['offset']}")
-            flags = event["malformed"], event.get("incomplete", False), event.get("hostile", False)
+            flags = event["malformed"], *(event.get(key, False) for key in ("incomplete", "hostile", "restore"))
             self.updates.append(Update(event["upload_id"], event["phone"], row_indices, rows, *flags))
             return
         margin_us = -clock_error_us if event["type"] == "fault" else clock_error_us

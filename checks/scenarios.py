@@ -169,6 +169,15 @@ def create_mixed_scenarios() -> dict[str, Table]:
             ],
             "phones": UNRELIABLE_PHONES | {"false_checksum": 0.03},
         },
+        "restores-and-crashes": HOSTILE
+        | {
+            "rounds_per_restore": 2,
+            "faults": [
+                create_fault(0.3, "power_loss", "leader", 2, at_phase="seal"),
+                create_fault(0.55, "wipe", "helper.worker.all", at_phase="spread"),
+                create_fault(0.8, "kill", "helper.coordinator.primary", at_phase="seal"),
+            ],
+        },
         "private-crashes": PRIVATE
         | {
             "faults": [

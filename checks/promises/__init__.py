@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 
 from record import Record
 
-from . import availability, fetches, guard, uploads, versions
+from . import availability, fetches, operator_updates, uploads, versions
 
 CHECKS: list[Callable[[Record], Iterator[str]]] = [
     uploads.check_history_is_complete,
@@ -24,8 +24,9 @@ CHECKS: list[Callable[[Record], Iterator[str]]] = [
     availability.check_outages,
     availability.check_no_operator_publishes_alone,
     availability.check_acks_resume,
-    guard.check_operator_updates_are_reversals,
-    guard.check_hostile_values_are_reversed,
+    operator_updates.check_reversals_are_exact,
+    operator_updates.check_hostile_values_are_reversed,
+    operator_updates.check_restores_are_exact,
 ]
 
 

@@ -292,12 +292,12 @@ def refuse_upload_for_an_hour(record: Record) -> None:
     record.history.attempts.append(Attempt(3.6e9, 3.6e9, upload_id, "refused"))
 
 
-@detected_by("check_operator_updates_are_reversals")
+@detected_by("check_reversals_are_exact")
 def reverse_honest_round(record: Record) -> None:
     add_reversal(record)[0].is_hostile = False
 
 
-@detected_by("check_operator_updates_are_reversals")
+@detected_by("check_reversals_are_exact")
 def reverse_inexactly(record: Record) -> None:
     add_reversal(record)[1].values[0, 5] += 2**20
 
@@ -305,6 +305,12 @@ def reverse_inexactly(record: Record) -> None:
 @detected_by("check_hostile_values_are_reversed")
 def keep_one_hostile_row(record: Record) -> None:
     add_reversal(record)[0].row_indices = np.array([ROW_INDEX + 1], dtype=np.uint32)
+
+
+@detected_by("check_restores_are_exact")
+def restore_wrong_lane(record: Record) -> None:
+    add_reversal(record)[1].is_restore = True
+    add_to_last_version(record.leader.models, 5, 2**20)
 
 
 @pytest.fixture

@@ -7,7 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use duet_model::Row;
 use duet_protocol::{
-    Digest, OperatorUpdate, Parameters, Party, Round, UpdatePart, UploadId, Version, VersionRecord, hash_bytes,
+    Digest, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, UpdatePart, UploadId, Version, VersionRecord,
+    hash_bytes,
 };
 use duet_server::Admin;
 use itertools::Itertools;
@@ -178,8 +179,8 @@ impl Downloader<'_> {
             (self.record_directory.map(HistoryWriter::reopen).transpose()?, previous_rows.to_vec());
         let apply = |(update, parts): (OperatorUpdate, Vec<UpdatePart>)| {
             let changes = Vec::from_iter(parts.into_iter().flat_map(|part| part.apply_to(update.origin, 0, &mut rows)));
-            let id = update.compute_id();
-            writer.iter_mut().try_for_each(|writer| writer.write_operator_update(id, &changes))?;
+            let (id, is_restore) = (update.compute_id(), matches!(update.origin, UpdateOrigin::Restore(_)));
+            writer.iter_mut().try_for_each(|writer| writer.write_operator_update(id, is_restore, &changes))?;
             Ok((id, self.key.hash_update(&changes)))
         };
         block_in_place(|| updates.into_iter().map(apply).collect())

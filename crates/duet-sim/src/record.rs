@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::history::{AttemptResult, Fetch, History, Interval, PhoneId, Upload, UploadKind};
 use crate::scenario::Action;
+use crate::simulation::create_directory;
 use duet_dpf::serve_row;
 
 const BUFFER_BYTES: usize = 1 << 20;
@@ -54,6 +55,7 @@ enum Line<'a> {
         malformed: bool,
         incomplete: bool,
         hostile: bool,
+        restore: bool,
     },
     Attempt {
         upload_id: UploadId,
@@ -89,6 +91,7 @@ enum Line<'a> {
 
 impl HistoryWriter {
     pub fn create(output_directory: &Path) -> Result<Self> {
+        create_directory(output_directory)?;
         let lines = create_file(&output_directory.join("history.jsonl"))?;
         Ok(Self { lines, updates: create_file(&output_directory.join("updates.bin"))?, update_row_count: 0 })
     }
@@ -118,10 +121,19 @@ impl HistoryWriter {
         Ok((offset, rows.iter().map(|(row, _)| *row).collect()))
     }
 
-    pub fn write_operator_update(&mut self, upload_id: UploadId, rows: &[(u32, Row)]) -> Result<()> {
+    pub fn write_operator_update(&mut self, upload_id: UploadId, restore: bool, rows: &[(u32, Row)]) -> Result<()> {
         let (offset, rows) = self.write_rows(rows)?;
         let (malformed, incomplete, hostile) = (false, false, false);
-        self.write_line(Line::Update { phone: None, upload_id, rows, offset, malformed, incomplete, hostile })?;
+        self.write_line(Line::Update {
+            phone: None,
+            upload_id,
+            rows,
+            offset,
+            malformed,
+            incomplete,
+            hostile,
+            restore,
+        })?;
         self.flush()
     }
 
@@ -136,6 +148,7 @@ impl HistoryWriter {
             malformed,
             incomplete,
             hostile,
+            restore: false,
         })
     }
 
@@ -184,7 +197,7 @@ impl VersionWriter {
     /// Creates the directory of `party`, and removes the lists and models of an earlier run from it.
     pub fn create(output_directory: &Path, party: Party) -> Result<Self> {
         let directory = output_directory.join(get_party_name(party));
-        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        create_directory(&directory)?;
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             if ["round-", "model-", "served-", "noise-"]

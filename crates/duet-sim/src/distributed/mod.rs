@@ -81,8 +81,7 @@ pub async fn run_load(
     write_record(Vec::new())?;
 
     let last_version = Version(target.first_round.0 + u64::from(scenario.rounds));
-    let create_writer = |directory| create_directory(directory).and_then(|()| HistoryWriter::create(directory));
-    let writer = options.history_directory.as_deref().map(create_writer).transpose()?;
+    let writer = options.history_directory.as_deref().map(HistoryWriter::create).transpose()?;
     let recorder = Arc::new(Recorder::new(scenario, writer).with_unix_clock()?);
     let mut load = Load::new(scenario, options.shard, target, recorder.clone())?;
     load.pregenerate_sessions(options.pregenerated_session_count)?;
@@ -142,6 +141,8 @@ pub async fn check_records(
     let explain = |error| explain_retention(error, scenario);
     let scope = Scope::find(operators, &history).await.map_err(explain)?;
     let record_directory = output_directory.filter(|_| is_recorded);
+    // This history receives only the operator updates.
+    record_directory.map(HistoryWriter::create).transpose()?;
     let mut evidence =
         collect_evidence(operators, scenario, history, scope, record_directory).await.map_err(explain)?;
     let listed_ids: Vec<_> = evidence.list_rounds().flat_map(|source| source.list.iter().copied()).collect();

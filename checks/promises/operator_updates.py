@@ -1,4 +1,4 @@
-"""The plausibility guard reverses hostile values with operator updates, and leaves honest traffic alone."""
+"""The plausibility guard reverses hostile values and no honest ones, and a restore brings back earlier rows."""
 
 from collections.abc import Iterator
 
@@ -8,12 +8,12 @@ from history import RowIndices, Rows, Update
 from record import Record
 
 
-def check_operator_updates_are_reversals(record: Record) -> Iterator[str]:
-    """An operator update follows a hostile upload, and cancels exactly what the latest rounds added to its rows."""
+def check_reversals_are_exact(record: Record) -> Iterator[str]:
+    """A reversal follows a hostile upload, and cancels exactly what the latest rounds added to its rows."""
     has_hostile_upload = False
     for round_index, updates in record.listed_updates.items():
-        for update in list_operator_updates(record, round_index):
-            description = f"operator update {update.upload_id} in round {round_index}"
+        for update in list_reversals(record, round_index):
+            description = f"reversal {update.upload_id} in round {round_index}"
             if not (has_guard(record) and has_hostile_upload):
                 yield f"{description} follows no hostile upload to a guarded deployment"
             remainders = update.values.copy()
@@ -27,28 +27,38 @@ def check_operator_updates_are_reversals(record: Record) -> Iterator[str]:
 
 
 def check_hostile_values_are_reversed(record: Record) -> Iterator[str]:
-    """In a guarded deployment, the round after a hostile upload has an operator update for each of its rows."""
+    """In a guarded deployment, the round after a hostile upload has a reversal for each of its rows."""
     for round_index, updates in record.listed_updates.items():
         if not has_guard(record) or round_index + 1 not in record.listed_updates:
             continue
         rows = {row for update in updates if update.is_hostile for row in update.row_indices.tolist()}
-        for update in list_operator_updates(record, round_index + 1):
+        for update in list_reversals(record, round_index + 1):
             rows.difference_update(update.row_indices.tolist())
         if rows:
             yield f"{len(rows)} rows keep the hostile values of round {round_index}, first {sorted(rows)[:5]}"
+
+
+def check_restores_are_exact(record: Record) -> Iterator[str]:
+    """After a restore, all its rows are those of one earlier version."""
+    models = record.leader.models
+    for round_index, updates in record.listed_updates.items():
+        for rows in (update.row_indices for update in updates if update.is_restore):
+            sources = (models[version][rows] for version in models if version <= round_index)
+            if not any(np.array_equal(source, models[round_index + 1][rows]) for source in sources):
+                yield f"the rows that round {round_index} restored are those of no earlier version"
 
 
 def has_guard(record: Record) -> bool:
     return bool(record.report["update_source"] == "rule")
 
 
-def list_operator_updates(record: Record, round_index: int) -> list[Update]:
-    return [update for update in record.listed_updates[round_index] if update.phone is None]
+def list_reversals(record: Record, round_index: int) -> list[Update]:
+    return [update for update in record.listed_updates[round_index] if update.phone is None and not update.is_restore]
 
 
 def compute_phone_sums(record: Record, round_index: int, row_indices: RowIndices) -> Rows:
-    """Returns what the round added to the rows at `row_indices`, apart from its operator updates."""
+    """Returns what the round added to the rows at `row_indices`, apart from its reversals."""
     sums = record.leader.models[round_index + 1] - record.leader.models[round_index]
-    for update in list_operator_updates(record, round_index):
+    for update in list_reversals(record, round_index):
         sums[update.row_indices] -= update.values
     return sums[row_indices]
