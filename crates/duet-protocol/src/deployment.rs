@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, TILE_ROWS};
 use serde::{Deserialize, Serialize};
 
+use crate::record::VerifiedHeaders;
 use crate::{Digest, Domain, Error, IssuerKey, Party, PublicKey, hash_value};
 
 /// The format version of a [`Profile`].
@@ -157,6 +158,7 @@ pub struct Deployment {
     profiles: ProfilePair,
     id: Digest,
     catalog: Catalog,
+    pub(crate) verified_headers: VerifiedHeaders,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -186,7 +188,7 @@ impl Deployment {
         leader.parameters.validate()?;
         let id = hash_value(Domain::Deployment, &(&leader.parameters, &leader.keys, &helper.keys));
         let catalog = leader.parameters.create_catalog()?;
-        Ok(Self { profiles: ProfilePair { leader, helper }, id, catalog })
+        Ok(Self { profiles: ProfilePair { leader, helper }, id, catalog, verified_headers: VerifiedHeaders::default() })
     }
 
     /// Returns the hash of the parameters and both operators' keys. Addresses, token issuers and TLS authorities are

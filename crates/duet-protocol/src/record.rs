@@ -1,6 +1,7 @@
 //! What both operators sign: block headers, and through them the records of published versions.
 
 use std::io::{self, Read, Write};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -58,10 +59,24 @@ pub struct CosignedHeader {
 impl CosignedHeader {
     /// Returns the header if both operators signed it.
     pub fn verify(&self, deployment: &Deployment) -> Result<&BlockHeader, Error> {
+        if deployment.verified_headers.lock_entry(self).as_ref() == Some(self) {
+            return Ok(&self.header);
+        }
         for (party, signature) in [(Party::Leader, &self.leader_signature), (Party::Helper, &self.helper_signature)] {
             deployment.get_profile(party).keys.identity.verify(deployment.get_id(), &self.header, signature)?;
         }
+        *deployment.verified_headers.lock_entry(self) = Some(self.clone());
         Ok(&self.header)
+    }
+}
+
+/// Recently verified headers with their signatures, indexed by height. The phones of one process mostly get the same few.
+#[derive(Clone, Default)]
+pub(crate) struct VerifiedHeaders(Arc<[Mutex<Option<CosignedHeader>>; 16]>);
+
+impl VerifiedHeaders {
+    fn lock_entry(&self, cosigned: &CosignedHeader) -> MutexGuard<'_, Option<CosignedHeader>> {
+        self.0[cosigned.header.height as usize % self.0.len()].lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

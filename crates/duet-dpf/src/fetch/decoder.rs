@@ -74,13 +74,11 @@ impl FetchDecoder {
         let quads: Vec<QuadRecord> = bytemuck::pod_collect_to_vec(&answer[Answer::QUADS_OFFSET..Answer::TAG_OFFSET]);
         let mut tag_residual: u64 = bytemuck::pod_read_unaligned(&answer[Answer::TAG_OFFSET..]);
         let (mut unused_row_slots, mut unused_quad_slots) = ([Block::MAX; SLOT_COUNT], [Block::MAX; SLOT_COUNT]);
-        let (hasher, mut residual) = (TreeHasher::new(record_hash), 0);
-        let (mut previous_leaf, mut previous_root) = (usize::MAX, 0);
-        for row in &self.active_rows {
-            let (leaf, root) = (
-                row.position / ROWS_PER_LEAF,
-                hasher.compute_root(row.position, &records[row.row_slot], &quads[row.quad_slot]),
-            );
+        let get_path = |row: &ActiveRow| (row.position, &records[row.row_slot], &quads[row.quad_slot]);
+        let roots = TreeHasher::new(record_hash).compute_roots(&Vec::from_iter(self.active_rows.iter().map(get_path)));
+        let (mut previous_leaf, mut previous_root, mut residual) = (usize::MAX, 0, 0);
+        for (row, root) in self.active_rows.iter().zip(roots) {
+            let leaf = row.position / ROWS_PER_LEAF;
             // The first row of a leaf adds its root to the tag, and the others must imply the same root.
             let is_repeated_leaf = black_box(Block::from(leaf == previous_leaf).wrapping_neg());
             residual |= (root ^ previous_root) & is_repeated_leaf;

@@ -3,6 +3,8 @@
 //! A path holds, for each inner node, the XOR of its children's hashes. Whoever knows one child recovers the other,
 //! so both children share one value.
 
+use std::hint::black_box;
+
 use blake3::IncrementCounter;
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use bytemuck::{Pod, Zeroable};
@@ -44,16 +46,19 @@ impl TreeHasher {
         Self { key }
     }
 
-    /// Returns the root that the records imply for row `row_index`.
-    pub(crate) fn compute_root(&self, row_index: usize, record: &RowRecord, quad: &QuadRecord) -> Block {
-        let hash_input = |input: &[u8]| truncate_hash(blake3::keyed_hash(&self.key, input).as_bytes());
-        let mut hash = hash_input(&encode_row(row_index, &record.row));
-        for (height, difference) in (1..).zip([&record.pair_difference].into_iter().chain(quad)) {
-            let is_right_child = (row_index >> (height - 1) & 1) as Block;
-            let left = hash ^ difference & is_right_child.wrapping_neg();
-            hash = hash_input(&encode_node(height, row_index >> height, [left, left ^ difference]));
+    /// Returns the root that each path implies. A path is a row's index and its two records.
+    pub(crate) fn compute_roots(&self, paths: &[(usize, &RowRecord, &QuadRecord)]) -> Vec<Block> {
+        let mut hashes = self.hash_inputs(paths.len(), |index| encode_row(paths[index].0, &paths[index].1.row));
+        for height in 1..=ROOT_HEIGHT {
+            hashes = self.hash_inputs(paths.len(), |index| {
+                let (row_index, record, quad) = paths[index];
+                let difference = if height < QUAD_HEIGHT { record.pair_difference } else { quad[height - QUAD_HEIGHT] };
+                let is_right_child = black_box((row_index >> (height - 1) & 1) as Block);
+                let left = hashes[index] ^ difference & is_right_child.wrapping_neg();
+                encode_node(height, row_index >> height, [left, left ^ difference])
+            });
         }
-        hash
+        hashes
     }
 
     /// Completes `records`, whole leaves from `first_row` whose rows are set, and fills `quads`. Returns the roots.

@@ -62,7 +62,10 @@ fn change_to_any_byte_invalidates_an_ack() {
 #[test]
 fn one_operator_cannot_sign_for_both() {
     let fixture = Fixture::new();
-    let CosignedHeader { header, leader_signature, helper_signature } = fixture.sign_version(Round(0), &[]).header;
+    let cosigned = fixture.sign_version(Round(0), &[]).header;
+    // The deployment now remembers this header.
+    cosigned.verify(&fixture.deployment).unwrap();
+    let CosignedHeader { header, leader_signature, helper_signature } = cosigned;
     for (leader_signature, helper_signature) in [
         (leader_signature, leader_signature),
         (helper_signature, helper_signature),

@@ -44,7 +44,7 @@ pub struct Arguments {
     /// The round that is open when the load starts
     #[arg(long, value_name = "ROUND", default_value_t = 0)]
     first_round: u32,
-    /// Generate the keys of this many sessions before the start. That halves their CPU time in the run, and takes 0.25 MB each
+    /// Generate the keys of this many sessions before the start. Each saves about 2 ms in the run, and takes 0.25 MB
     #[arg(long, value_name = "SESSIONS", default_value_t = 0, conflicts_with = "record")]
     pregenerate: u32,
     /// Start the first session at this Unix time, so that all machines start together [default: at once]
