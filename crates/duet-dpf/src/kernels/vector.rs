@@ -68,6 +68,12 @@ pub(crate) trait Vector: Pod {
         unreachable!("a vector of one block has no distance")
     }
 
+    /// Returns the vector whose block `i` is block `i ^ distance`. `distance` is below the width.
+    #[inline(always)]
+    fn swap_blocks(self, _distance: usize) -> Self {
+        self
+    }
+
     fn prefetch_line(address: *const u8);
 
     /// Hints that the cache line at `address`, which need not be valid, will be read soon.

@@ -78,8 +78,11 @@ impl Evaluator {
                     add_lanes(share, &key.payloads[slot], mask);
                 }
                 if let Some(width) = widths[row] {
-                    let [_, scalars, embedding] = layout.locations[row].locate_fields(width);
-                    for (field, lanes) in [(embedding, &share[..]), (scalars, &share[EMBEDDING_LANE_COUNT..])] {
+                    let (location, (embedding, scalars)) =
+                        (layout.locations[row], share.split_at(EMBEDDING_LANE_COUNT));
+                    let blocks = (0..).map(|block| location.locate_embedding_block(width, block));
+                    let fields = embedding.chunks(BLOCK_BYTES / size_of::<i32>()).zip(blocks);
+                    for (lanes, field) in fields.chain([(scalars, location.locate_fields(width)[1].clone())]) {
                         add_lanes(bytemuck::cast_slice_mut(&mut accumulator.as_bytes_mut()[field]), lanes, -1);
                     }
                 }

@@ -69,6 +69,10 @@ impl Vector for Avx2 {
         fn exchange_blocks(self, other: Self, _: usize) -> [Self; 2] {
             [Self(_mm256_blend_epi32::<0xf0>(self.0, other.0)), Self(_mm256_permute2x128_si256::<0x21>(self.0, other.0))]
         }
+        fn swap_blocks(self, distance: usize) -> Self {
+            // With one source the compiler would choose a permutation of 64-bit words, which is slower on Zen 3.
+            if distance == 0 { self } else { self.exchange_blocks(self.pin(), distance)[1] }
+        }
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }

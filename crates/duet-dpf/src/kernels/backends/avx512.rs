@@ -82,6 +82,14 @@ impl Vector for Avx512 {
             let indices = _mm512_setr_epi64(2, 3, 8, 9, 6, 7, 12, 13);
             [Self(_mm512_mask_blend_epi64(0xcc, a, b)), Self(_mm512_permutex2var_epi64(a, indices, b))]
         }
+        fn swap_blocks(self, distance: usize) -> Self {
+            Self(match distance {
+                0 => self.0,
+                1 => _mm512_shuffle_i64x2::<0xb1>(self.0, self.0),
+                2 => _mm512_shuffle_i64x2::<0x4e>(self.0, self.0),
+                _ => _mm512_shuffle_i64x2::<0x1b>(self.0, self.0),
+            })
+        }
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }

@@ -1,4 +1,4 @@
-//! The step that all levels and all widths share: expand a few nodes to 8 to 10 vectors, and apply the selected words.
+//! The step that all levels and all widths share: expand a few nodes to 8 vectors, and apply the selected words.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -8,7 +8,7 @@ use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
 use crate::update::LEAF_BLOCKS;
 
-/// The fewest vectors that are encrypted together: the latency of an AES round times the number of AES units.
+/// The vectors that are encrypted together: the latency of an AES round times the number of AES units.
 pub(super) const GROUP_VECTORS: usize = 8;
 /// An offset counts eighths of a vector, which is the largest unit that an x86 address scales by at no cost.
 const OFFSETS_PER_VECTOR: usize = 8;
@@ -65,21 +65,18 @@ pub(super) struct Source<'a, V> {
     pub(super) words: &'a [V; WINDOW_VECTORS],
 }
 
-/// Repeats `$body` for each block of each node.
-macro_rules! for_each_output {
-    ($node:ident < $node_count:ident, $block:ident < $block_count:ident, $body:block) => {
-        const { assert!(7 <= $node_count * $block_count && $node_count * $block_count <= 16) };
-        unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15] {
-            if index < $node_count * $block_count {
-                let ($node, $block) = (index / $block_count, index % $block_count);
-                $body
-            }
+/// Repeats `$body` for each output of each AES round but the last.
+macro_rules! for_each_round {
+    ($round:ident, $output:ident, $body:block) => {
+        unroll!($round in [1, 2, 3, 4, 5, 6, 7, 8, 9] {
+            unroll!($output in [0, 1, 2, 3, 4, 5, 6, 7] $body);
         });
     };
 }
 
 impl<V: Vector> Source<'_, V> {
-    /// For each of `entries`, returns `blocks` of its expansion XOR those of its selected words.
+    /// For each of `entries`, returns the first `GROUP_VECTORS / NODES` of `blocks` of its expansion, XOR those of its
+    /// selected words. Also returns the last round key of its last block, for [`finish_block`](Self::finish_block).
     ///
     /// Where `i` has several bits set, the counter of `blocks[i]` must be affine in those bits, within the control bits.
     #[inline(always)]
@@ -87,8 +84,12 @@ impl<V: Vector> Source<'_, V> {
         &self,
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
-    ) -> [[V; BLOCKS]; NODES] {
-        self.finish_expansion(entries, blocks, self.apply_first_rounds(entries, [blocks; NODES]))
+    ) -> ([V; GROUP_VECTORS], [V; NODES]) {
+        let mut counters = [0; GROUP_VECTORS];
+        for output in 0..GROUP_VECTORS {
+            counters[output] = blocks[output % (GROUP_VECTORS / NODES)];
+        }
+        self.expand_and_correct(entries, counters, blocks)
     }
 
     /// Returns one child for each of `entries`, which are results of [`Entry::select_child`].
@@ -97,87 +98,110 @@ impl<V: Vector> Source<'_, V> {
         &self,
         entries: &[Entry; GROUP_VECTORS],
         arity: Arity,
-    ) -> [[V; 1]; GROUP_VECTORS] {
-        let mut blocks = [[0]; GROUP_VECTORS];
+    ) -> [V; GROUP_VECTORS] {
+        let mut counters = [0; GROUP_VECTORS];
         for node in 0..GROUP_VECTORS {
-            blocks[node] = [entries[node].locate_words()[0] & (arity.child_count() - 1)];
+            counters[node] = entries[node].locate_words()[0] & (arity.child_count() - 1);
         }
-        self.finish_expansion(entries, [0], self.apply_first_rounds(entries, blocks))
+        self.expand_and_correct(entries, counters, [0]).0
     }
 
-    /// Applies the rounds after the second to `outputs`, and XORs in `blocks` of the selected words.
+    /// Returns block `block` of each of `entries`, whose corrections are in `last_keys`.
     #[inline(always)]
-    fn finish_expansion<const NODES: usize, const BLOCKS: usize>(
+    pub(super) fn finish_block(
         &self,
-        entries: &[Entry; NODES],
-        blocks: [usize; BLOCKS],
-        mut outputs: [[V; BLOCKS]; NODES],
-    ) -> [[V; BLOCKS]; NODES] {
-        let keys = &self.cipher.round_keys;
-        // The corrections are spread between the rounds, so that they run beside the AES units. They enter through
-        // the last round key, like the feed-forward of the state.
-        let mut last_keys = [[V::zeroed(); BLOCKS]; NODES];
-        let (mut masks, mut common_key) = ([V::zeroed(); TABLE_COUNT], V::zeroed());
-        for_each_output!(node < NODES, block < BLOCKS, {
-            if block == 0 {
-                let state = read_vector(self.states, entries[node].state, 0);
-                let controls = state.extend_signs().pin();
-                for table in 0..TABLE_COUNT {
-                    masks[table] = controls.broadcast_lane(table);
-                }
-                common_key = state.xor(keys[ROUND_COUNT]);
-            }
-            let mut key = common_key;
-            for table in 0..TABLE_COUNT {
-                key =
-                    key.xor(read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table])).pin();
-            }
-            last_keys[node][block] = key;
-            let index = node * BLOCKS + block;
-            let [round, next_round] =
-                [3 + (7 * index).div_ceil(NODES * BLOCKS), 3 + (7 * index + 7).div_ceil(NODES * BLOCKS)];
-            if round < next_round {
-                for_each_output!(node < NODES, block < BLOCKS, {
-                    outputs[node][block] = outputs[node][block].apply_round(keys, round);
-                });
-            }
+        entries: &[Entry; GROUP_VECTORS],
+        block: usize,
+        last_keys: &[V; GROUP_VECTORS],
+    ) -> [V; GROUP_VECTORS] {
+        let mut outputs = [V::zeroed(); GROUP_VECTORS];
+        for_each_round!(round, output, {
+            outputs[output] = self.advance_output(entries, &outputs, output, block, round);
         });
-        for_each_output!(node < NODES, block < BLOCKS, {
-            outputs[node][block] =
-                outputs[node][block].apply_last_aes_round(keys[ROUND_COUNT - 1], last_keys[node][block]);
-        });
+        for output in 0..GROUP_VECTORS {
+            outputs[output] = self.apply_last_round(outputs[output], last_keys[output]);
+        }
         outputs
     }
 
-    /// Returns the AES states after two rounds.
+    /// The corrections enter through the last round key, like the feed-forward of the state. Their terms are spread
+    /// evenly between the AES instructions, so that they run beside the AES units even where the scheduler is small.
+    #[inline(always)]
+    fn expand_and_correct<const NODES: usize, const BLOCKS: usize>(
+        &self,
+        entries: &[Entry; NODES],
+        counters: [usize; GROUP_VECTORS],
+        blocks: [usize; BLOCKS],
+    ) -> ([V; GROUP_VECTORS], [V; NODES]) {
+        const STEP_COUNT: usize = (ROUND_COUNT - 1) * GROUP_VECTORS;
+        const { assert!(GROUP_VECTORS <= NODES * BLOCKS && NODES * BLOCKS * TABLE_COUNT <= STEP_COUNT) };
+        let (term_count, node_outputs) = (NODES * BLOCKS * TABLE_COUNT, GROUP_VECTORS / NODES);
+        let (mut outputs, mut last_keys) = ([V::zeroed(); GROUP_VECTORS], [[V::zeroed(); NODES]; BLOCKS]);
+        let (mut masks, mut common_key) = ([V::zeroed(); TABLE_COUNT], V::zeroed());
+        for_each_round!(round, output, {
+            outputs[output] = self.advance_output(entries, &outputs, output, counters[output], round);
+            let step = (round - 1) * GROUP_VECTORS + output;
+            let term = (step * term_count).div_ceil(STEP_COUNT);
+            if term * STEP_COUNT < (step + 1) * term_count {
+                let (node, block, table) =
+                    (term / TABLE_COUNT / BLOCKS, term / TABLE_COUNT % BLOCKS, term % TABLE_COUNT);
+                if block == 0 && table == 0 {
+                    (masks, common_key) = self.prepare_corrections(&entries[node]);
+                }
+                let correction = read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table]);
+                last_keys[block][node] =
+                    correction.xor(if table == 0 { common_key } else { last_keys[block][node] }).pin();
+            }
+        });
+        for output in 0..GROUP_VECTORS {
+            outputs[output] =
+                self.apply_last_round(outputs[output], last_keys[output % node_outputs][output / node_outputs]);
+        }
+        (outputs, last_keys[BLOCKS - 1])
+    }
+
+    /// Returns the mask of each of a node's control bits, and its state XOR the last round key.
+    #[inline(always)]
+    fn prepare_corrections(&self, entry: &Entry) -> ([V; TABLE_COUNT], V) {
+        let state = read_vector(self.states, entry.state, 0);
+        let mut masks = [state.extend_signs().pin(); TABLE_COUNT];
+        for table in 0..TABLE_COUNT {
+            masks[table] = masks[table].broadcast_lane(table);
+        }
+        (masks, state.xor(self.cipher.round_keys[ROUND_COUNT]))
+    }
+
+    /// Returns the AES state of `outputs[output]` after `round`, which the earlier outputs have already passed.
     ///
     /// Each control bit reaches one column in round 1, and round 2 is an XOR of functions of single columns. So its result
-    /// is affine in those bits, and only the blocks whose index has at most one bit set need the two rounds.
+    /// is affine in those bits, and only the blocks whose index has at most one bit set need the first two rounds.
     #[inline(always)]
-    fn apply_first_rounds<const NODES: usize, const BLOCKS: usize>(
+    fn advance_output<const NODES: usize>(
         &self,
         entries: &[Entry; NODES],
-        blocks: [[usize; BLOCKS]; NODES],
-    ) -> [[V; BLOCKS]; NODES] {
-        let mut outputs = [[V::zeroed(); BLOCKS]; NODES];
-        unroll!(round in [1, 2] {
-            for_each_output!(node < NODES, block < BLOCKS, {
-                if block.count_ones() <= 1 {
-                    if round == 1 {
-                        let state = read_vector(self.states, entries[node].state, 0);
-                        outputs[node][block] = state.xor(self.cipher.input_masks[blocks[node][block]]);
-                    }
-                    outputs[node][block] = outputs[node][block].apply_round(&self.cipher.round_keys, round);
-                }
-            });
-        });
-        for_each_output!(node < NODES, block < BLOCKS, {
-            if block.count_ones() > 1 {
-                let (outputs, bit) = (&mut outputs[node], 1 << block.ilog2());
-                outputs[block] = outputs[block - bit].xor(outputs[0].xor(outputs[bit]));
+        outputs: &[V; GROUP_VECTORS],
+        output: usize,
+        counter: usize,
+        round: usize,
+    ) -> V {
+        let (node, block) = (output / (GROUP_VECTORS / NODES), output % (GROUP_VECTORS / NODES));
+        let GroupCipher { round_keys, input_masks } = self.cipher;
+        match (round, block.count_ones() > 1) {
+            (1, false) => {
+                read_vector(self.states, entries[node].state, 0).xor(input_masks[counter]).apply_round(round_keys, 1)
             }
-        });
-        outputs
+            (1, true) => outputs[output],
+            (2, true) => {
+                let (first, bit) = (output - block, 1 << block.ilog2());
+                outputs[output - bit].xor(outputs[first].xor(outputs[first + bit]))
+            }
+            _ => outputs[output].apply_round(round_keys, round),
+        }
+    }
+
+    #[inline(always)]
+    fn apply_last_round(&self, state: V, last_key: V) -> V {
+        state.apply_last_aes_round(self.cipher.round_keys[ROUND_COUNT - 1], last_key)
     }
 }
 

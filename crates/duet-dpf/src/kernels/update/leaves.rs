@@ -21,6 +21,7 @@ pub(super) fn add_leaves<V: Vector>(
     mut totals: &mut [V],
     mut prefetcher: Prefetcher<V>,
 ) {
+    let mut end_keys = [[V::zeroed(); TILE_LEAVES]; 2];
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
         let tile_bytes = TILE_LEAVES * width.get_total_bytes();
@@ -31,40 +32,40 @@ pub(super) fn add_leaves<V: Vector>(
             let tile;
             (tile, totals) = totals.split_at_mut(tile_bytes / size_of::<V>());
             let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
-            let ends = add_embeddings(source, width, entries, embeddings, &mut prefetcher);
-            add_heads(width, ends, heads);
+            add_embeddings(source, width, entries, embeddings, &mut end_keys, &mut prefetcher);
+            add_ends(source, width, entries, heads, &end_keys);
         }
     });
 }
 
-/// Adds lanes 0 to 63, and returns each leaf's head block and, at 32 bits, its tail block.
+/// Adds lanes 0 to 63. Stores the last round key of each leaf's head block and, at 32 bits, of its tail block.
 #[inline(always)]
 fn add_embeddings<V: Vector>(
     source: &Source<V>,
     width: Width,
     entries: &[Entry; TILE_LEAVES],
     totals: &mut [V],
+    end_keys: &mut [[V; TILE_LEAVES]; 2],
     prefetcher: &mut Prefetcher<V>,
-) -> [[V; TILE_LEAVES]; 2] {
+) {
     const { assert!(PLANE_BLOCKS == 4 && BLOCK_BYTES == 16) };
     let step_vectors = GROUP_VECTORS / V::WIDTH;
-    let mut ends = [[V::zeroed(); TILE_LEAVES]; 2];
     match width {
         Width::Bits8 => {
             for (index, entries) in entries.as_chunks::<2>().0.iter().enumerate() {
                 prefetcher.prefetch_step();
-                let [[a, b, c, d, first_head], [e, f, g, h, second_head]] =
+                let planes;
+                (planes, end_keys[0].as_chunks_mut().0[index]) =
                     source.expand_entries(entries, [0, 1, 2, 3, HEAD_BLOCK]);
-                (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
-                add_group_sums::<V, 1, _>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
+                add_skewed_shares::<V, 1>(planes, &mut totals[index * step_vectors..]);
             }
         }
         Width::Bits16 => {
             for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
                 prefetcher.prefetch_step();
-                let [planes] = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
-                ends[0][index] = planes[8];
-                add_group_sums::<V, 2, _>(
+                let planes;
+                (planes, [end_keys[0][index]]) = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                add_skewed_shares::<V, 2>(
                     join_integers::<V, 1>(&planes[..4], &planes[4..]),
                     &mut totals[index * step_vectors..],
                 );
@@ -72,31 +73,39 @@ fn add_embeddings<V: Vector>(
         }
         Width::Bits32 => {
             for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
+                let mut halves = [[V::zeroed(); GROUP_VECTORS]; 2];
                 unroll!(half in [0, 1] {
                     prefetcher.prefetch_step();
-                    // Two blocks of each plane, which hold 32 lanes.
-                    let (first, end) = (2 * half, [HEAD_BLOCK, TAIL_BLOCK][half]);
-                    let blocks = [first, first + 1, first + 8, first + 9, first + 4, first + 5, first + 12, first + 13, end];
-                    let [planes] = source.expand_entries(entries, blocks);
-                    ends[half][index] = planes[8];
-                    let halves = join_integers::<V, 1>(&planes[..4], &planes[4..]);
-                    let lanes = join_integers::<V, 2>(&halves[..4], &halves[4..]);
-                    add_group_sums::<V, 4, _>(lanes, &mut totals[(2 * index + half) * step_vectors..]);
+                    let blocks = [[0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK], [8, 9, 10, 11, 12, 13, 14, 15, TAIL_BLOCK]][half];
+                    let planes;
+                    (planes, [end_keys[half][index]]) = source.expand_entries(entries, blocks);
+                    halves[half] = join_integers::<V, 1>(&planes[..4], &planes[4..]);
+                });
+                unroll!(part in [0, 1] {
+                    let lanes = join_integers::<V, 2>(&halves[0][4 * part..], &halves[1][4 * part..]);
+                    add_skewed_shares::<V, 4>(lanes, &mut totals[(2 * index + part) * step_vectors..]);
                 });
             }
         }
     }
-    ends
 }
 
 /// Adds the checksums and lanes 64 to 67.
 #[inline(always)]
-fn add_heads<V: Vector>(width: Width, [heads, tails]: [[V; TILE_LEAVES]; 2], totals: &mut [V]) {
+fn add_ends<V: Vector>(
+    source: &Source<V>,
+    width: Width,
+    entries: &[Entry; TILE_LEAVES],
+    totals: &mut [V],
+    [head_keys, tail_keys]: &[[V; TILE_LEAVES]; 2],
+) {
     let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
-    let [checksums, low_halves] = separate_halves(heads);
+    let [checksums, low_halves] = separate_halves(source.finish_block(entries, HEAD_BLOCK, head_keys));
     add_group_sums::<V, 8, _>(checksums, checksum_totals);
     if width == Width::Bits32 {
-        add_group_sums::<V, 4, _>(join_integers::<V, 2>(&low_halves, &separate_halves(tails)[0]), scalar_totals);
+        let [high_halves, _] = separate_halves(source.finish_block(entries, TAIL_BLOCK, tail_keys));
+        let [a, c, e, g, b, d, f, h] = join_integers::<V, 2>(&low_halves, &high_halves);
+        add_group_sums::<V, 4, _>([a, b, c, d, e, f, g, h], scalar_totals);
     } else {
         add_group_sums::<V, 2, _>(low_halves, scalar_totals);
     }
@@ -112,14 +121,26 @@ fn separate_halves<V: Vector>(blocks: [V; TILE_LEAVES]) -> [[V; FIELD_BLOCKS]; 2
     halves
 }
 
-/// Joins 4 blocks of `low` halves with 4 of `high` halves, which have `BYTES` bytes each.
+/// Joins 4 blocks of `low` halves with 4 of `high` halves, which have `BYTES` bytes each. Returns the first
+/// integers of each block, and then its last ones.
 #[inline(always)]
 fn join_integers<V: Vector, const BYTES: usize>(low: &[V], high: &[V]) -> [V; GROUP_VECTORS] {
     let mut integers = [V::zeroed(); GROUP_VECTORS];
     for index in 0..GROUP_VECTORS / 2 {
-        [integers[2 * index], integers[2 * index + 1]] = low[index].interleave_integers::<BYTES>(high[index]);
+        [integers[index], integers[index + GROUP_VECTORS / 2]] = low[index].interleave_integers::<BYTES>(high[index]);
     }
     integers
+}
+
+/// Adds 8 blocks of each key of the group to `totals`, in integers of `BYTES` bytes. `shares[i]` has block `i ^ k` of key
+/// `k`, so that each vector needs at most one shuffle.
+#[inline(always)]
+fn add_skewed_shares<V: Vector, const BYTES: usize>(shares: [V; GROUP_VECTORS], totals: &mut [V]) {
+    let totals = &mut totals[..GROUP_VECTORS / V::WIDTH];
+    unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] {
+        let total = &mut totals[index / V::WIDTH];
+        *total = total.add_integers::<BYTES>(shares[index].swap_blocks(index % V::WIDTH));
+    });
 }
 
 /// Sums each of `shares` over the keys of the group, in integers of `BYTES` bytes, and adds it to one block of `totals`.

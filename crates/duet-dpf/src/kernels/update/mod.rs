@@ -125,15 +125,15 @@ fn expand_level<V: Vector, const NODES: usize, const ARITY: usize>(
     entries: &[Entry],
     children: &mut [V],
 ) {
-    for (entries, children) in entries.as_chunks::<NODES>().0.iter().zip(children.as_chunks_mut().0.as_chunks_mut().0) {
-        *children = source.expand_entries(entries, blocks);
+    for (entries, children) in entries.as_chunks::<NODES>().0.iter().zip(children.as_chunks_mut().0) {
+        *children = source.expand_entries(entries, blocks).0;
     }
 }
 
 /// Writes the child that each of `entries` selects to the start of `children`.
 #[inline(always)]
 fn expand_paths<V: Vector>(source: &Source<V>, arity: Arity, entries: &[Entry], children: &mut [V]) {
-    for (entries, children) in entries.as_chunks().0.iter().zip(children.as_chunks_mut().0.as_chunks_mut().0) {
+    for (entries, children) in entries.as_chunks().0.iter().zip(children.as_chunks_mut().0) {
         *children = source.expand_selected_children(entries, arity);
     }
 }
@@ -149,14 +149,12 @@ fn expand_and_sum_leaves<V: Vector>(
 ) {
     let weights = weights[..4 * entries.len()].as_chunks::<GROUP_VECTORS>().0;
     let mut sums = [V::zeroed(); 2];
-    for ((entries, leaves), weights) in
-        entries.as_chunks::<2>().0.iter().zip(leaves.as_chunks_mut().0.as_chunks_mut().0).zip(weights)
-    {
-        let states = source.expand_entries(entries, [0, 1, 2, 3]);
+    for ((entries, leaves), weights) in entries.as_chunks::<2>().0.iter().zip(leaves.as_chunks_mut().0).zip(weights) {
+        let (states, _) = source.expand_entries(entries, [0, 1, 2, 3]);
         *leaves = states;
         V::prefetch(weights.as_ptr().wrapping_add(MAX_CHUNK_LEAVES));
         for index in 0..GROUP_VECTORS {
-            let [low, high] = states[index / 4][index % 4].multiply_halves(V::splat_half(weights[index]));
+            let [low, high] = states[index].multiply_halves(V::splat_half(weights[index]));
             sums = [sums[0].xor(low), sums[1].xor(high)];
         }
     }

@@ -7,7 +7,7 @@ use crate::kernels::{Kernel, Vector};
 use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, RoundKeys, get_counter};
 use crate::slots::SLOT_COUNT;
 use crate::tree::{Arity, Shape, decode_top_states, decode_word};
-use crate::update::{LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
+use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, TAIL_BLOCK, UpdateKey};
 
 /// The node cipher and the leaf cipher.
 const CIPHER_VECTORS: usize = 2 * size_of::<GroupCipher<u8>>();
@@ -115,8 +115,10 @@ impl Kernel for PackKeys<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         let Self { format: GroupFormat { shape, word_offsets, .. }, keys, group } = self;
-        let ciphers =
-            [pack_cipher::<V>(UpdateKey::derive_node_keys, keys), pack_cipher::<V>(UpdateKey::derive_leaf_keys, keys)];
+        let ciphers = [
+            pack_cipher::<V>(UpdateKey::derive_node_keys, keys, 0),
+            pack_cipher::<V>(UpdateKey::derive_leaf_keys, keys, HEAD_BLOCK),
+        ];
         group[..CIPHER_VECTORS * V::WIDTH].copy_from_slice(bytemuck::cast_slice(&ciphers));
 
         let top_states = &mut group[CIPHER_VECTORS * V::WIDTH..word_offsets[0] * V::WIDTH];
@@ -133,11 +135,13 @@ impl Kernel for PackKeys<'_> {
             let words = &mut group[offset * V::WIDTH..];
             let list_words = || keys.iter().map(|key| &key.get_tree()[shape.locate_words(level + 1)]).collect();
             match shape.get_arities().get(level) {
-                Some(arity @ Arity::Two) => pack_words::<V, 2>(list_words(), arity.word_bytes(), decode_word, words),
-                Some(arity @ Arity::Four) => pack_words::<V, 4>(list_words(), arity.word_bytes(), decode_word, words),
+                Some(arity @ Arity::Two) => pack_words::<V, 2>(list_words(), arity.word_bytes(), decode_word, 0, words),
+                Some(arity @ Arity::Four) => {
+                    pack_words::<V, 4>(list_words(), arity.word_bytes(), decode_word, 0, words)
+                }
                 None => {
                     let payloads = keys.iter().map(|key| key.get_payloads()).collect();
-                    pack_words::<V, LEAF_BLOCKS>(payloads, PAYLOAD_BYTES, decode_payload, words);
+                    pack_words::<V, LEAF_BLOCKS>(payloads, PAYLOAD_BYTES, decode_payload, HEAD_BLOCK, words);
                 }
             }
         }
@@ -145,23 +149,28 @@ impl Kernel for PackKeys<'_> {
 }
 
 #[inline(always)]
-fn pack_cipher<V: Vector>(derive_keys: fn(&UpdateKey) -> RoundKeys, keys: &[&UpdateKey]) -> GroupCipher<V> {
+fn pack_cipher<V: Vector>(
+    derive_keys: fn(&UpdateKey) -> RoundKeys,
+    keys: &[&UpdateKey],
+    skewed_blocks: usize,
+) -> GroupCipher<V> {
     let mut round_keys = [[ABSENT_ROUND_KEY; MAX_WIDTH]; ROUND_COUNT + 1];
     round_keys[0] = [0; MAX_WIDTH];
-    let mut presence_mask = [0; MAX_WIDTH];
     for (index, key) in keys.iter().enumerate() {
         for (blocks, round_key) in round_keys.iter_mut().zip(derive_keys(key)) {
             blocks[index] = round_key;
         }
-        presence_mask[index] = Block::MAX;
     }
     let mut cipher: GroupCipher<V> = bytemuck::Zeroable::zeroed();
     for round in 0..=ROUND_COUNT {
         cipher.round_keys[round] = V::load(&round_keys[round]);
     }
     for block in 0..LEAF_BLOCKS {
-        let counters = V::splat(get_counter(block)).and(V::load(&presence_mask));
-        cipher.input_masks[block] = counters.start_aes(cipher.round_keys[0]);
+        let mut counters = [0; MAX_WIDTH];
+        for index in 0..keys.len() {
+            counters[index] = get_counter(skew_block(block, index, skewed_blocks));
+        }
+        cipher.input_masks[block] = V::load(&counters).start_aes(cipher.round_keys[0]);
     }
     cipher
 }
@@ -172,16 +181,25 @@ fn pack_words<V: Vector, const BLOCKS: usize>(
     encodings: Vec<&[u8]>,
     word_bytes: usize,
     decode: impl Fn(&[u8]) -> [Block; BLOCKS],
+    skewed_blocks: usize,
     output: &mut [Block],
 ) {
     for (slot, vectors) in output.chunks_exact_mut(BLOCKS * V::WIDTH).take(SLOT_COUNT).enumerate() {
         for (index, encoding) in encodings.iter().enumerate().take(V::WIDTH) {
             let word = decode(&encoding[slot * word_bytes..][..word_bytes]);
             for block in 0..BLOCKS {
-                vectors[block * V::WIDTH + index] = word[block];
+                vectors[skew_block(block, index, skewed_blocks) * V::WIDTH + index] = word[block];
             }
         }
     }
+}
+
+/// Returns the vector that holds `block` of a group's key `key_index`.
+///
+/// The planes of a leaf are **skewed**: the keys in one vector compute different blocks, which are added to different totals.
+#[inline(always)]
+fn skew_block(block: usize, key_index: usize, skewed_blocks: usize) -> usize {
+    if block < skewed_blocks { block ^ key_index } else { block }
 }
 
 #[inline(always)]

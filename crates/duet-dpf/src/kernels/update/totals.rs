@@ -7,6 +7,8 @@ use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::unroll;
 use crate::kernels::{Kernel, Vector};
+use crate::prg::BLOCK_BYTES;
+use crate::update::PLANE_BLOCKS;
 
 /// Covers the latency of main memory, since the permutation scatters consecutive rows.
 const PREFETCH_DISTANCE_ROWS: usize = 24;
@@ -14,6 +16,7 @@ const PREFETCH_DISTANCE_ROWS: usize = 24;
 /// Where a row's total is in an accumulator.
 ///
 /// Leaves of one width are kept in tiles: first their checksums, then their lanes 64 to 67, then their lanes 0 to 63.
+/// The blocks of those lanes are in the order in which the kernel joins them from their byte planes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Location(u32);
 
@@ -34,6 +37,14 @@ impl Location {
             offset += TILE_LEAVES * field_bytes;
         }
         fields
+    }
+
+    /// Returns the byte range of block `block` of the encoding of lanes 0 to 63.
+    #[inline(always)]
+    pub(crate) fn locate_embedding_block(self, width: Width, block: usize) -> Range<usize> {
+        let (plane_block, part) = (block / width as usize, block % width as usize);
+        let start = self.locate_fields(width)[2].start + (part * PLANE_BLOCKS + plane_block) * BLOCK_BYTES;
+        start..start + BLOCK_BYTES
     }
 }
 
@@ -64,7 +75,15 @@ impl Kernel for ReadTotals<'_> {
             unroll!(index in [0, 1, 2] {
                 if width == Width::ALL[index] {
                     let fields = location.locate_fields(Width::ALL[index]);
-                    unroll!(field in [0, 1, 2] { self.output.extend_from_slice(&self.memory[fields[field].clone()]) });
+                    unroll!(field in [0, 1] { self.output.extend_from_slice(&self.memory[fields[field].clone()]) });
+                    if Width::ALL[index] == Width::Bits8 {
+                        self.output.extend_from_slice(&self.memory[fields[2].clone()]);
+                    } else {
+                        for block in 0..fields[2].len() / BLOCK_BYTES {
+                            let bytes = location.locate_embedding_block(Width::ALL[index], block);
+                            self.output.extend_from_slice(&self.memory[bytes]);
+                        }
+                    }
                 }
             });
         }
