@@ -52,6 +52,12 @@ impl LeafOrder {
         positions
     }
 
+    /// Returns the slots of all nodes of the level at which a node has `leaves_per_node` leaves.
+    pub(crate) fn hash_level(&self, leaves_per_node: usize) -> Vec<Candidates> {
+        let nodes = Vec::from_iter(0..self.row_count.div_ceil(leaves_per_node as u32));
+        nodes.chunks(TILE_ROWS).flat_map(|nodes| self.hash_nodes(leaves_per_node, nodes)).collect()
+    }
+
     /// Returns the slots of `nodes`, on the level at which a node has `leaves_per_node` leaves.
     pub(crate) fn hash_nodes(&self, leaves_per_node: usize, nodes: &[u32]) -> Vec<Candidates> {
         if self.row_count < MIN_STRATIFIED_ROWS {

@@ -4,13 +4,13 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::{PoisonError, RwLock};
 
-use crate::kernels::{AnswerFetches, FetchScratch, ScanPlan};
+use crate::huge_pages::MappedBlocks;
+use crate::kernels::{AnswerFetches, FetchScratch, GroupFormat, KeyKind, PackKeys, ScanPlan, WINDOW_ROWS};
 use crate::pool::Pool;
-use crate::serving::SECTION_ROWS;
 use crate::{Backend, Catalog, Error, FETCH_BATCH_SIZE, FetchKey, ServingTable};
 
 /// A row range passed to a [`FetchEvaluator`] starts at a multiple of this, and ends at one or with the catalog.
-pub const FETCH_RANGE_ROWS: u32 = SECTION_ROWS as u32;
+pub const FETCH_RANGE_ROWS: u32 = WINDOW_ROWS as u32;
 
 /// Answers fetches for one catalog. Build it once and share it between threads.
 ///
@@ -20,7 +20,8 @@ pub struct FetchEvaluator {
     catalog: Catalog,
     backend: Backend,
     plan: RwLock<ScanPlan>,
-    scratch: Pool<FetchScratch>,
+    /// Each with a buffer for the packed keys.
+    scratch: Pool<(FetchScratch, MappedBlocks)>,
 }
 
 impl FetchEvaluator {
@@ -30,7 +31,7 @@ impl FetchEvaluator {
     /// If this processor does not support `backend`.
     pub fn new(catalog: Catalog, backend: Backend) -> Self {
         backend.assert_supported();
-        Self { plan: ScanPlan::new(&catalog).into(), catalog, backend, scratch: Pool::default() }
+        Self { plan: ScanPlan::new(&catalog, backend).into(), catalog, backend, scratch: Pool::default() }
     }
 
     /// Returns the catalog.
@@ -42,7 +43,7 @@ impl FetchEvaluator {
     pub fn repair_order(&self) -> bool {
         let is_damaged = !self.plan.read().unwrap_or_else(PoisonError::into_inner).is_intact();
         if is_damaged {
-            *self.plan.write().unwrap_or_else(PoisonError::into_inner) = ScanPlan::new(&self.catalog);
+            *self.plan.write().unwrap_or_else(PoisonError::into_inner) = ScanPlan::new(&self.catalog, self.backend);
         }
         is_damaged
     }
@@ -72,11 +73,20 @@ impl FetchEvaluator {
             "rows={rows:?} are not whole ranges of a catalog with row_count={row_count}"
         );
         let plan = &*self.plan.read().unwrap_or_else(PoisonError::into_inner);
-        self.scratch.lend_value(|scratch| {
+        let format = &GroupFormat::new(&self.catalog, KeyKind::Fetch, self.backend);
+        self.scratch.lend_value(|(scratch, packed_keys)| {
             let mut answers = Vec::with_capacity(keys.len());
             for keys in keys.chunks(FETCH_BATCH_SIZE) {
+                let (key_count, parts) = (keys.len(), Vec::from_iter(keys.iter().map(FetchKey::get_parts)));
+                let groups = packed_keys.reserve(format.count_batch_blocks(key_count));
+                for (group, keys) in
+                    groups.chunks_mut(format.count_group_blocks()).zip(parts.chunks(format.get_key_count()))
+                {
+                    self.backend.run_kernel(PackKeys { format, keys, group });
+                }
                 let rows = rows.start as usize..rows.end as usize;
-                answers.extend(self.backend.run_kernel(AnswerFetches { plan, keys, table, rows, scratch })?);
+                let kernel = AnswerFetches { plan, format, groups, key_count, table, rows, scratch };
+                answers.extend(self.backend.run_kernel(kernel)?);
             }
             Ok(answers)
         })

@@ -10,12 +10,12 @@ use rand::CryptoRng;
 pub(crate) use self::decoder::Answer;
 pub use self::decoder::FetchDecoder;
 pub use self::evaluator::{FETCH_RANGE_ROWS, FetchEvaluator};
-use crate::blocks::AlignedBlocks;
-use crate::prg::{BLOCK_BYTES, Block, Cipher, RoundKeys, context, derive_round_keys};
+use crate::kernels::KeyParts;
+use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context, derive_round_keys};
 use crate::serving::{QUAD_ROWS, ROWS_PER_LEAF};
 use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
 use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
-use crate::tree::{Tree, list_positions};
+use crate::tree::list_positions;
 use crate::{Catalog, Error, KeyShares, Party, SessionTree};
 
 /// A leaf expands to a block with the bits of its rows, and a block that starts with those of its quads.
@@ -78,12 +78,13 @@ pub fn add_answer(sum: &mut [u8], term: &[u8]) {
     sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
 }
 
-/// One operator's decoded fetch key.
+/// One operator's validated fetch key. Its words stay encoded, because the kernels interleave several keys.
 pub struct FetchKey {
-    pub(crate) tree: Tree,
-    pub(crate) selection_keys: RoundKeys,
-    /// For each slot, the corrections of a leaf's [`SELECTION_BLOCKS`].
-    pub(crate) selection_words: AlignedBlocks,
+    party: Party,
+    nonce: Nonce,
+    root: Seed,
+    tree: Vec<u8>,
+    selection_words: Vec<u8>,
 }
 
 impl FetchKey {
@@ -93,24 +94,20 @@ impl FetchKey {
         let (root, _) = decode_root(secret_share, catalog.fetch_secret_bytes())?;
         let shape = catalog.fetch_shape();
         let (packed_tree, word_bytes) = body.split_at(shape.count_packed_bytes());
-        let mut tree_bytes = Vec::with_capacity(shape.encoded_bytes());
-        shape.unpack_tree(packed_tree, &mut tree_bytes);
-        let (tree, _) = Tree::decode(shape, party, nonce, root, &tree_bytes)?;
-        let mut selection_words = AlignedBlocks::new_zeroed(SLOT_COUNT * SELECTION_BLOCKS);
-        for (word, bytes) in
-            selection_words.chunks_exact_mut(SELECTION_BLOCKS).zip(word_bytes.chunks_exact(SELECTION_BYTES))
-        {
-            bytemuck::cast_slice_mut(word)[..SELECTION_BYTES].copy_from_slice(bytes);
-        }
-        Ok(Self { tree, selection_keys: derive_round_keys(context::SELECTION_KEY, nonce), selection_words })
+        let mut tree = Vec::with_capacity(shape.encoded_bytes());
+        shape.unpack_tree(packed_tree, &mut tree);
+        Ok(Self { party, nonce: *nonce, root: *root, tree, selection_words: word_bytes.to_vec() })
     }
 
-    /// Returns the key's states and correction words. For fault injection.
+    /// Returns the key's root, nonce and correction words. For fault injection.
     pub fn get_word_bytes(&mut self) -> Vec<&mut [u8]> {
-        let Tree { top_states, levels, node_keys } = &mut self.tree;
-        let level_words = levels.iter_mut().map(|words| &mut words.blocks[..]);
-        let other_words = [&mut top_states[..], node_keys, &mut self.selection_keys, &mut self.selection_words];
-        level_words.chain(other_words).map(bytemuck::cast_slice_mut).collect()
+        vec![&mut self.root, &mut self.nonce, &mut self.tree, &mut self.selection_words]
+    }
+
+    fn get_parts(&self) -> KeyParts<'_> {
+        let Self { party, nonce, root, tree, selection_words } = self;
+        let leaf_keys = derive_round_keys(context::SELECTION_KEY, nonce);
+        KeyParts { party: *party, nonce, root, tree, leaf_keys, leaf_words: selection_words }
     }
 }
 

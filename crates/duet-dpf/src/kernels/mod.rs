@@ -17,13 +17,10 @@ mod vector;
 
 pub(crate) use aes_floor::EncryptBlocks;
 pub use backends::Backend;
-pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan};
+pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan, WINDOW_ROWS};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
-pub(crate) use tree::MAX_GROUP_NODES;
-pub(crate) use update::{
-    Chunk, Entry, EvaluateChunk, GroupFormat, Location, MAX_CHUNK_LEAVES, PackKeys, ReadTotals, TILE_LEAVES,
-    list_word_pairs,
-};
+pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
+pub(crate) use update::{Chunk, EvaluateChunk, Location, ReadTotals, TILE_LEAVES};
 use vector::Vector;
 
 /// A computation with its arguments, which [`Backend::run_kernel`] runs on the back end's vector type.

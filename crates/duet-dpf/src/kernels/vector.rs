@@ -3,7 +3,7 @@
 use bytemuck::Pod;
 
 use super::fetch::BitMatrices;
-use crate::prg::{BLOCK_BYTES, Block, ROUND_COUNT, RoundKeys};
+use crate::prg::{BLOCK_BYTES, Block};
 
 /// Blocks in the widest vector.
 pub(crate) const MAX_WIDTH: usize = 4;
@@ -11,15 +11,12 @@ pub(crate) const MAX_WIDTH: usize = 4;
 /// [`WIDTH`](Self::WIDTH) blocks, each of four 32-bit lanes. No operation's timing depends on a secret operand.
 pub(crate) trait Vector: Pod {
     const WIDTH: usize = size_of::<Self>() / BLOCK_BYTES;
+    const REGISTER_COUNT: usize = 16;
     /// How the fetch kernel multiplies.
     type Matrices: BitMatrices<Self>;
 
     /// Repeats `block`.
     fn splat(block: Block) -> Self;
-    /// Concatenates the first `RUN` blocks of as many `sources` as fill a vector. `RUN` is 1 or 2.
-    fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self;
-    /// Loads one of `elements` into the low half of each block.
-    fn load_elements(elements: &[u64]) -> Self;
 
     /// Returns the vector unchanged, at no cost, but makes the compiler compute pinned values in program order.
     /// Left alone, it runs the AES rounds of one block back to back to save registers, which stalls the AES units.
@@ -105,6 +102,19 @@ pub(crate) trait Vector: Pod {
         unsafe { destination.as_mut_ptr().cast::<Self>().write_unaligned(self) }
     }
 
+    /// Reads `source` at this point of the program if registers are scarce. Left alone, the compiler holds it in a
+    /// register, and spills values that are used more often.
+    #[inline(always)]
+    fn reload(source: &Self) -> Self {
+        // SAFETY: a reference is valid for reads.
+        if Self::REGISTER_COUNT <= 16 { unsafe { std::ptr::read_volatile(source) } } else { *source }
+    }
+
+    #[inline(always)]
+    fn store_block(self, index: usize, destination: &mut Block) {
+        *destination = self.to_blocks()[index];
+    }
+
     #[inline(always)]
     fn to_blocks(self) -> [Block; MAX_WIDTH] {
         let mut blocks = [0; MAX_WIDTH];
@@ -132,21 +142,6 @@ pub(crate) trait Vector: Pod {
             }
         });
         vectors
-    }
-
-    #[inline(always)]
-    fn splat_keys(keys: &RoundKeys) -> RoundKeys<Self> {
-        let mut vectors = [Self::zeroed(); ROUND_COUNT + 1];
-        for (vector, &key) in vectors.iter_mut().zip(keys) {
-            *vector = Self::splat(key);
-        }
-        vectors
-    }
-
-    /// Applies AES round `round`, from 1 to 9.
-    #[inline(always)]
-    fn apply_round(self, keys: &RoundKeys<Self>, round: usize) -> Self {
-        self.apply_aes_round(keys[round - 1], keys[round]).pin()
     }
 }
 

@@ -10,8 +10,8 @@ use rayon::prelude::*;
 use super::{QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, ServingRow, TreeHasher};
 use crate::{Catalog, TILE_ROWS, map_huge_pages};
 
-/// Records that the kernel sorts by slot at once. `journal/authenticated-fetch.md` compares other sizes.
-pub(crate) const CHUNK_RECORDS: usize = 8192;
+/// Records that the kernel sorts by slot at once. `journal/zen3-kernels.md` compares other sizes.
+pub(crate) const CHUNK_RECORDS: usize = 2048;
 /// The rows whose quads fill one chunk.
 pub(crate) const SECTION_ROWS: usize = CHUNK_RECORDS * QUAD_ROWS;
 const SECTION_TILES: usize = SECTION_ROWS / TILE_ROWS;

@@ -17,10 +17,7 @@ pub(crate) use generate::StatePair;
 pub(crate) use plan::{TreePlan, find_placement, list_positions};
 
 use crate::blocks::AlignedBlocks;
-use crate::prg::{
-    BLOCK_BYTES, Block, CONTROL_MASK, Nonce, RoundKeys, Seed, context, derive_bytes, derive_round_keys, gather_bits,
-    spread_bits,
-};
+use crate::prg::{BLOCK_BYTES, Block, CONTROL_MASK, Nonce, Seed, context, derive_bytes, gather_bits, spread_bits};
 use crate::slots::SLOT_COUNT;
 use crate::{Error, Party};
 
@@ -113,7 +110,6 @@ pub(crate) struct Tree {
     pub(crate) top_states: Vec<Block>,
     /// For each level but the last, the words that correct its children.
     pub(crate) levels: Vec<LevelWords>,
-    pub(crate) node_keys: RoundKeys,
 }
 
 /// [`SLOT_COUNT`] correction words, each with one block for each child.
@@ -135,8 +131,7 @@ impl Tree {
         let top_states = decode_top_states(shape, party, nonce, root, bytes);
         let decode_level = |(level, &arity)| LevelWords::decode(arity, &bytes[shape.locate_words(level)]);
         let levels = (1..).zip(&shape.arities).map(decode_level).collect();
-        let node_keys = derive_round_keys(context::NODE_KEY, nonce);
-        Ok((Self { top_states, levels, node_keys }, &bytes[shape.encoded_bytes()..]))
+        Ok((Self { top_states, levels }, &bytes[shape.encoded_bytes()..]))
     }
 }
 

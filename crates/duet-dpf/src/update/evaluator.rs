@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::layout::TreeIndex;
 use super::{Accumulator, Layout, UpdateKey};
 use crate::huge_pages::{MappedBlocks, MemoryPool};
-use crate::kernels::{Chunk, EvaluateChunk, GroupFormat, PackKeys};
+use crate::kernels::{Chunk, EvaluateChunk, GroupFormat, KeyKind, PackKeys};
 use crate::pool::Pool;
 use crate::prg::Block;
 use crate::{Backend, Catalog, Challenge, CheckState, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width};
@@ -70,7 +70,8 @@ impl Evaluator {
     pub fn create_layout(&self, widths: Vec<Option<Width>>) -> Layout {
         self.assert_row_count("widths", widths.len());
         let index = self.tree_index.get_or_init(|| TreeIndex::new(&self.catalog));
-        Layout::new(self.catalog.update_shape(), self.backend, index, widths, self.accumulator_memory.clone())
+        let format = GroupFormat::new(&self.catalog, KeyKind::Update, self.backend);
+        Layout::new(format, index, widths, self.accumulator_memory.clone())
     }
 
     /// Returns the sum of the shares of `keys` for every row at 32 bits, which is the simplest way to evaluate a few keys.
@@ -131,11 +132,12 @@ impl Evaluator {
             challenge.get_padded_weights()
         });
         let (backend, key_count) = (self.backend, keys.len());
-        let format = &GroupFormat::new(self.catalog.update_shape(), backend);
+        let format = &GroupFormat::new(&self.catalog, KeyKind::Update, backend);
+        let parts = Vec::from_iter(keys.iter().map(|key| key.get_parts()));
         let create_sums = || vec![[0; 2]; key_count];
         let leaf_sums = self.packed_keys.lend_value(|memory| {
             let groups = memory.reserve(format.count_batch_blocks(key_count));
-            (groups.par_chunks_mut(format.count_group_blocks()).zip(keys.par_chunks(format.get_key_count())))
+            (groups.par_chunks_mut(format.count_group_blocks()).zip(parts.par_chunks(format.get_key_count())))
                 .for_each(|(group, keys)| backend.run_kernel(PackKeys { format, keys, group }));
             let evaluate_chunk =
                 |mut leaf_sums: Vec<[Block; 2]>, ((chunk, totals), next_chunk): ((&Chunk, &mut [u8]), &Chunk)| {

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use super::PAYLOAD_BYTES;
-use crate::prg::{Nonce, RoundKeys, Seed, context, derive_round_keys};
+use crate::kernels::KeyParts;
+use crate::prg::{Nonce, Seed, context, derive_round_keys};
 use crate::proof::{PROOF_BYTES, Proof};
 use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
 use crate::slots::SLOT_COUNT;
@@ -42,28 +43,15 @@ impl UpdateKey {
         &mut self.bytes
     }
 
-    pub(crate) fn get_root(&self) -> &Seed {
-        self.bytes.first_chunk().expect("a key starts with its root")
-    }
-
-    pub(crate) fn get_nonce(&self) -> &Nonce {
-        self.bytes[..PAYLOADS_OFFSET].last_chunk().expect("the nonce precedes the payloads")
-    }
-
-    pub(crate) fn derive_node_keys(&self) -> RoundKeys {
-        derive_round_keys(context::NODE_KEY, self.get_nonce())
-    }
-
-    pub(crate) fn derive_leaf_keys(&self) -> RoundKeys {
-        derive_round_keys(context::LEAF_KEY, self.get_leaf_nonce())
-    }
-
-    pub(crate) fn get_payloads(&self) -> &[u8] {
-        &self.bytes[PAYLOADS_OFFSET..TREE_OFFSET]
-    }
-
-    pub(crate) fn get_tree(&self) -> &[u8] {
-        &self.bytes[TREE_OFFSET..][..self.tree_bytes]
+    pub(crate) fn get_parts(&self) -> KeyParts<'_> {
+        KeyParts {
+            party: self.party,
+            nonce: self.bytes[..PAYLOADS_OFFSET].last_chunk().expect("the nonce precedes the payloads"),
+            root: self.get_root(),
+            tree: &self.bytes[TREE_OFFSET..][..self.tree_bytes],
+            leaf_keys: derive_round_keys(context::LEAF_KEY, self.get_leaf_nonce()),
+            leaf_words: &self.bytes[PAYLOADS_OFFSET..TREE_OFFSET],
+        }
     }
 
     pub(crate) fn load_proof(&self) -> Proof {
@@ -71,6 +59,10 @@ impl UpdateKey {
             Party::Leader => bytemuck::pod_read_unaligned(&self.bytes[self.bytes.len() - PROOF_BYTES..]),
             Party::Helper => Proof::derive_helper_share(self.get_leaf_nonce(), self.get_root()),
         }
+    }
+
+    fn get_root(&self) -> &Seed {
+        self.bytes.first_chunk().expect("a key starts with its root")
     }
 
     fn get_leaf_nonce(&self) -> &Nonce {

@@ -6,18 +6,17 @@ use bytemuck::cast;
 
 use super::{define_backend, intrinsic_methods};
 use crate::kernels::fetch::NibbleTables;
-use crate::kernels::vector::{MAX_WIDTH, Vector};
+use crate::kernels::vector::Vector;
 use crate::prg::Block;
 
 define_backend!(Neon(uint8x16_t, vreg), is_aarch64_feature_detected, ["neon", "aes"]);
 
 impl Vector for Neon {
+    const REGISTER_COUNT: usize = 32;
     type Matrices = NibbleTables;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { cast(block) }
-        fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self { Self::load(sources[0]) }
-        fn load_elements(elements: &[u64]) -> Self { cast(vdupq_n_u64(elements[0])) }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(veorq_u8(self.0, other.0)) }

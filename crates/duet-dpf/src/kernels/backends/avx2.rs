@@ -2,11 +2,11 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::cast;
+use bytemuck::{cast, cast_mut};
 
 use super::{define_backend, intrinsic_methods, sse};
 use crate::kernels::fetch::NibbleTables;
-use crate::kernels::vector::{MAX_WIDTH, Vector};
+use crate::kernels::vector::Vector;
 use crate::prg::Block;
 
 define_backend!(Avx2(__m256i, ymm_reg), is_x86_feature_detected, ["avx2", "vaes", "pclmulqdq", "vpclmulqdq"]);
@@ -16,14 +16,8 @@ impl Vector for Avx2 {
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { Self(_mm256_broadcastsi128_si256(cast(block))) }
-        fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self {
-            match RUN {
-                1 => Self(_mm256_set_m128i(cast(sources[1][0]), cast(sources[0][0]))),
-                _ => Self::load(sources[0]),
-            }
-        }
-        fn load_elements(elements: &[u64]) -> Self {
-            Self(_mm256_permute4x64_epi64::<0x50>(_mm256_castsi128_si256(cast([elements[0], elements[1]]))))
+        fn store_block(self, index: usize, destination: &mut Block) {
+            *cast_mut(destination) = cast::<_, [__m128i; 2]>(self)[index];
         }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }

@@ -4,10 +4,10 @@ mod gfni;
 
 use std::arch::x86_64::*;
 
-use bytemuck::cast;
+use bytemuck::{cast, cast_mut};
 
 use super::{define_backend, intrinsic_methods, sse};
-use crate::kernels::vector::{MAX_WIDTH, Vector};
+use crate::kernels::vector::Vector;
 use crate::prg::Block;
 
 define_backend!(
@@ -17,21 +17,13 @@ define_backend!(
 );
 
 impl Vector for Avx512 {
+    const REGISTER_COUNT: usize = 32;
     type Matrices = gfni::Gfni;
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { Self(_mm512_broadcast_i32x4(cast(block))) }
-        fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self {
-            let [a, b, c, d] = sources;
-            let (low, high) = match RUN {
-                1 => (_mm256_set_m128i(cast(b[0]), cast(a[0])), _mm256_set_m128i(cast(d[0]), cast(c[0]))),
-                _ => (cast([a[0], a[1]]), cast([b[0], b[1]])),
-            };
-            Self(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high))
-        }
-        fn load_elements(elements: &[u64]) -> Self {
-            let packed = _mm512_castsi256_si512(cast([elements[0], elements[1], elements[2], elements[3]]));
-            Self(_mm512_permutexvar_epi64(_mm512_setr_epi64(0, 0, 1, 1, 2, 2, 3, 3), packed))
+        fn store_block(self, index: usize, destination: &mut Block) {
+            *cast_mut(destination) = cast::<_, [__m128i; 4]>(self)[index];
         }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }

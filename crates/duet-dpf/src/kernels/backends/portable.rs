@@ -5,7 +5,7 @@ use bytemuck::{Pod, Zeroable, cast};
 use crate::field;
 use crate::kernels::Kernel;
 use crate::kernels::fetch::NibbleTables;
-use crate::kernels::vector::{MAX_WIDTH, Vector};
+use crate::kernels::vector::Vector;
 use crate::prg::{Block, substitute_and_shift};
 
 pub(super) fn run_kernel<K: Kernel>(kernel: K) -> K::Output {
@@ -31,14 +31,6 @@ impl Vector for Portable {
 
     fn splat(block: Block) -> Self {
         cast(block)
-    }
-
-    fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self {
-        Self::load(sources[0])
-    }
-
-    fn load_elements(elements: &[u64]) -> Self {
-        cast([elements[0], 0])
     }
 
     fn pin(self) -> Self {

@@ -6,7 +6,7 @@ use bytemuck::cast;
 
 use super::{define_backend, intrinsic_methods};
 use crate::kernels::fetch::NibbleTables;
-use crate::kernels::vector::{MAX_WIDTH, Vector};
+use crate::kernels::vector::Vector;
 use crate::prg::Block;
 
 define_backend!(Sse(__m128i, xmm_reg), is_x86_feature_detected, ["sse4.1", "aes", "pclmulqdq"]);
@@ -16,8 +16,6 @@ impl Vector for Sse {
 
     intrinsic_methods! {
         fn splat(block: Block) -> Self { cast(block) }
-        fn gather<const RUN: usize>(sources: [&[Block]; MAX_WIDTH]) -> Self { Self::load(sources[0]) }
-        fn load_elements(elements: &[u64]) -> Self { Self(_mm_cvtsi64_si128(elements[0] as i64)) }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm_xor_si128(self.0, other.0)) }

@@ -1,8 +1,10 @@
 //! Fetch answers: for each slot, the product over GF(2) of the keys' selection bits with the slot's records.
 //!
 //! The table is read from memory once, a chunk at a time. While a chunk is in the cache, it is traversed once for each
-//! cuckoo table, in the order of the slots. `journal/authenticated-fetch.md` has the measurements.
+//! cuckoo table, in the order of the slots. `journal/authenticated-fetch.md` and `journal/zen3-kernels.md` have the
+//! measurements.
 
+mod key_bits;
 mod matrices;
 mod plan;
 mod selections;
@@ -10,20 +12,20 @@ mod sums;
 
 use std::ops::Range;
 
+use self::key_bits::KeyBits;
 #[cfg(target_arch = "x86_64")]
 pub(super) use self::matrices::Matrices;
 pub(super) use self::matrices::{BitMatrices, Column, NibbleTables};
-pub(crate) use self::plan::ScanPlan;
-use self::selections::{KeyBits, Selections};
+pub(crate) use self::plan::{ScanPlan, WINDOW_ROWS};
+use self::selections::Selections;
 use self::sums::Sums;
-use super::{Kernel, Vector};
+use super::{GroupFormat, Kernel, Vector};
 use crate::fetch::Answer;
 use crate::huge_pages::MappedBlocks;
-use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, SECTION_ROWS};
-use crate::{Error, FetchKey, ServingTable, TILE_ROWS};
+use crate::prg::Block;
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, QuadRecord, RowRecord, SECTION_ROWS};
+use crate::{Error, ServingTable, TILE_ROWS};
 
-/// Sections whose selection bits are computed while a key's correction words are in the cache. A full batch's take 10 MiB.
-const WINDOW_SECTIONS: usize = 8;
 const ROW_COLUMNS: usize = size_of::<RowRecord>() / size_of::<Column>();
 const QUAD_COLUMNS: usize = size_of::<QuadRecord>() / size_of::<Column>();
 
@@ -38,10 +40,13 @@ pub(crate) struct FetchScratch {
 
 pub(crate) struct AnswerFetches<'a> {
     pub(crate) plan: &'a ScanPlan,
-    /// From 1 to [`FETCH_BATCH_SIZE`](crate::FETCH_BATCH_SIZE) keys.
-    pub(crate) keys: &'a [FetchKey],
+    pub(crate) format: &'a GroupFormat<'a>,
+    /// The results of [`PackKeys`](super::PackKeys).
+    pub(crate) groups: &'a [Block],
+    /// From 1 to [`FETCH_BATCH_SIZE`](crate::FETCH_BATCH_SIZE).
+    pub(crate) key_count: usize,
     pub(crate) table: &'a ServingTable,
-    /// Whole sections.
+    /// Whole windows.
     pub(crate) rows: Range<usize>,
     pub(crate) scratch: &'a mut FetchScratch,
 }
@@ -51,48 +56,44 @@ impl Kernel for AnswerFetches<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Self::Output {
-        let Self { plan, keys, table, rows, scratch: FetchScratch { selections, key_bits, row_sums, quad_sums } } =
-            self;
-        let mut row_sums = Sums::<V, ROW_COLUMNS>::new(row_sums, keys.len());
-        let mut quad_sums = Sums::<V, QUAD_COLUMNS>::new(quad_sums, keys.len());
-        let mut tags = vec![0; keys.len()];
-        for (index, first_row) in rows.clone().step_by(SECTION_ROWS).enumerate() {
-            let (section, end_row) =
-                (&table.get_sections()[first_row / SECTION_ROWS], rows.end.min(first_row + SECTION_ROWS));
-            let window_section = index % WINDOW_SECTIONS;
+        let Self { plan, format, groups, key_count, table, rows, scratch } = self;
+        let FetchScratch { selections, key_bits, row_sums, quad_sums } = scratch;
+        let mut row_sums = Sums::<V, ROW_COLUMNS>::new(row_sums, key_count);
+        let mut quad_sums = Sums::<V, QUAD_COLUMNS>::new(quad_sums, key_count);
+        let mut tags = vec![0; key_count];
+        for first_row in rows.clone().step_by(SECTION_ROWS) {
+            let sections = &table.get_sections()[first_row / SECTION_ROWS..];
+            let (section, end_row) = (&sections[0], rows.end.min(first_row + SECTION_ROWS));
+            let window_section = first_row % WINDOW_ROWS / SECTION_ROWS;
             if window_section == 0 {
-                let window_end = rows.end.min(first_row + WINDOW_SECTIONS * SECTION_ROWS);
-                let leaves = first_row / ROWS_PER_LEAF..window_end.div_ceil(ROWS_PER_LEAF);
-                selections.expand::<V>(&plan.candidates, keys, leaves, table, &mut tags);
+                selections.expand_window::<V>(
+                    format,
+                    groups,
+                    &plan.windows[first_row / WINDOW_ROWS..],
+                    sections,
+                    &mut tags,
+                );
             }
             let chunks = bytemuck::cast_slice::<_, [Column; ROW_COLUMNS]>(&section.records).as_chunks().0;
             for (chunk_index, chunk_start) in (first_row..end_row).step_by(CHUNK_RECORDS).enumerate() {
-                let chunk_end = end_row.min(chunk_start + CHUNK_RECORDS);
-                // This sequential pass also brings the chunk into the cache.
-                for tile in chunk_start / TILE_ROWS..chunk_end.div_ceil(TILE_ROWS) {
+                let record_count = CHUNK_RECORDS.min(end_row - chunk_start);
+                for tile in chunk_start / TILE_ROWS..(chunk_start + record_count).div_ceil(TILE_ROWS) {
                     if !section.is_tile_intact(tile) {
                         return Err(Error::DamagedTable);
                     }
                 }
-                key_bits.transpose::<V>(
-                    selections.get_chunk(window_section, chunk_index),
-                    keys.len(),
-                    chunk_end - chunk_start,
-                );
+                key_bits.transpose::<V>(selections.get_chunk(window_section, chunk_index), key_count, record_count);
                 row_sums.add_chunk(&chunks[chunk_index], &plan.row_orders[chunk_start / CHUNK_RECORDS], key_bits);
             }
-            key_bits.transpose::<V>(
-                selections.get_chunk(window_section, QUAD_ROWS),
-                keys.len(),
-                (end_row - first_row).div_ceil(QUAD_ROWS),
-            );
+            let quad_count = (end_row - first_row).div_ceil(QUAD_ROWS);
+            key_bits.transpose::<V>(selections.get_chunk(window_section, QUAD_ROWS), key_count, quad_count);
             quad_sums.add_chunk(
                 bytemuck::cast_ref(&section.quads),
                 &plan.quad_orders[first_row / SECTION_ROWS],
                 key_bits,
             );
         }
-        let mut answers: Vec<_> = keys.iter().map(|_| Vec::with_capacity(Answer::BYTES)).collect();
+        let mut answers: Vec<_> = tags.iter().map(|_| Vec::with_capacity(Answer::BYTES)).collect();
         row_sums.append_to(&mut answers);
         quad_sums.append_to(&mut answers);
         for (answer, tag) in answers.iter_mut().zip(tags) {

@@ -1,22 +1,31 @@
 //! What a scan needs of the public slot hash, computed once.
 
-use crate::Catalog;
-use crate::kernels::MAX_GROUP_NODES;
-use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF};
+use super::selections::STEP_LEAVES;
+use crate::kernels::tree::{Entry, GroupFormat, KeyKind, MAX_SUBTREE_LEAVES, Subtree, SubtreePlanner, pad_entries};
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
+use crate::{Backend, Catalog};
 
+/// Rows whose selection bits are computed while a group's correction words are in the cache.
+pub(crate) const WINDOW_ROWS: usize = MAX_SUBTREE_LEAVES * ROWS_PER_LEAF;
+const _: () = assert!(WINDOW_ROWS.is_multiple_of(SECTION_ROWS));
 /// The records of a slot are padded to a multiple of this, which every back end's terms divide.
 const PADDED_RECORDS: usize = 8;
 /// The offset of a padding entry. Its selection bits are zero, and it reads the chunk's first record.
 pub(super) const PADDING_OFFSET: u16 = CHUNK_RECORDS as u16;
 
 pub(crate) struct ScanPlan {
-    /// For each level, the slots of each node, and enough further entries to complete a group of nodes.
-    pub(super) candidates: Vec<Vec<Candidates>>,
+    pub(super) windows: Vec<Window>,
     pub(super) row_orders: Vec<ChunkOrder>,
     pub(super) quad_orders: Vec<ChunkOrder>,
     /// Of the other fields.
     hash: blake3::Hash,
+}
+
+/// The leaves of [`WINDOW_ROWS`] rows, padded to whole steps, and their ancestors.
+pub(super) struct Window {
+    pub(super) subtree: Subtree,
+    pub(super) leaves: Vec<Entry>,
 }
 
 /// The records of a chunk, once for each table, sorted by slot.
@@ -28,23 +37,22 @@ pub(super) struct ChunkOrder {
 }
 
 impl ScanPlan {
-    pub(crate) fn new(catalog: &Catalog) -> Self {
-        let row_count = catalog.row_count() as usize;
-        let hash_chunks = |node_rows: usize| {
-            let node_count = row_count.div_ceil(node_rows) as u32;
-            (0..node_count).step_by(CHUNK_RECORDS).map(move |start| {
-                let nodes = Vec::from_iter((start..node_count).take(CHUNK_RECORDS));
-                catalog.get_leaf_order().hash_nodes(node_rows, &nodes)
-            })
+    pub(crate) fn new(catalog: &Catalog, backend: Backend) -> Self {
+        let (shape, order) = (catalog.fetch_shape(), catalog.get_leaf_order());
+        let hash_level = |level| order.hash_level(ROWS_PER_LEAF * shape.count_leaves_per_node(level));
+        let candidates = &Vec::from_iter((0..shape.level_count()).map(hash_level));
+        let planner =
+            SubtreePlanner { format: GroupFormat::new(catalog, KeyKind::Fetch, backend), candidates, is_dense: true };
+        let plan_window = |indices: &[u32]| {
+            let leaves = pad_entries(planner.list_leaf_entries(indices), STEP_LEAVES);
+            Window { subtree: planner.plan_subtree(indices, [(&leaves, 1)]), leaves }
         };
-        let sort_chunks = |record_rows| hash_chunks(record_rows).map(|chunk| ChunkOrder::new(&chunk)).collect();
-        let hash_level = |level: usize| {
-            let nodes = hash_chunks(ROWS_PER_LEAF * catalog.fetch_shape().count_leaves_per_node(level)).flatten();
-            nodes.chain([Candidates::default(); MAX_GROUP_NODES]).collect()
-        };
+        let leaves = Vec::from_iter(0..catalog.row_count().div_ceil(ROWS_PER_LEAF as u32));
+        let sort_chunks =
+            |record_rows| order.hash_level(record_rows).chunks(CHUNK_RECORDS).map(ChunkOrder::new).collect();
         let mut plan = Self {
             hash: [0; 32].into(),
-            candidates: (0..catalog.fetch_shape().level_count()).map(hash_level).collect(),
+            windows: leaves.chunks(WINDOW_ROWS / ROWS_PER_LEAF).map(plan_window).collect(),
             row_orders: sort_chunks(1),
             quad_orders: sort_chunks(QUAD_ROWS),
         };
@@ -59,9 +67,11 @@ impl ScanPlan {
 
     fn compute_hash(&self) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
-        let nodes = self.candidates.iter().flatten();
-        let positions = nodes.flat_map(|node| (0..TABLE_COUNT).map(|table| node.get_position(table) as u8));
-        hasher.update(&Vec::from_iter(positions));
+        for Window { subtree, leaves } in &self.windows {
+            for entries in subtree.levels.iter().chain([leaves]) {
+                hasher.update(bytemuck::cast_slice(entries));
+            }
+        }
         for order in self.row_orders.iter().chain(&self.quad_orders) {
             hasher.update(bytemuck::cast_slice(&order.offsets)).update(bytemuck::cast_slice(&order.record_counts));
         }
@@ -105,15 +115,16 @@ mod tests {
 
     #[test]
     fn a_change_to_any_part_of_a_plan_is_detected() {
-        let catalog = Catalog::new(9000, [1; 32]).unwrap();
-        assert!(ScanPlan::new(&catalog).is_intact());
-        let changes: [fn(&mut ScanPlan); 3] = [
-            |plan| plan.candidates[0].swap(0, 1),
+        let catalog = Catalog::new(30_000, [1; 32]).unwrap();
+        assert!(ScanPlan::new(&catalog, Backend::detect()).is_intact());
+        let changes: [fn(&mut ScanPlan); 4] = [
+            |plan| plan.windows[0].leaves.swap(0, 1),
+            |plan| plan.windows[0].subtree.levels[0].swap(0, 1),
             |plan| plan.row_orders[1].offsets[5] ^= 4,
             |plan| plan.quad_orders[0].record_counts[351] ^= 1,
         ];
         for change in changes {
-            let mut plan = ScanPlan::new(&catalog);
+            let mut plan = ScanPlan::new(&catalog, Backend::detect());
             change(&mut plan);
             assert!(!plan.is_intact());
         }

@@ -1,163 +1,112 @@
-//! The selection bits of a batch of fetch keys, first by key and then by record.
+//! Expands the trees of a batch of fetch keys to their selection bits and their tags.
 
-use std::ops::Range;
-
-use super::plan::PADDING_OFFSET;
-use crate::blocks::{AlignedBlocks, BLOCKS_PER_LINE};
-use crate::fetch::SELECTION_BLOCKS;
+use super::plan::{WINDOW_ROWS, Window};
+use crate::FETCH_BATCH_SIZE;
+use crate::blocks::BLOCKS_PER_LINE;
 use crate::field::reduce;
 use crate::huge_pages::MappedBlocks;
-use crate::kernels::tree::{MAX_GROUP_NODES, TreeExpander, expand_nodes};
+use crate::kernels::tree::{Entry, GroupFormat, Prefetcher, Source, States};
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::Block;
-use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS};
-use crate::slots::{Candidates, TABLE_COUNT};
-use crate::{FETCH_BATCH_SIZE, FetchKey, ServingTable};
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS, Section};
+use crate::slots::TABLE_COUNT;
 
-// One 64-bit word holds a selection bit of every key in a batch, and one 32-bit word the bits of a leaf's quads.
-const _: () = assert!(FETCH_BATCH_SIZE == 64 && ROWS_PER_LEAF / QUAD_ROWS * TABLE_COUNT == 32);
+/// Leaves that are expanded together. A key's bits of their rows fill a cache line, and those of their quads a block.
+pub(super) const STEP_LEAVES: usize = BLOCKS_PER_LINE;
+pub(super) const RECORDS_PER_BLOCK: usize = Block::BITS as usize / TABLE_COUNT;
+const _: () = assert!(RECORDS_PER_BLOCK == ROWS_PER_LEAF && STEP_LEAVES == QUAD_ROWS);
 
+const CHUNK_LINES: usize = CHUNK_RECORDS / RECORDS_PER_BLOCK / BLOCKS_PER_LINE;
 const SECTION_LEAVES: usize = SECTION_ROWS / ROWS_PER_LEAF;
-const RECORDS_PER_BLOCK: usize = Block::BITS as usize / TABLE_COUNT;
-const RECORDS_PER_WORD: usize = RECORDS_PER_BLOCK / 2;
-const CHUNK_BLOCKS: usize = CHUNK_RECORDS / RECORDS_PER_BLOCK;
-/// A key's blocks for the chunks of rows and the chunk of quads. One more cache line spreads the keys over the sets.
-const KEY_BLOCKS: usize = (QUAD_ROWS + 1) * CHUNK_BLOCKS + BLOCKS_PER_LINE;
-const SECTION_BLOCKS: usize = FETCH_BATCH_SIZE * KEY_BLOCKS;
-/// The words of one array of [`KeyBits`]. They end with a cache line of zeros, for the padding.
-const ARRAY_WORDS: usize = CHUNK_RECORDS / RECORDS_PER_WORD + 8;
-/// Exceeds the index that [`get_word_index`] returns for any offset, so that lookups need no bounds check.
-const TABLE_WORDS: usize = RECORDS_PER_WORD * ARRAY_WORDS + (u16::MAX as usize + 1) / RECORDS_PER_WORD;
-const _: () = assert!(get_word_index(PADDING_OFFSET) == CHUNK_RECORDS / RECORDS_PER_WORD);
 
-/// Each key's selection bits for the sections of one window.
+/// The selection bits of one chunk, by key. One more cache line spreads the keys over the cache's sets.
+pub(super) type ChunkBits = [[[Block; BLOCKS_PER_LINE]; CHUNK_LINES + 1]; FETCH_BATCH_SIZE];
+/// The chunks of a section's rows, and then the chunk of its quads.
+type SectionBits = [ChunkBits; QUAD_ROWS + 1];
+
+/// The selection bits of one window.
 #[derive(Default)]
 pub(super) struct Selections {
-    expander: TreeExpander,
-    /// One key's [`SELECTION_BLOCKS`] for each leaf.
-    expansions: AlignedBlocks,
+    states: MappedBlocks,
     blocks: MappedBlocks,
 }
 
-/// The blocks of one chunk: those of the first key, and of each further key [`KEY_BLOCKS`] later.
-pub(super) struct ChunkBits<'a>(&'a [Block]);
-
-/// For each table and each record of one chunk, a word with the selection bit of every key.
-///
-/// Array `16 * table + offset % 16` holds the word of record `offset` at index `offset / 16`, which is where a
-/// transposition of 64 by 64 bits leaves it. The bits of absent keys are arbitrary.
-#[derive(Default)]
-pub(super) struct KeyBits(AlignedBlocks);
-
 impl Selections {
-    /// Computes the bits of the `leaves` of a window, and adds their terms to each key's tag.
+    /// Computes the bits of the first of `windows`, which starts with `sections`, and adds its terms to each key's tag.
     #[inline(always)]
-    pub(super) fn expand<V: Vector>(
+    pub(super) fn expand_window<V: Vector>(
         &mut self,
-        candidates: &[Vec<Candidates>],
-        keys: &[FetchKey],
-        leaves: Range<usize>,
-        table: &ServingTable,
+        format: &GroupFormat,
+        groups: &[Block],
+        windows: &[Window],
+        sections: &[Section],
         tags: &mut [u64],
     ) {
-        let section_count = leaves.len().div_ceil(SECTION_LEAVES);
-        let expansions = self.expansions.reserve(SELECTION_BLOCKS * SECTION_LEAVES + MAX_GROUP_NODES);
-        let blocks = self.blocks.reserve(section_count * SECTION_BLOCKS);
-        for (key_index, (FetchKey { tree, selection_keys, selection_words }, tag)) in keys.iter().zip(tags).enumerate()
-        {
-            for (section, first_leaf) in leaves.clone().step_by(SECTION_LEAVES).enumerate() {
-                let blocks = &mut blocks[section * SECTION_BLOCKS + key_index * KEY_BLOCKS..][..KEY_BLOCKS];
-                if let Some(next_key) = keys.get(key_index + 1) {
-                    for words in
-                        next_key.tree.levels.iter().map(|words| &words.blocks).chain([&next_key.selection_words])
-                    {
-                        prefetch_part::<V>(words, section, section_count);
-                    }
-                }
-                let leaves = first_leaf..leaves.end.min(first_leaf + SECTION_LEAVES);
-                let nodes = self.expander.expand_range::<V>(candidates, tree, leaves.clone());
-                let root_halves = &table.get_sections()[first_leaf / SECTION_LEAVES].root_halves;
-                *tag ^= compute_tag::<V>(nodes.states, root_halves, leaves.len());
-                expand_nodes::<V, SELECTION_BLOCKS>(nodes, selection_keys, selection_words, expansions);
-                let (row_bits, quad_bits) = blocks.split_at_mut(SECTION_LEAVES);
-                let destinations = row_bits.iter_mut().zip(bytemuck::cast_slice_mut::<_, u32>(quad_bits));
-                for ((row_bits, quad_bits), [rows, quads]) in
-                    destinations.zip(&expansions.as_chunks().0[..leaves.len()])
-                {
-                    (*row_bits, *quad_bits) = (*rows, *quads as u32);
-                }
+        let block_count = WINDOW_ROWS / SECTION_ROWS * size_of::<SectionBits>() / size_of::<Block>();
+        let bits: &mut [SectionBits] = bytemuck::cast_slice_mut(self.blocks.reserve(block_count));
+        let (mut states, group_count) = (States::new(&mut self.states), tags.len().div_ceil(V::WIDTH));
+        let (Window { subtree, leaves }, next_window) = (&windows[0], windows.get(1).unwrap_or(&windows[0]));
+        for (index, tags) in tags.chunks_mut(V::WIDTH).enumerate() {
+            let (source, _) =
+                states.expand_levels(format, format.get_group(groups, index), subtree, subtree.levels.len());
+            let prefetcher = match index + 1 < group_count {
+                true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
+                false => Prefetcher::new(format.get_group(groups, 0), &next_window.subtree),
+            };
+            let mut group = Group { source, prefetcher, first_key: index * V::WIDTH, tag_sums: V::zeroed() };
+            for ((leaves, section), bits) in leaves.chunks(SECTION_LEAVES).zip(sections).zip(&mut *bits) {
+                group.expand_section(leaves, section, bits);
+            }
+            for (tag, sum) in tags.iter_mut().zip(group.tag_sums.to_blocks()) {
+                *tag ^= reduce(sum);
             }
         }
     }
 
     /// Returns a chunk of the window's section `section`. The quads are its last chunk.
     #[inline(always)]
-    pub(super) fn get_chunk(&self, section: usize, chunk: usize) -> ChunkBits<'_> {
-        ChunkBits(&self.blocks[section * SECTION_BLOCKS + chunk * CHUNK_BLOCKS..])
+    pub(super) fn get_chunk(&self, section: usize, chunk: usize) -> &ChunkBits {
+        let block_count = size_of::<ChunkBits>() / size_of::<Block>();
+        &bytemuck::cast_slice(&self.blocks[(section * (QUAD_ROWS + 1) + chunk) * block_count..][..block_count])[0]
     }
 }
 
-/// Prefetches one of `part_count` parts of `blocks`.
-#[inline(always)]
-fn prefetch_part<V: Vector>(blocks: &[Block], part: usize, part_count: usize) {
-    for index in (part * blocks.len() / part_count..(part + 1) * blocks.len() / part_count).step_by(BLOCKS_PER_LINE) {
-        V::prefetch(blocks.as_ptr().wrapping_add(index));
-    }
+/// A group of keys whose leaves' states are known.
+struct Group<'a, V> {
+    source: Source<'a, V>,
+    prefetcher: Prefetcher<'a, V>,
+    first_key: usize,
+    /// The unreduced sums of the inner products of the leaves' states with their Merkle roots.
+    tag_sums: V,
 }
 
-/// Returns the sum of the inner products of `leaf_count` states with their roots. Further roots are zero.
-#[inline(always)]
-fn compute_tag<V: Vector>(states: &[Block], [low, high]: &[[u64; SECTION_LEAVES]; 2], leaf_count: usize) -> u64 {
-    let mut sum = V::zeroed();
-    for leaf in (0..leaf_count).step_by(V::WIDTH) {
-        let states = V::load(&states[leaf..]);
-        let [low_product, _] = states.multiply_halves(V::load_elements(&low[leaf..]));
-        let [_, high_product] = states.multiply_halves(V::load_elements(&high[leaf..]));
-        sum = sum.xor(low_product).xor(high_product);
-    }
-    reduce(sum.to_blocks().iter().fold(0, |sum, product| sum ^ product))
-}
-
-impl KeyBits {
-    /// Transposes the bits of the first `record_count` records of a chunk.
+impl<V: Vector> Group<'_, V> {
+    /// The roots of the padding of `leaves` are zero.
     #[inline(always)]
-    pub(super) fn transpose<V: Vector>(&mut self, ChunkBits(blocks): ChunkBits, key_count: usize, record_count: usize) {
-        let words: &mut [u64] = bytemuck::cast_slice_mut(self.0.reserve(TABLE_COUNT * TABLE_WORDS / 2));
-        let mut octets = [[V::zeroed(); 8]; 8];
-        for block in (0..record_count.div_ceil(RECORDS_PER_BLOCK)).step_by(V::WIDTH) {
-            for octet in 0..key_count.div_ceil(8) {
-                let mut vectors = [V::zeroed(); 8];
-                for key in 0..8 {
-                    let blocks = &blocks[(8 * octet + key) * KEY_BLOCKS + block..];
-                    // The processor's own prefetcher does not follow this many streams.
-                    V::prefetch(blocks.as_ptr().wrapping_add(2 * BLOCKS_PER_LINE));
-                    vectors[key] = V::load(blocks);
+    fn expand_section(&mut self, leaves: &[Entry], section: &Section, bits: &mut SectionBits) {
+        let [low_roots, high_roots] = &section.root_halves;
+        let roots = low_roots.as_chunks::<STEP_LEAVES>().0.iter().zip(high_roots.as_chunks::<STEP_LEAVES>().0);
+        for (step, (entries, (low_roots, high_roots))) in
+            leaves.as_chunks::<STEP_LEAVES>().0.iter().zip(roots).enumerate()
+        {
+            unroll!(leaf in [0, 1, 2, 3] {
+                self.prefetcher.prefetch_step();
+                let state = self.source.read_state(&entries[leaf]);
+                let [low, _] = state.multiply_halves(V::splat_half(low_roots[leaf]));
+                let [_, high] = state.multiply_halves(V::splat_half(high_roots[leaf]));
+                self.tag_sums = self.tag_sums.xor(low).xor(high);
+            });
+            let (blocks, _) = self.source.expand_entries(entries, [0, 1]);
+            let [first_pair, _] = blocks[1].interleave_integers::<4>(blocks[3]);
+            let [second_pair, _] = blocks[5].interleave_integers::<4>(blocks[7]);
+            let [quad_bits, _] = first_pair.interleave_integers::<8>(second_pair);
+            unroll!(key in [0, 1, 2, 3] {
+                if key < V::WIDTH {
+                    let line = &mut bits[step / CHUNK_LINES][self.first_key + key][step % CHUNK_LINES];
+                    unroll!(leaf in [0, 1, 2, 3] { blocks[2 * leaf].store_block(key, &mut line[leaf]) });
+                    quad_bits.store_block(key, &mut bits[QUAD_ROWS][self.first_key + key].as_flattened_mut()[step]);
                 }
-                octets[octet] = V::transpose_fields(vectors, 1);
-            }
-            // Now byte `j` of each word of `octets[octet][bit]` has bit `8 * j + bit` of that word for 8 keys.
-            for bit in 0..8 {
-                let mut vectors = [V::zeroed(); 8];
-                for octet in 0..8 {
-                    vectors[octet] = octets[octet][bit];
-                }
-                let vectors = V::transpose_fields(vectors, 8);
-                let words = &mut words[bit % TABLE_COUNT * TABLE_WORDS + bit / TABLE_COUNT * ARRAY_WORDS + 2 * block..];
-                unroll!(byte in [0, 1, 2, 3, 4, 5, 6, 7] {
-                    vectors[byte].store(&mut words[byte * 8 / TABLE_COUNT * ARRAY_WORDS..]);
-                });
-            }
+            });
         }
     }
-
-    /// Returns the words of `table`, which [`get_word_index`] indexes.
-    #[inline(always)]
-    pub(super) fn get_table(&self, table: usize) -> &[u64; TABLE_WORDS] {
-        &bytemuck::cast_slice(&self.0).as_chunks().0[table]
-    }
-}
-
-#[inline(always)]
-pub(super) const fn get_word_index(offset: u16) -> usize {
-    offset as usize % RECORDS_PER_WORD * ARRAY_WORDS + offset as usize / RECORDS_PER_WORD
 }

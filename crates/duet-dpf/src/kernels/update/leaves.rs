@@ -1,10 +1,9 @@
 //! Expands the leaves of a group of keys as far as their widths need, and adds the group's sum to their totals.
 
-use super::expand::{Entry, GROUP_VECTORS, Source};
-use super::prefetch::Prefetcher;
 use super::{Chunk, TILE_LEAVES};
 use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
+use crate::kernels::tree::{Entry, GROUP_VECTORS, Prefetcher, Source};
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::BLOCK_BYTES;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS, TAIL_BLOCK};

@@ -1,45 +1,24 @@
 //! Update evaluation and the sum of the sparsity check.
-//!
-//! A vector holds the same block of a **group** of keys, one key in each of its blocks. The slots are public and the
-//! same for all keys, so one load fetches a correction for the whole group, and any list of nodes fills whole vectors.
-//! `journal/narrow-evaluation.md` has the measurements behind the structure and the sizes.
 
-mod expand;
 mod leaves;
-mod pack;
-mod prefetch;
 mod totals;
 
-pub(crate) use self::expand::Entry;
-use self::expand::{GROUP_VECTORS, Source, WINDOW_VECTORS};
-pub(crate) use self::pack::{GroupFormat, PackKeys};
-use self::prefetch::Prefetcher;
-pub(crate) use self::prefetch::list_word_pairs;
 pub(crate) use self::totals::{Location, ReadTotals};
-use super::{Kernel, Vector};
+use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
+use super::{Kernel, MAX_SUBTREE_LEAVES, Vector};
 use crate::huge_pages::MappedBlocks;
 use crate::prg::Block;
-use crate::tree::Arity;
 use crate::{Sign, Width};
 
-/// The states of a chunk stay in the L2 cache, and an [`Entry`] can address them.
-pub(crate) const MAX_CHUNK_LEAVES: usize = 2048;
-const _: () = assert!(MAX_CHUNK_LEAVES < WINDOW_VECTORS / 2);
 /// Leaves of one width whose totals are interleaved, so that their checksums fill whole vectors.
 pub(crate) const TILE_LEAVES: usize = GROUP_VECTORS;
 
 /// The selected leaves in a range of positions, and their ancestors. Every list is padded to whole groups of vectors.
 pub(crate) struct Chunk {
     pub(crate) first_leaf: usize,
-    /// Whether the leaves are consecutive.
-    pub(crate) is_dense: bool,
-    /// The nodes to expand, from the top level to the parents of the leaves. In a dense chunk an entry yields all
-    /// children of its node, and otherwise the one that it selects.
-    pub(crate) levels: Vec<Vec<Entry>>,
+    pub(crate) subtree: Subtree,
     /// The leaves of each of [`Width::ALL`].
     pub(crate) leaves: [Vec<Entry>; 3],
-    /// The pairs of vectors of a packed group that hold the chunk's words, in the order of their use.
-    pub(crate) word_pairs: Vec<u16>,
 }
 
 impl Chunk {
@@ -52,7 +31,7 @@ impl Chunk {
 /// Expands one chunk for each group of keys.
 pub(crate) struct EvaluateChunk<'a> {
     pub(crate) format: &'a GroupFormat<'a>,
-    /// The results of [`PackKeys`].
+    /// The results of [`PackKeys`](super::PackKeys).
     pub(crate) groups: &'a [Block],
     pub(crate) chunk: &'a Chunk,
     /// The chunk that this thread probably expands next.
@@ -72,34 +51,28 @@ impl Kernel for EvaluateChunk<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { format, chunk, mut totals, .. } = self;
-        let states: &mut [V] = bytemuck::cast_slice_mut(self.states.reserve(2 * WINDOW_VECTORS * V::WIDTH));
-        let (mut parents, mut children) = states.split_at_mut(WINDOW_VECTORS);
+        let Self { format, groups, chunk: chunk @ Chunk { subtree, .. }, mut totals, .. } = self;
+        let mut states = States::<V>::new(self.states);
         complement_if_subtracting(&mut totals);
-        let group_count = self.leaf_sums.len().div_ceil(V::WIDTH);
-        let get_group =
-            |index: usize| bytemuck::cast_slice::<_, V>(&self.groups[index * format.count_group_blocks()..]);
+        let (group_count, leaf_level) = (self.leaf_sums.len().div_ceil(V::WIDTH), subtree.levels.len());
         for (index, leaf_sums) in self.leaf_sums.chunks_mut(V::WIDTH).enumerate() {
-            let group = get_group(index);
-            for (level, entries) in chunk.levels.iter().enumerate() {
-                let states = if level == 0 { format.get_top_states(group) } else { &*parents };
-                let source = format.create_node_source(group, level, states);
-                match (format.get_arity(level), self.weights) {
-                    (arity, _) if !chunk.is_dense => expand_paths(&source, arity, entries, children),
-                    (Arity::Two, _) => expand_level::<V, 4, 2>(&source, [0, 1], entries, children),
-                    (Arity::Four, Some(weights)) if level + 1 == chunk.levels.len() => {
-                        expand_and_sum_leaves(&source, entries, children, &weights[chunk.first_leaf..], leaf_sums);
-                    }
-                    (Arity::Four, _) => expand_level::<V, 2, 4>(&source, [0, 1, 2, 3], entries, children),
-                }
-                std::mem::swap(&mut parents, &mut children);
+            let (group, level) = (format.get_group(groups, index), leaf_level - usize::from(self.weights.is_some()));
+            let (mut source, children) = states.expand_levels(format, group, subtree, level);
+            if let Some(weights) = self.weights {
+                expand_and_sum_leaves(
+                    &source,
+                    &subtree.levels[level],
+                    children,
+                    &weights[chunk.first_leaf..],
+                    leaf_sums,
+                );
+                source = format.create_source(group, leaf_level, children);
             }
             if let Some((_, totals)) = &mut totals {
                 let prefetcher = match index + 1 < group_count {
-                    true => Prefetcher::new(get_group(index + 1), chunk),
-                    false => Prefetcher::new(get_group(0), self.next_chunk),
+                    true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
+                    false => Prefetcher::new(format.get_group(groups, 0), &self.next_chunk.subtree),
                 };
-                let source = format.create_leaf_source(group, parents);
                 leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher);
             }
         }
@@ -117,27 +90,6 @@ fn complement_if_subtracting(totals: &mut Option<(Sign, &mut [u8])>) {
     }
 }
 
-/// Writes the children of `entries` to the start of `children`. `blocks` counts up to the arity.
-#[inline(always)]
-fn expand_level<V: Vector, const NODES: usize, const ARITY: usize>(
-    source: &Source<V>,
-    blocks: [usize; ARITY],
-    entries: &[Entry],
-    children: &mut [V],
-) {
-    for (entries, children) in entries.as_chunks::<NODES>().0.iter().zip(children.as_chunks_mut().0) {
-        *children = source.expand_entries(entries, blocks).0;
-    }
-}
-
-/// Writes the child that each of `entries` selects to the start of `children`.
-#[inline(always)]
-fn expand_paths<V: Vector>(source: &Source<V>, arity: Arity, entries: &[Entry], children: &mut [V]) {
-    for (entries, children) in entries.as_chunks().0.iter().zip(children.as_chunks_mut().0) {
-        *children = source.expand_selected_children(entries, arity);
-    }
-}
-
 /// Expands the last level, and adds the products of its leaves with `weights` to each key's `leaf_sums`.
 #[inline(always)]
 fn expand_and_sum_leaves<V: Vector>(
@@ -152,7 +104,7 @@ fn expand_and_sum_leaves<V: Vector>(
     for ((entries, leaves), weights) in entries.as_chunks::<2>().0.iter().zip(leaves.as_chunks_mut().0).zip(weights) {
         let (states, _) = source.expand_entries(entries, [0, 1, 2, 3]);
         *leaves = states;
-        V::prefetch(weights.as_ptr().wrapping_add(MAX_CHUNK_LEAVES));
+        V::prefetch(weights.as_ptr().wrapping_add(MAX_SUBTREE_LEAVES));
         for index in 0..GROUP_VECTORS {
             let [low, high] = states[index].multiply_halves(V::splat_half(weights[index]));
             sums = [sums[0].xor(low), sums[1].xor(high)];

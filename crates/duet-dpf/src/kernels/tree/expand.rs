@@ -1,5 +1,7 @@
 //! The step that all levels and all widths share: expand a few nodes to 8 vectors, and apply the selected words.
 
+use std::mem::MaybeUninit;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::kernels::vector::{Vector, unroll};
@@ -9,14 +11,15 @@ use crate::tree::Arity;
 use crate::update::LEAF_BLOCKS;
 
 /// The vectors that are encrypted together: the latency of an AES round times the number of AES units.
-pub(super) const GROUP_VECTORS: usize = 8;
+pub(crate) const GROUP_VECTORS: usize = 8;
 /// An offset counts eighths of a vector, which is the largest unit that an x86 address scales by at no cost.
 const OFFSETS_PER_VECTOR: usize = 8;
 /// Vectors that any offset can reach. Buffers are this long, so that reading through an entry needs no bounds check.
 pub(super) const WINDOW_VECTORS: usize = (1 << u16::BITS) / OFFSETS_PER_VECTOR + LEAF_BLOCKS + 2;
 
 /// A node or a leaf: the offsets of its state and of its word in each table.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub(crate) struct Entry {
     state: u16,
     words: [u16; TABLE_COUNT],
@@ -59,16 +62,17 @@ unsafe impl<V: Pod> Zeroable for GroupCipher<V> {}
 unsafe impl<V: Pod> Pod for GroupCipher<V> {}
 
 /// What the entries of one level refer to.
-pub(super) struct Source<'a, V> {
+pub(crate) struct Source<'a, V> {
     pub(super) cipher: &'a GroupCipher<V>,
     pub(super) states: &'a [V; WINDOW_VECTORS],
     pub(super) words: &'a [V; WINDOW_VECTORS],
 }
 
-/// Repeats `$body` for each output of each AES round but the last.
+/// Repeats `$body` for each output of each AES round but the last, with the keys before and after that round.
 macro_rules! for_each_round {
-    ($round:ident, $output:ident, $body:block) => {
+    ($cipher:expr, $round:ident, $keys:ident, $output:ident, $body:block) => {
         unroll!($round in [1, 2, 3, 4, 5, 6, 7, 8, 9] {
+            let $keys = [$cipher.round_keys[$round - 1], V::reload(&$cipher.round_keys[$round])];
             unroll!($output in [0, 1, 2, 3, 4, 5, 6, 7] $body);
         });
     };
@@ -76,11 +80,12 @@ macro_rules! for_each_round {
 
 impl<V: Vector> Source<'_, V> {
     /// For each of `entries`, returns the first `GROUP_VECTORS / NODES` of `blocks` of its expansion, XOR those of its
-    /// selected words. Also returns the last round key of its last block, for [`finish_block`](Self::finish_block).
+    /// selected words. If `blocks` has one more, also returns its last round key, for
+    /// [`finish_block`](Self::finish_block).
     ///
     /// Where `i` has several bits set, the counter of `blocks[i]` must be affine in those bits, within the control bits.
     #[inline(always)]
-    pub(super) fn expand_entries<const NODES: usize, const BLOCKS: usize>(
+    pub(crate) fn expand_entries<const NODES: usize, const BLOCKS: usize>(
         &self,
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
@@ -108,15 +113,15 @@ impl<V: Vector> Source<'_, V> {
 
     /// Returns block `block` of each of `entries`, whose corrections are in `last_keys`.
     #[inline(always)]
-    pub(super) fn finish_block(
+    pub(crate) fn finish_block(
         &self,
         entries: &[Entry; GROUP_VECTORS],
         block: usize,
         last_keys: &[V; GROUP_VECTORS],
     ) -> [V; GROUP_VECTORS] {
         let mut outputs = [V::zeroed(); GROUP_VECTORS];
-        for_each_round!(round, output, {
-            outputs[output] = self.advance_output(entries, &outputs, output, block, round);
+        for_each_round!(self.cipher, round, keys, output, {
+            outputs[output] = self.advance_output(entries, &outputs, output, block, round, keys);
         });
         for output in 0..GROUP_VECTORS {
             outputs[output] = self.apply_last_round(outputs[output], last_keys[output]);
@@ -136,10 +141,12 @@ impl<V: Vector> Source<'_, V> {
         const STEP_COUNT: usize = (ROUND_COUNT - 1) * GROUP_VECTORS;
         const { assert!(GROUP_VECTORS <= NODES * BLOCKS && NODES * BLOCKS * TABLE_COUNT <= STEP_COUNT) };
         let (term_count, node_outputs) = (NODES * BLOCKS * TABLE_COUNT, GROUP_VECTORS / NODES);
-        let (mut outputs, mut last_keys) = ([V::zeroed(); GROUP_VECTORS], [[V::zeroed(); NODES]; BLOCKS]);
-        let (mut masks, mut common_key) = ([V::zeroed(); TABLE_COUNT], V::zeroed());
-        for_each_round!(round, output, {
-            outputs[output] = self.advance_output(entries, &outputs, output, counters[output], round);
+        let (mut outputs, mut further_keys) = ([V::zeroed(); GROUP_VECTORS], [V::zeroed(); NODES]);
+        // The compiler would not remove the stores of an initialization.
+        let mut last_keys = [MaybeUninit::uninit(); GROUP_VECTORS];
+        let (mut masks, mut common_key, mut key) = ([V::zeroed(); TABLE_COUNT], V::zeroed(), V::zeroed());
+        for_each_round!(self.cipher, round, keys, output, {
+            outputs[output] = self.advance_output(entries, &outputs, output, counters[output], round, keys);
             let step = (round - 1) * GROUP_VECTORS + output;
             let term = (step * term_count).div_ceil(STEP_COUNT);
             if term * STEP_COUNT < (step + 1) * term_count {
@@ -149,26 +156,33 @@ impl<V: Vector> Source<'_, V> {
                     (masks, common_key) = self.prepare_corrections(&entries[node]);
                 }
                 let correction = read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table]);
-                last_keys[block][node] =
-                    correction.xor(if table == 0 { common_key } else { last_keys[block][node] }).pin();
+                key = correction.xor(if table == 0 { common_key } else { key }).pin();
+                match (table + 1 == TABLE_COUNT, block < node_outputs) {
+                    (true, true) => last_keys[node * node_outputs + block] = MaybeUninit::new(key),
+                    (true, false) => further_keys[node] = key,
+                    (false, _) => {}
+                }
             }
         });
-        for output in 0..GROUP_VECTORS {
-            outputs[output] =
-                self.apply_last_round(outputs[output], last_keys[output % node_outputs][output / node_outputs]);
-        }
-        (outputs, last_keys[BLOCKS - 1])
+        unroll!(output in [0, 1, 2, 3, 4, 5, 6, 7] {
+            // SAFETY: the steps have covered every term, and the last term of an output stores its key.
+            let key = unsafe { last_keys[output].assume_init_ref() };
+            // The last two keys are still in registers.
+            let key = if output + 2 < GROUP_VECTORS { V::reload(key) } else { *key };
+            outputs[output] = self.apply_last_round(outputs[output], key);
+        });
+        (outputs, further_keys)
     }
 
     /// Returns the mask of each of a node's control bits, and its state XOR the last round key.
     #[inline(always)]
     fn prepare_corrections(&self, entry: &Entry) -> ([V; TABLE_COUNT], V) {
-        let state = read_vector(self.states, entry.state, 0);
+        let state = self.read_state(entry);
         let mut masks = [state.extend_signs().pin(); TABLE_COUNT];
         for table in 0..TABLE_COUNT {
             masks[table] = masks[table].broadcast_lane(table);
         }
-        (masks, state.xor(self.cipher.round_keys[ROUND_COUNT]))
+        (masks, state.xor(V::reload(&self.cipher.round_keys[ROUND_COUNT])))
     }
 
     /// Returns the AES state of `outputs[output]` after `round`, which the earlier outputs have already passed.
@@ -183,20 +197,24 @@ impl<V: Vector> Source<'_, V> {
         output: usize,
         counter: usize,
         round: usize,
+        [previous_key, key]: [V; 2],
     ) -> V {
         let (node, block) = (output / (GROUP_VECTORS / NODES), output % (GROUP_VECTORS / NODES));
-        let GroupCipher { round_keys, input_masks } = self.cipher;
-        match (round, block.count_ones() > 1) {
-            (1, false) => {
-                read_vector(self.states, entries[node].state, 0).xor(input_masks[counter]).apply_round(round_keys, 1)
-            }
-            (1, true) => outputs[output],
+        let input = match (round, block.count_ones() > 1) {
+            (1, false) => self.read_state(&entries[node]).xor(V::reload(&self.cipher.input_masks[counter])),
+            (1, true) => return outputs[output],
             (2, true) => {
                 let (first, bit) = (output - block, 1 << block.ilog2());
-                outputs[output - bit].xor(outputs[first].xor(outputs[first + bit]))
+                return outputs[output - bit].xor(outputs[first].xor(outputs[first + bit]));
             }
-            _ => outputs[output].apply_round(round_keys, round),
-        }
+            _ => outputs[output],
+        };
+        input.apply_aes_round(previous_key, key).pin()
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_state(&self, entry: &Entry) -> V {
+        read_vector(self.states, entry.state, 0)
     }
 
     #[inline(always)]

@@ -1,0 +1,147 @@
+//! Interleaves the wire encodings of a group of keys, block by block.
+
+use super::expand::GroupCipher;
+use super::format::{CIPHER_VECTORS, GroupFormat, KeyKind};
+use crate::Party;
+use crate::fetch::{SELECTION_BLOCKS, SELECTION_BYTES};
+use crate::kernels::vector::MAX_WIDTH;
+use crate::kernels::{Kernel, Vector};
+use crate::prg::{BLOCK_BYTES, Block, Nonce, ROUND_COUNT, RoundKeys, Seed, context, derive_round_keys, get_counter};
+use crate::tree::{Arity, decode_top_states, decode_word};
+use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES};
+
+/// After a zero first key, these round keys encrypt zero to zero, because the S-box maps 0 to 0x63.
+const ABSENT_ROUND_KEY: Block = Block::from_le_bytes([0x63; BLOCK_BYTES]);
+
+/// One party's fetch key or update key.
+pub(crate) struct KeyParts<'a> {
+    pub(crate) party: Party,
+    pub(crate) nonce: &'a Nonce,
+    pub(crate) root: &'a Seed,
+    pub(crate) tree: &'a [u8],
+    pub(crate) leaf_keys: RoundKeys,
+    /// The selection words or the payloads.
+    pub(crate) leaf_words: &'a [u8],
+}
+
+/// Fills `group` from `keys`, of which there may be fewer than a vector has blocks.
+///
+/// An absent key gets zero states, and ciphers that expand zero to zero. It thus selects no word and adds nothing.
+pub(crate) struct PackKeys<'a> {
+    pub(crate) format: &'a GroupFormat<'a>,
+    pub(crate) keys: &'a [KeyParts<'a>],
+    pub(crate) group: &'a mut [Block],
+}
+
+impl Kernel for PackKeys<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { format: GroupFormat { kind, shape, word_offsets, .. }, keys, group } = self;
+        let skewed_blocks = match kind {
+            KeyKind::Fetch => 0,
+            KeyKind::Update => HEAD_BLOCK,
+        };
+        let ciphers = [
+            pack_cipher::<V>(|key| derive_round_keys(context::NODE_KEY, key.nonce), keys, 0),
+            pack_cipher::<V>(|key| key.leaf_keys, keys, skewed_blocks),
+        ];
+        group[..CIPHER_VECTORS * V::WIDTH].copy_from_slice(bytemuck::cast_slice(&ciphers));
+
+        let top_states = &mut group[CIPHER_VECTORS * V::WIDTH..word_offsets[0] * V::WIDTH];
+        top_states.fill(0);
+        for (index, key) in keys.iter().enumerate() {
+            assert!(key.tree.len() == shape.encoded_bytes(), "a key was decoded for another catalog");
+            let states = decode_top_states(shape, key.party, key.nonce, key.root, key.tree);
+            for (vector, state) in top_states.chunks_exact_mut(V::WIDTH).zip(states) {
+                vector[index] = state;
+            }
+        }
+
+        for (level, &offset) in word_offsets.iter().enumerate() {
+            let words = &mut group[offset * V::WIDTH..];
+            let arity = shape.get_arities().get(level);
+            let encodings = Vec::from_iter(keys.iter().map(|key| match arity {
+                Some(_) => &key.tree[shape.locate_words(level + 1)],
+                None => key.leaf_words,
+            }));
+            match (arity, kind) {
+                (Some(arity @ Arity::Two), _) => {
+                    pack_words::<V, 2>(encodings, arity.word_bytes(), decode_word, 0, words)
+                }
+                (Some(arity @ Arity::Four), _) => {
+                    pack_words::<V, 4>(encodings, arity.word_bytes(), decode_word, 0, words)
+                }
+                (None, KeyKind::Fetch) => {
+                    pack_words::<V, SELECTION_BLOCKS>(encodings, SELECTION_BYTES, pad_word, skewed_blocks, words);
+                }
+                (None, KeyKind::Update) => {
+                    pack_words::<V, LEAF_BLOCKS>(encodings, PAYLOAD_BYTES, pad_word, skewed_blocks, words);
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn pack_cipher<V: Vector>(
+    derive_keys: fn(&KeyParts) -> RoundKeys,
+    keys: &[KeyParts],
+    skewed_blocks: usize,
+) -> GroupCipher<V> {
+    let mut round_keys = [[ABSENT_ROUND_KEY; MAX_WIDTH]; ROUND_COUNT + 1];
+    round_keys[0] = [0; MAX_WIDTH];
+    for (index, key) in keys.iter().enumerate() {
+        for (blocks, round_key) in round_keys.iter_mut().zip(derive_keys(key)) {
+            blocks[index] = round_key;
+        }
+    }
+    let mut cipher: GroupCipher<V> = bytemuck::Zeroable::zeroed();
+    for round in 0..=ROUND_COUNT {
+        cipher.round_keys[round] = V::load(&round_keys[round]);
+    }
+    for block in 0..LEAF_BLOCKS {
+        let mut counters = [0; MAX_WIDTH];
+        for index in 0..keys.len() {
+            counters[index] = get_counter(skew_block(block, index, skewed_blocks));
+        }
+        cipher.input_masks[block] = V::load(&counters).start_aes(cipher.round_keys[0]);
+    }
+    cipher
+}
+
+/// Writes `BLOCKS` vectors for each slot. `encodings` has the words of each key, of `word_bytes` bytes each.
+#[inline(always)]
+fn pack_words<V: Vector, const BLOCKS: usize>(
+    encodings: Vec<&[u8]>,
+    word_bytes: usize,
+    decode: impl Fn(&[u8]) -> [Block; BLOCKS],
+    skewed_blocks: usize,
+    output: &mut [Block],
+) {
+    for (slot, vectors) in output.chunks_exact_mut(BLOCKS * V::WIDTH).take(encodings[0].len() / word_bytes).enumerate()
+    {
+        for (index, encoding) in encodings.iter().enumerate().take(V::WIDTH) {
+            let word = decode(&encoding[slot * word_bytes..][..word_bytes]);
+            for block in 0..BLOCKS {
+                vectors[skew_block(block, index, skewed_blocks) * V::WIDTH + index] = word[block];
+            }
+        }
+    }
+}
+
+/// Returns the vector that holds `block` of a group's key `key_index`.
+///
+/// The planes of a leaf are **skewed**: the keys in one vector compute different blocks, which are added to different totals.
+#[inline(always)]
+fn skew_block(block: usize, key_index: usize, skewed_blocks: usize) -> usize {
+    if block < skewed_blocks { block ^ key_index } else { block }
+}
+
+#[inline(always)]
+fn pad_word<const BLOCKS: usize>(bytes: &[u8]) -> [Block; BLOCKS] {
+    let mut blocks = [0; BLOCKS];
+    bytemuck::cast_slice_mut(&mut blocks)[..bytes.len()].copy_from_slice(bytes);
+    blocks
+}
