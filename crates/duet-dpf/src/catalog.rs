@@ -12,7 +12,7 @@ use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
 use crate::slots::{SLOT_COUNT, SlotHash};
 use crate::tree::{Arity, Shape};
-use crate::update::PAYLOAD_BYTES;
+use crate::update::{PAYLOAD_BYTES, PayloadHash};
 use crate::{Error, Party};
 
 /// The largest catalog. Its model takes 18 GB, and the error of the sparsity check is about 2^26 / 2^63.
@@ -31,6 +31,7 @@ struct Parameters {
     slot_hash: SlotHash,
     update_shape: Shape,
     leaf_order: LeafOrder,
+    payload_hash: PayloadHash,
     fetch_shape: Shape,
 }
 
@@ -45,6 +46,7 @@ impl Catalog {
             slot_hash: SlotHash::new(&slot_seed),
             update_shape: Shape::new(row_count as usize, &LOWER_ARITIES),
             leaf_order: LeafOrder::new(row_count, &slot_seed),
+            payload_hash: PayloadHash::new(row_count, &slot_seed),
             fetch_shape: Shape::new((row_count as usize).div_ceil(ROWS_PER_LEAF), &[]),
         })))
     }
@@ -56,7 +58,8 @@ impl Catalog {
 
     /// Returns the size of an update key's public share.
     pub fn update_public_bytes(&self) -> usize {
-        HEADER_BYTES + self.update_shape().count_packed_bytes() + size_of::<Nonce>() + SLOT_COUNT * PAYLOAD_BYTES
+        let payload_bytes = (self.get_payload_hash().count_slots() - 2) * PAYLOAD_BYTES;
+        HEADER_BYTES + self.update_shape().count_packed_bytes() + size_of::<Nonce>() + payload_bytes
     }
 
     /// Returns the size of the secret share of an update key for `party`.
@@ -94,6 +97,10 @@ impl Catalog {
 
     pub(crate) fn get_leaf_order(&self) -> &LeafOrder {
         &self.0.leaf_order
+    }
+
+    pub(crate) fn get_payload_hash(&self) -> &PayloadHash {
+        &self.0.payload_hash
     }
 
     pub(crate) fn update_shape(&self) -> &Shape {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
-use crate::kernels::{ComputeWeights, EvaluateProof, TILE_LEAVES};
+use crate::kernels::{ComputeWeights, EvaluateProof};
 use crate::prg::{Block, context, derive_bytes};
 use crate::proof::{DEGREE, Proof};
 use crate::{Backend, Party};
@@ -30,8 +30,7 @@ impl Challenge {
         let point = elements[0] | 1 << 63;
         let powers = std::iter::successors(Some(1), |&power| Some(multiply(power, point))).take(DEGREE + 1).collect();
         let mut weights = MappedBlocks::default();
-        let row_weights =
-            &mut bytemuck::cast_slice_mut(weights.reserve(row_count.next_multiple_of(TILE_LEAVES) / 2))[..row_count];
+        let row_weights = &mut bytemuck::cast_slice_mut(weights.reserve(row_count.div_ceil(2)))[..row_count];
         backend.run_kernel(ComputeWeights { point, weights: row_weights });
         Self { folding_coefficient: elements[1], powers, row_count, weights }
     }
@@ -40,12 +39,13 @@ impl Challenge {
         self.row_count
     }
 
-    /// Returns `1 / (z - position)` for each row's position, and then zeros, which exclude the leaves beyond the catalog.
-    pub(crate) fn get_padded_weights(&self) -> &[u64] {
-        bytemuck::cast_slice(&self.weights)
+    /// Returns `1 / (z - position)` for each two sibling leaves. A last leaf beyond the catalog has the weight zero.
+    pub(crate) fn get_weight_pairs(&self) -> &[[u64; 2]] {
+        bytemuck::cast_slice(&self.weights[..self.row_count.div_ceil(2)])
     }
 
-    /// `leaf_sums` are the unreduced sums of the low and the high halves of the leaf states times their weights.
+    /// `leaf_sums` are the unreduced sums of the low and the high halves of the leaf states times their weights,
+    /// with the terms that [`Proof::sibling_products`] cancels.
     pub(crate) fn start_check(
         &self,
         backend: Backend,
@@ -55,7 +55,8 @@ impl Challenge {
     ) -> CheckState {
         let (numerators, denominator) = backend.run_kernel(EvaluateProof { proof, powers: &self.powers });
         let leading_term = if party == Party::Leader { self.powers[DEGREE] } else { 0 };
-        let (sum, triple) = (self.fold_halves(leaf_sums.map(reduce)), proof.triple);
+        let (sum, triple) =
+            (self.fold_halves(leaf_sums.map(reduce)) ^ self.fold_halves(proof.sibling_products), proof.triple);
         let masked_factors = [sum ^ triple[0], denominator ^ leading_term ^ triple[1]];
         CheckState {
             is_leader: party == Party::Leader,

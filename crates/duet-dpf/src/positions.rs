@@ -11,7 +11,7 @@ use crate::slots::{Candidates, SlotHash, TABLE_COUNT, TABLE_SIZE};
 
 /// The smallest catalog with permuted rows and stratified slots. Here 300 independent positions are distinct with
 /// probability above 1/2, which is the factor that the failure bound loses.
-const MIN_STRATIFIED_ROWS: u32 = 1 << 16;
+pub(crate) const MIN_STRATIFIED_ROWS: u32 = 1 << 16;
 /// Bits of a table's coordinate that come from the node's point. Together they resolve 2^24 parts of the catalog.
 const POINT_BITS: usize = 6;
 /// The lower bits of a coordinate, which come from the node's hash.

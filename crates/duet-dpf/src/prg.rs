@@ -31,6 +31,7 @@ pub(crate) mod context {
     pub(crate) const SELECTION_KEY: &str = "duet-dpf v2 selection key";
     pub(crate) const MERKLE_KEY: &str = "duet-dpf v2 Merkle key";
     pub(crate) const PERMUTATION_KEY: &str = "duet-dpf v2 permutation key";
+    pub(crate) const PAYLOAD_SLOT_KEY: &str = "duet-dpf v2 payload slot key";
     pub(crate) const CHECKSUM_WEIGHTS: &str = "duet-dpf v2 checksum weights";
 }
 

@@ -24,17 +24,20 @@ pub(crate) struct Proof {
     pub(crate) denominator: [u64; DEGREE],
     /// A Beaver triple: `a`, `b` and `a * b`.
     pub(crate) triple: [u64; 3],
+    /// For each half, the sum over both parties and all pairs of sibling leaves of the product of their states. The kernel
+    /// multiplies only once for each leaf, and its sums include these terms.
+    pub(crate) sibling_products: [u64; 2],
 }
 
 impl Proof {
     /// Proves that the parties' leaf states differ by `differences` and are equal at all other rows.
-    pub(crate) fn generate(differences: &[(u32, Block)], rng: &mut dyn CryptoRng) -> Self {
+    pub(crate) fn generate(differences: &[(u32, Block)], sibling_products: [u64; 2], rng: &mut dyn CryptoRng) -> Self {
         let mut random_factor = vec![0; DEGREE - differences.len()];
         rng.fill_bytes(bytemuck::cast_slice_mut(&mut random_factor));
         let (numerators, denominator) =
             Backend::detect().run_kernel(SumFractions { differences, random_factor: &random_factor });
         let (a, b) = rng.random();
-        Self { numerators, denominator, triple: [a, b, field::multiply(a, b)] }
+        Self { numerators, denominator, triple: [a, b, field::multiply(a, b)], sibling_products }
     }
 
     /// The helper's share expands from its root seed, so only the leader's is sent.

@@ -8,18 +8,17 @@ pub(crate) const TABLE_COUNT: usize = 4;
 pub(crate) const TABLE_SIZE: usize = 88;
 pub(crate) const SLOT_COUNT: usize = TABLE_COUNT * TABLE_SIZE;
 
-/// The position of an index in each table. Every position is below [`TABLE_SIZE`].
+/// The position of an index in each table. Only the last table of the payloads is larger than [`TABLE_SIZE`].
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Candidates([u8; TABLE_COUNT]);
 
 impl Candidates {
     #[inline]
     pub(crate) fn from_positions(positions: [usize; TABLE_COUNT]) -> Self {
-        assert!(positions.iter().all(|&position| position < TABLE_SIZE));
         Self(positions.map(|position| position as u8))
     }
 
-    /// Returns the candidate slot in `table`, which is below [`SLOT_COUNT`].
+    /// Returns the candidate slot in `table`.
     #[inline(always)]
     pub(crate) fn get_slot(&self, table: usize) -> usize {
         table * TABLE_SIZE + self.get_position(table)

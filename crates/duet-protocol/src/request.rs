@@ -266,8 +266,7 @@ impl Layout {
     }
 
     fn new_legacy(catalog: &Catalog) -> Self {
-        let [leader_bytes, helper_bytes] =
-            [Party::Leader, Party::Helper].map(|party| catalog.update_secret_bytes(party));
+        let [leader_bytes, helper_bytes] = [Party::Leader, Party::Helper].map(LegacyUpdateKey::count_secret_bytes);
         Self::from_lengths(LegacyUpdateKey::count_public_bytes(catalog), leader_bytes, helper_bytes)
     }
 

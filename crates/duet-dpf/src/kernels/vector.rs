@@ -25,6 +25,11 @@ pub(crate) trait Vector: Pod {
     fn pin(self) -> Self;
     fn xor(self, other: Self) -> Self;
     fn and(self, other: Self) -> Self;
+    /// Takes each byte from `set` if this vector's byte is 0xff, and from `clear` if it is zero.
+    #[inline(always)]
+    fn select_bytes(self, set: Self, clear: Self) -> Self {
+        clear.xor(set).and(self).xor(clear)
+    }
     /// Shifts each 64-bit half of a block.
     fn shift_left(self, bit_count: u32) -> Self;
     /// Shifts each 64-bit half of a block.
@@ -44,7 +49,7 @@ pub(crate) trait Vector: Pod {
     /// Returns the ciphertext.
     fn apply_last_aes_round(self, previous_key: Self, key: Self) -> Self;
 
-    /// Returns the carry-less products of each block's low and high half with the low half of `other`.
+    /// Returns the carry-less products of the blocks' low halves, and of their high halves.
     fn multiply_halves(self, other: Self) -> [Self; 2];
     /// Returns the carry-less product of two scalars.
     fn multiply_carryless(a: u64, b: u64) -> u128;
@@ -100,6 +105,12 @@ pub(crate) trait Vector: Pod {
         let destination = &mut destination[..size_of::<Self>() / size_of::<T>()];
         // SAFETY: `destination` has the size of a vector, and every bit pattern is a valid `T`.
         unsafe { destination.as_mut_ptr().cast::<Self>().write_unaligned(self) }
+    }
+
+    /// Pins a partial sum if registers are scarce. Otherwise its next term may join it in a three-way XOR.
+    #[inline(always)]
+    fn pin_sum(self) -> Self {
+        if Self::REGISTER_COUNT <= 16 { self.pin() } else { self }
     }
 
     /// Reads `source` at this point of the program if registers are scarce. Left alone, the compiler holds it in a

@@ -30,6 +30,8 @@ pub struct SessionTree {
     pub(crate) public_share: Vec<u8>,
     /// The parties' states at the active nodes of the last of those levels.
     pub(crate) states: Vec<StatePair>,
+    /// For each of those nodes `x`, the states at node `x ^ 1`. It is empty at the top level.
+    pub(crate) sibling_states: Vec<StatePair>,
     /// Fixes the lower levels, so that even the copy of a tree in a forked process gets the same ones.
     lower_levels_seed: [u8; 32],
 }
@@ -50,8 +52,17 @@ impl SessionTree {
         let mut public_share = encode_header(&nonce, catalog.locate_shared_levels().end);
         public_share.extend_from_slice(bytemuck::cast_slice(&top_words));
         let (catalog, lower_levels_seed) = (catalog.clone(), rng.random());
-        let mut tree =
-            Self { catalog, requested_positions, plan, nonce, roots, public_share, states, lower_levels_seed };
+        let mut tree = Self {
+            catalog,
+            requested_positions,
+            plan,
+            nonce,
+            roots,
+            public_share,
+            states,
+            sibling_states: Vec::new(),
+            lower_levels_seed,
+        };
         tree.append_levels(0..shape.get_arities().len(), rng);
         tree
     }
@@ -68,9 +79,15 @@ impl SessionTree {
         let cipher = Cipher::derive(context::NODE_KEY, &self.nonce);
         for level in parent_levels {
             let (arity, levels) = (self.catalog.update_shape().get_arities()[level], &self.plan.levels);
-            let (words, states) = generate_level(&cipher, arity, &levels[level], &self.states, &levels[level + 1], rng);
+            let mut children = levels[level + 1].clone();
+            if level + 2 == levels.len() {
+                // A leaf has one control bit for each pair of tables.
+                children = self.plan.payloads.iter().map(|leaf| Placement { table: leaf.table / 2, ..*leaf }).collect();
+                children.sort_unstable_by_key(|leaf| leaf.index);
+            }
+            let (words, states) = generate_level(&cipher, arity, &levels[level], &self.states, &children, rng);
             words.pack_words(&mut self.public_share);
-            self.states = states;
+            (self.states, self.sibling_states) = states.into_iter().unzip();
         }
     }
 }
@@ -81,7 +98,7 @@ impl fmt::Debug for SessionTree {
     }
 }
 
-/// Returns the words that correct the children of `parents`, and the states of `children`.
+/// Returns the words that correct the children of `parents`, and the states of each of `children` and of its sibling.
 fn generate_level(
     cipher: &Cipher,
     arity: Arity,
@@ -89,7 +106,7 @@ fn generate_level(
     parent_states: &[StatePair],
     children: &[Placement],
     rng: &mut dyn CryptoRng,
-) -> (LevelWords, Vec<StatePair>) {
+) -> (LevelWords, Vec<(StatePair, StatePair)>) {
     let child_count = arity.child_count();
     let get_position = |child: &Placement| child.index as usize % child_count;
     let expansions = cipher.expand_states(parent_states.as_flattened(), child_count);
@@ -116,7 +133,7 @@ fn generate_level(
 
     let mut child_states = Vec::with_capacity(children.len());
     for (parent, family) in families().enumerate() {
-        child_states.extend(family.iter().map(get_position).map(|position| {
+        let compute_states = |position: usize| {
             [0, 1].map(|party| {
                 (0..TABLE_COUNT).fold(get_expansion(parent, party)[position], |state, table| {
                     let is_applied = parent_states[parent][party] & get_control_bit(table) != 0;
@@ -124,7 +141,10 @@ fn generate_level(
                     state ^ correction & Block::from(is_applied).wrapping_neg()
                 })
             })
-        }));
+        };
+        child_states.extend(
+            family.iter().map(get_position).map(|position| (compute_states(position), compute_states(position ^ 1))),
+        );
     }
     (words, child_states)
 }

@@ -4,7 +4,8 @@
 //! `docs/keys.md` specifies it and lists the choices that are particular to Duet.
 //!
 //! Invariant: off the paths to the key's leaves, the parties' states are equal. On a path their seeds are
-//! independent, and their control bits differ in exactly the table of the node's slot.
+//! independent, and their control bits differ in exactly the table of the node's slot. At a leaf of an update key, that
+//! is the pair of tables of its payload.
 
 mod generate;
 mod packing;

@@ -5,12 +5,15 @@ use std::collections::HashSet;
 use rand::{CryptoRng, RngExt};
 
 use crate::slots::{Placement, assign_slots};
+use crate::update::assign_payloads;
 use crate::{Catalog, Error, MAX_ROWS};
 
-/// The slots of a fetch key and of an update key with the same positions. Each list is sorted by index.
+/// The slots of a fetch key and of an update key with the same positions.
 pub(crate) struct TreePlan {
-    /// The active nodes of each level of the update key. Its leaves are the positions.
+    /// The active nodes of each level of the update key, sorted by index. The leaves' slots are those of a fetch's answer.
     pub(crate) levels: Vec<Vec<Placement>>,
+    /// The slots of the leaves' payloads, in the order in which they are solved.
+    pub(crate) payloads: Vec<Placement>,
 }
 
 impl TreePlan {
@@ -42,10 +45,12 @@ impl TreePlan {
             })
         };
         // A failure at a lower level drops fewer positions, so those levels come first.
+        let payloads = assign_payloads(positions, &catalog.get_payload_hash().hash_leaves(positions))
+            .map_err(|leaf| Vec::from_iter(positions.iter().copied().filter(|&position| position != leaf)))?;
         let mut levels: Vec<_> =
             (0..catalog.update_shape().level_count()).rev().map(assign_level).collect::<Result<_, _>>()?;
         levels.reverse();
-        Ok(Self { levels })
+        Ok(Self { levels, payloads })
     }
 }
 

@@ -129,7 +129,7 @@ impl Evaluator {
     ) -> Vec<CheckState> {
         let weights = challenge.map(|challenge| {
             self.assert_row_count("challenge", challenge.get_row_count());
-            challenge.get_padded_weights()
+            challenge.get_weight_pairs()
         });
         let (backend, key_count) = (self.backend, keys.len());
         let format = &GroupFormat::new(&self.catalog, KeyKind::Update, backend);

@@ -12,9 +12,9 @@ use super::payload::{decode_expansion, encode_payload};
 use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::Proof;
 use crate::shares::HEADER_BYTES;
-use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
+use crate::slots::Placement;
 use crate::tree::{StatePair, find_placement, list_positions};
-use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree};
+use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree, field};
 
 /// Generates the key that adds each value in `rows` to its row, with their checksums and the sparsity proof.
 ///
@@ -78,29 +78,45 @@ fn build_update(
     }
     tree.public_share.reserve_exact(catalog.update_public_bytes() - tree.public_share.len());
     tree.append_lower_levels();
-    let SessionTree { plan, roots, mut public_share, states, .. } = tree;
+    let SessionTree { plan, roots, mut public_share, states, sibling_states, .. } = tree;
     let leaves = plan.levels.last().expect("a tree has a top level");
     // The masks of the payloads and of the proof depend on this nonce, so no two encodings of a tree could share them.
     let nonce: Nonce = rng.random();
     public_share.extend_from_slice(&nonce);
 
     let padding = RowTotal::new([0; LANE_COUNT]);
-    let values = leaves.iter().map(|leaf| *values.get(&leaf.index).copied().unwrap_or(&padding));
-    for payload in generate_payloads(&nonce, leaves, &states, values, rng) {
+    let states_by_position: HashMap<u32, &StatePair> = leaves.iter().map(|leaf| leaf.index).zip(&states).collect();
+    let payload_states = Vec::from_iter(plan.payloads.iter().map(|leaf| *states_by_position[&leaf.index]));
+    let values = plan.payloads.iter().map(|leaf| *values.get(&leaf.index).copied().unwrap_or(&padding));
+    let slot_count = catalog.get_payload_hash().count_slots();
+    for payload in generate_payloads(&nonce, slot_count, &plan.payloads, &payload_states, values, rng) {
         public_share.extend_from_slice(&encode_payload(&payload));
     }
 
     let differences: Vec<(u32, Block)> = leaves.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
-    let leader_proof = Proof::generate(&differences, rng).subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
+    let proof = Proof::generate(&differences, sum_sibling_products(leaves, &states, &sibling_states), rng);
+    let leader_proof = proof.subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
     let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof)].concat();
     let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| find_placement(leaves, *position).is_none());
     let shares = KeyShares { public_share, leader_share, helper_share: roots[1].to_vec() };
     Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
 }
 
-/// Returns a payload for each slot, such that the parties' shares of each of `leaves` differ by its value.
+/// Returns [`Proof::sibling_products`]. Only pairs with one of the active `leaves` differ between the parties.
+fn sum_sibling_products(leaves: &[Placement], states: &[StatePair], sibling_states: &[StatePair]) -> [u64; 2] {
+    let pairs: HashMap<_, _> =
+        leaves.iter().map(|leaf| leaf.index / 2).zip(states.iter().zip(sibling_states)).collect();
+    [0, 64].map(|shift| {
+        let factors = pairs.values().flat_map(|&(states, siblings)| states.iter().zip(siblings));
+        factors
+            .fold(0, |sum, (state, sibling)| sum ^ field::multiply((state >> shift) as u64, (sibling >> shift) as u64))
+    })
+}
+
+/// Returns the payloads that are sent, such that the parties' shares of each of `leaves` differ by its value.
 fn generate_payloads(
     nonce: &Nonce,
+    slot_count: usize,
     leaves: &[Placement],
     states: &[StatePair],
     values: impl Iterator<Item = RowTotal>,
@@ -111,8 +127,8 @@ fn generate_payloads(
     let terms: Vec<[RowTotal; 3]> = (expansions.iter().zip(values))
         .map(|([leader, helper], value)| [decode_expansion(leader), decode_expansion(helper), value])
         .collect();
-    let lanes = solve_payloads(leaves, states, &terms, |term| term.lanes.map(Wrapping), rng);
-    let checksums = solve_payloads(leaves, states, &terms, |term| [Wrapping(term.checksum)], rng);
+    let lanes = solve_payloads(slot_count, leaves, states, &terms, |term| term.lanes.map(Wrapping), rng);
+    let checksums = solve_payloads(slot_count, leaves, states, &terms, |term| [Wrapping(term.checksum)], rng);
     let join_parts = |(lanes, [checksum]): ([Wrapping<i32>; LANE_COUNT], [Wrapping<u64>; 1])| RowTotal {
         lanes: lanes.map(|lane| lane.0),
         checksum: checksum.0,
@@ -126,6 +142,7 @@ fn generate_payloads(
 /// payloads, so the payloads that both parties apply do not cancel: they change the carries. But a carry depends only on
 /// lower bits. Each pass over the leaves therefore makes one more bit correct, and keeps the lower ones.
 fn solve_payloads<T, const COUNT: usize>(
+    slot_count: usize,
     leaves: &[Placement],
     states: &[StatePair],
     terms: &[[RowTotal; 3]],
@@ -136,26 +153,25 @@ where
     T: Pod + Add<Output = T> + BitXor<Output = T>,
 {
     let terms: Vec<[[T; COUNT]; 3]> = terms.iter().map(|terms| terms.each_ref().map(&select)).collect();
-    // A further, zero payload stands in for those that a party does not apply, so the work is the same for all keys.
-    let mut payloads = vec![[T::zeroed(); COUNT]; SLOT_COUNT + 1];
-    rng.fill_bytes(bytemuck::cast_slice_mut(&mut payloads[..SLOT_COUNT]));
+    let mut payloads = vec![[T::zeroed(); COUNT]; slot_count];
+    rng.fill_bytes(bytemuck::cast_slice_mut(&mut payloads[1..slot_count - 1]));
     for _ in 0..8 * size_of::<T>() {
-        for ((leaf, [leader_state, _]), [leader, helper, value]) in leaves.iter().zip(states).zip(&terms) {
-            let is_applied = |table: usize| leader_state & get_control_bit(table) != 0;
-            let [a, b, c] = std::array::from_fn(|offset| {
-                let table = (leaf.table + 1 + offset) % TABLE_COUNT;
-                &payloads[if is_applied(table) { leaf.candidates.get_slot(table) } else { SLOT_COUNT }]
-            });
-            let own = &payloads[if is_applied(leaf.table) { SLOT_COUNT } else { leaf.slot() }];
+        for ((leaf, [_, helper_state]), [leader, helper, value]) in leaves.iter().zip(states).zip(&terms) {
+            let [choice, factor] = [0, 1].map(|bit| usize::from(helper_state & get_control_bit(bit) != 0));
+            let get_slot = |table: usize| leaf.candidates.get_slot(table);
+            // The zero payload of slot 0 stands in for those that are not applied, so the work is the same for all keys.
+            let [a, b, c, parent] =
+                [get_slot(choice), factor * get_slot(2), factor * get_slot(3), get_slot(leaf.table ^ 1)]
+                    .map(|slot| &payloads[slot]);
             let mut payload = [T::zeroed(); COUNT];
             for index in 0..COUNT {
-                // What the helper applies. The leader applies that XOR the leaf's own payload.
-                let correction = a[index] ^ b[index] ^ c[index] ^ own[index];
-                payload[index] = ((helper[index] ^ correction) + value[index]) ^ leader[index] ^ correction;
+                // What the helper applies. The leader applies that XOR the leaf's own payload and its parent.
+                let correction = a[index] ^ b[index] ^ c[index];
+                payload[index] =
+                    ((helper[index] ^ correction) + value[index]) ^ leader[index] ^ correction ^ parent[index];
             }
             payloads[leaf.slot()] = payload;
         }
     }
-    payloads.truncate(SLOT_COUNT);
-    payloads
+    payloads[1..slot_count - 1].to_vec()
 }

@@ -1,24 +1,22 @@
 //! One operator's update key.
 
 use std::fmt;
+use std::ops::Range;
 
-use super::PAYLOAD_BYTES;
 use crate::kernels::KeyParts;
 use crate::prg::{Nonce, Seed, context, derive_round_keys};
 use crate::proof::{PROOF_BYTES, Proof};
 use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
-use crate::slots::SLOT_COUNT;
 use crate::{Catalog, Error, Party};
 
 const PAYLOADS_OFFSET: usize = size_of::<Seed>() + size_of::<Nonce>();
-const TREE_OFFSET: usize = PAYLOADS_OFFSET + SLOT_COUNT * PAYLOAD_BYTES;
 
 /// One operator's validated update key. Its words stay encoded, because the kernels interleave several keys.
 pub struct UpdateKey {
     pub(crate) party: Party,
     /// The root, the tree's nonce, the payloads, the tree, the leaves' nonce, and for the leader its proof share.
     bytes: Vec<u8>,
-    tree_bytes: usize,
+    tree_range: Range<usize>,
 }
 
 impl UpdateKey {
@@ -28,16 +26,18 @@ impl UpdateKey {
         let (root, proof) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
         let shape = catalog.update_shape();
         let (leaf_nonce, payloads) = body[shape.count_packed_bytes()..].split_at(size_of::<Nonce>());
-        let mut bytes = Vec::with_capacity(TREE_OFFSET + shape.encoded_bytes() + leaf_nonce.len() + proof.len());
+        let tree_offset = PAYLOADS_OFFSET + payloads.len();
+        let tree_range = tree_offset..tree_offset + shape.encoded_bytes();
+        let mut bytes = Vec::with_capacity(tree_range.end + leaf_nonce.len() + proof.len());
         [root, nonce, payloads].iter().for_each(|part| bytes.extend_from_slice(part));
         shape.unpack_tree(body, &mut bytes);
         [leaf_nonce, proof].iter().for_each(|part| bytes.extend_from_slice(part));
-        Ok(Self { party, bytes, tree_bytes: shape.encoded_bytes() })
+        Ok(Self { party, bytes, tree_range })
     }
 
     /// Returns the key's memory, so that a test can simulate a hardware error.
     ///
-    /// Bytes 0 to 15 are the root, which every row depends on, and bytes 16 to 31 the nonce. Then follow 352 payloads
+    /// Bytes 0 to 15 are the root, which every row depends on, and bytes 16 to 31 the nonce. Then follow the payloads
     /// of 280 bytes, which the sparsity check does not cover, the tree, the leaves' nonce and the leader's proof share.
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
@@ -48,9 +48,9 @@ impl UpdateKey {
             party: self.party,
             nonce: self.bytes[..PAYLOADS_OFFSET].last_chunk().expect("the nonce precedes the payloads"),
             root: self.get_root(),
-            tree: &self.bytes[TREE_OFFSET..][..self.tree_bytes],
+            tree: &self.bytes[self.tree_range.clone()],
             leaf_keys: derive_round_keys(context::LEAF_KEY, self.get_leaf_nonce()),
-            leaf_words: &self.bytes[PAYLOADS_OFFSET..TREE_OFFSET],
+            leaf_words: &self.bytes[PAYLOADS_OFFSET..self.tree_range.start],
         }
     }
 
@@ -66,7 +66,7 @@ impl UpdateKey {
     }
 
     fn get_leaf_nonce(&self) -> &Nonce {
-        self.bytes[TREE_OFFSET + self.tree_bytes..].first_chunk().expect("the leaves' nonce follows the tree")
+        self.bytes[self.tree_range.end..].first_chunk().expect("the leaves' nonce follows the tree")
     }
 }
 

@@ -7,7 +7,7 @@ use crate::huge_pages::MemoryPool;
 use crate::kernels::{Chunk, GroupFormat, Location, MAX_SUBTREE_LEAVES, SubtreePlanner, TILE_LEAVES, pad_entries};
 use crate::slots::Candidates;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS};
-use crate::{Catalog, Width, count_total_bytes};
+use crate::{Catalog, TILE_ROWS, Width, count_total_bytes};
 
 /// The totals of a chunk with the mean width, and those of the next one, stay in the L2 cache while all keys pass by.
 const MAX_CHUNK_BYTES: usize = 320 << 10;
@@ -80,8 +80,10 @@ impl fmt::Debug for Layout {
 impl TreeIndex {
     pub(super) fn new(catalog: &Catalog) -> Self {
         let (shape, order) = (catalog.update_shape(), catalog.get_leaf_order());
-        let candidates =
-            (0..shape.level_count()).map(|level| order.hash_level(shape.count_leaves_per_node(level))).collect();
+        let hash_level = |level| order.hash_level(shape.count_leaves_per_node(level));
+        let leaves = Vec::from_iter(0..catalog.row_count());
+        let leaves = leaves.chunks(TILE_ROWS).flat_map(|leaves| catalog.get_payload_hash().hash_leaves(leaves));
+        let candidates = (0..shape.level_count() - 1).map(hash_level).chain([leaves.collect()]).collect();
         Self { positions: order.list_all_positions(), candidates }
     }
 }

@@ -5,13 +5,14 @@
 use std::fmt;
 
 use super::Accumulator;
-use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, context, get_control_bit};
+use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context, get_control_bit};
 use crate::shares::{HEADER_BYTES, decode_header, decode_root};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
 use crate::tree::{Arity, Shape, Tree};
 use crate::{Catalog, EMBEDDING_LANE_COUNT, Error, Evaluator, Party, ROW_BYTES, Row, Width};
 
 const FORMAT_VERSION: u8 = 1;
+const PROOF_BYTES: usize = 7320;
 
 /// One operator's decoded update key of format version 1. It passed its sparsity check before it was acked.
 pub struct LegacyUpdateKey {
@@ -24,12 +25,17 @@ impl LegacyUpdateKey {
     /// Decodes the shares that `party` received, and rejects every encoding that is not canonical.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
         let (nonce, body) = decode_header(FORMAT_VERSION, public_share, Self::count_public_bytes(catalog))?;
-        let (root, _) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
+        let (root, _) = decode_root(secret_share, Self::count_secret_bytes(party))?;
         let (tree, payloads) = Tree::decode(&create_shape(catalog), party, nonce, root, body)?;
         Ok(Self { nonce: *nonce, tree, payloads: bytemuck::pod_collect_to_vec(payloads) })
     }
 
-    /// Returns the size of the public share. The secret shares have [`Catalog::update_secret_bytes`] in both versions.
+    /// Returns the size of the secret share of `party`: its root, and for the leader a proof share.
+    pub fn count_secret_bytes(party: Party) -> usize {
+        size_of::<Seed>() + if party == Party::Leader { PROOF_BYTES } else { 0 }
+    }
+
+    /// Returns the size of the public share.
     pub fn count_public_bytes(catalog: &Catalog) -> usize {
         HEADER_BYTES + create_shape(catalog).encoded_bytes() + SLOT_COUNT * ROW_BYTES
     }

@@ -2,16 +2,20 @@
 
 mod accumulator;
 mod evaluator;
+mod forests;
 mod generate;
 mod key;
 mod layout;
 mod legacy;
 mod payload;
+mod payload_slots;
 
 pub use accumulator::Accumulator;
 pub use evaluator::Evaluator;
+pub(crate) use forests::{GRAPH_COUNT, assign_payloads};
 pub use generate::{corrupt_update, generate_update, generate_update_from_totals};
 pub use key::UpdateKey;
 pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;
 pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, TAIL_BLOCK};
+pub(crate) use payload_slots::PayloadHash;

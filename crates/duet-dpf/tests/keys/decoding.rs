@@ -12,9 +12,9 @@ use crate::support::{Fixture, PARTIES, create_accumulator};
 #[test]
 fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
-    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (187_025, 55_537));
+    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (187_305, 55_537));
     assert_eq!(catalog.locate_shared_levels(), 17..48_497);
-    assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7336, 16]);
+    assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7352, 16]);
     assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 56_328));
 }
 

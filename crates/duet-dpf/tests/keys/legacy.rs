@@ -39,7 +39,7 @@ fn version_1_keys_match_the_reference_on_the_selected_rows() {
         // Without the high half of any byte, no spare bit is set.
         public_share.iter_mut().for_each(|byte| *byte &= 0x0f);
         public_share[0] = 1;
-        let secret_share = vec![7; fixture.catalog.update_secret_bytes(party)];
+        let secret_share = vec![7; LegacyUpdateKey::count_secret_bytes(party)];
         let key = LegacyUpdateKey::decode(&fixture.catalog, party, &public_share, &secret_share).unwrap();
         let widths: Vec<_> = fixture.sample_widths(0.9).iter().map(|width| width.and(Some(Width::Bits32))).collect();
         let rows = fixture.reference.evaluate_legacy_update(party, &public_share, &secret_share);

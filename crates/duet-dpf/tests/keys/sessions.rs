@@ -44,7 +44,7 @@ fn copies_of_a_tree_get_the_same_lower_levels_and_other_masks() {
         let tree = generate_session(&catalog, &[1], &mut ChaCha8Rng::seed_from_u64(1)).unwrap().2;
         tree.generate_update(&[], &mut rng).unwrap().0
     });
-    let tree_end = catalog.update_public_bytes() - 352 * 280 - 16;
+    let tree_end = catalog.update_public_bytes() - 353 * 280 - 16;
     assert!(first.public_share[..tree_end] == second.public_share[..tree_end]);
     let [first_mask, second_mask] =
         [first, second].map(|shares| derive_proof_share(&shares.public_share, &shares.helper_share));

@@ -25,16 +25,17 @@ fn keys_that_do_not_cancel_fail_at_each_level() {
 }
 
 #[test]
-fn a_bit_flip_in_the_tree_fails_exactly_if_it_changes_a_difference() {
+fn a_bit_flip_in_the_tree_fails_exactly_if_it_changes_a_difference_or_a_sibling_product() {
     let mut fixture = Fixture::new(3001);
     let (evaluator, valid_shares) = (fixture.build_fastest_evaluator(), fixture.generate_random_update());
-    let valid_differences = list_differences(&fixture, &valid_shares);
+    let valid_terms = (list_differences(&fixture, &valid_shares), sum_sibling_products(&fixture, &valid_shares));
     let mut rejected_count = 0;
     for _ in 0..100 {
         let mut shares = valid_shares.clone();
-        let offset = fixture.rng.random_range(1..shares.public_share.len() - 352 * 280 - 16);
+        let offset = fixture.rng.random_range(1..shares.public_share.len() - 353 * 280 - 16);
         shares.public_share[offset] ^= 1 << fixture.rng.random_range(0..8);
-        let is_unchanged = list_differences(&fixture, &shares) == valid_differences;
+        let is_unchanged =
+            (list_differences(&fixture, &shares), sum_sibling_products(&fixture, &shares)) == valid_terms;
         assert_eq!(fixture.run_check(&evaluator, &shares), is_unchanged, "offset={offset}");
         rejected_count += usize::from(!is_unchanged);
     }
@@ -45,8 +46,8 @@ fn a_bit_flip_in_the_tree_fails_exactly_if_it_changes_a_difference() {
 fn a_bit_flip_in_any_part_of_a_secret_share_fails() {
     let mut fixture = Fixture::new(1000);
     let (evaluator, valid_shares) = (fixture.build_fastest_evaluator(), fixture.generate_random_update());
-    // The root seed, both ends of each polynomial, and each element of the triple.
-    for offset in [0, 16, 2447, 2448, 4879, 4880, 7311, 7312, 7320, 7335] {
+    // The root seed, both ends of each polynomial, each element of the triple, and both sibling products.
+    for offset in [0, 16, 2447, 2448, 4879, 4880, 7311, 7312, 7320, 7335, 7336, 7351] {
         let mut shares = valid_shares.clone();
         shares.leader_share[offset] ^= 1;
         assert!(!fixture.run_check(&evaluator, &shares), "offset={offset}");
@@ -65,7 +66,7 @@ fn the_limit_is_304_rows() {
         corrupt_update(&fixture.catalog, &mut shares, 0, &mut fixture.rng);
         let differences = list_differences(&fixture, &shares);
         assert_eq!(differences.len(), row_count as usize);
-        replace_proof(&mut shares, &differences[..differences.len().min(DEGREE)]);
+        replace_proof(&fixture, &mut shares, &differences[..differences.len().min(DEGREE)]);
         for evaluator in fixture.list_evaluators() {
             assert_eq!(fixture.run_check(&evaluator, &shares), is_valid, "{evaluator:?}");
         }
@@ -76,7 +77,7 @@ fn the_limit_is_304_rows() {
 fn arbitrary_payloads_change_only_the_proven_rows() {
     let mut fixture = Fixture::new(5000);
     let (evaluator, (mut shares, _)) = (fixture.build_fastest_evaluator(), fixture.generate_update(&[]));
-    let payload_offset = shares.public_share.len() - 352 * 280;
+    let payload_offset = shares.public_share.len() - 353 * 280;
     fixture.rng.fill(&mut shares.public_share[payload_offset..]);
     assert!(fixture.run_check(&evaluator, &shares));
     let table = fixture.reconstruct_update(&evaluator, &shares);
@@ -91,8 +92,16 @@ fn list_differences(fixture: &Fixture, shares: &KeyShares) -> Vec<(usize, u128)>
     leader.iter().zip(helper).map(|(a, b)| a ^ b).enumerate().filter(|&(_, difference)| difference != 0).collect()
 }
 
+fn sum_sibling_products(fixture: &Fixture, shares: &KeyShares) -> [u64; 2] {
+    let pairs =
+        PARTIES.map(|party| fixture.reference.list_leaf_pairs(party, &shares.public_share, shares.secret_share(party)));
+    [0, 64].map(|shift| {
+        pairs.iter().flatten().fold(0, |sum, [a, b]| sum ^ multiply((a >> shift) as u64, (b >> shift) as u64))
+    })
+}
+
 /// Builds the proof for `differences` with an all-zero triple.
-fn replace_proof(shares: &mut KeyShares, differences: &[(usize, u128)]) {
+fn replace_proof(fixture: &Fixture, shares: &mut KeyShares, differences: &[(usize, u128)]) {
     let mut polynomials = [vec![0], vec![0], vec![1]];
     for &(row, difference) in differences.iter().chain(std::iter::repeat(&(0, 0))).take(DEGREE) {
         let denominator = polynomials[2].clone();
@@ -103,8 +112,9 @@ fn replace_proof(shares: &mut KeyShares, differences: &[(usize, u128)]) {
             }
         }
     }
+    let constants = [&[0; 3][..], &sum_sibling_products(fixture, shares)].concat();
     let elements: Vec<u64> =
-        polynomials.iter().flat_map(|polynomial| &polynomial[..DEGREE]).chain(&[0; 3]).copied().collect();
+        polynomials.iter().flat_map(|polynomial| &polynomial[..DEGREE]).chain(&constants).copied().collect();
     let mut proof_share = derive_proof_share(&shares.public_share, shares.secret_share(Party::Helper));
     xor_bytes(&mut proof_share, bytemuck::cast_slice(&elements));
     shares.leader_share[16..].copy_from_slice(&proof_share);

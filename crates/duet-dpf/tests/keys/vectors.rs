@@ -101,7 +101,7 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
         json!({
             "row": row,
             "position": position,
-            "payload_slots": reference.list_update_slots(1, position),
+            "payload_slots": reference.list_payload_slots(position),
             "candidate_slots": slots,
             "answer_slot": slots.into_iter().find(holds_row).unwrap(),
         })

@@ -54,8 +54,8 @@ impl Vector for Neon {
         }
 
         fn multiply_halves(self, other: Self) -> [Self; 2] {
-            let ([low, high], [factor, _]): ([u64; 2], [u64; 2]) = (cast(self), cast(other));
-            [cast(vmull_p64(low, factor)), cast(vmull_p64(high, factor))]
+            let ([low, high], [other_low, other_high]): ([u64; 2], [u64; 2]) = (cast(self), cast(other));
+            [cast(vmull_p64(low, other_low)), cast(vmull_p64(high, other_high))]
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { vmull_p64(a, b) }
 

@@ -23,6 +23,7 @@ impl Vector for Avx2 {
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
         fn and(self, other: Self) -> Self { Self(_mm256_and_si256(self.0, other.0)) }
+        fn select_bytes(self, set: Self, clear: Self) -> Self { Self(_mm256_blendv_epi8(clear.0, set.0, self.0)) }
         fn shift_left(self, bit_count: u32) -> Self { Self(_mm256_sll_epi64(self.0, cast(Block::from(bit_count)))) }
         fn shift_right(self, bit_count: u32) -> Self { Self(_mm256_srl_epi64(self.0, cast(Block::from(bit_count)))) }
 
@@ -36,7 +37,8 @@ impl Vector for Avx2 {
         fn apply_last_aes_round(self, _: Self, key: Self) -> Self { Self(_mm256_aesenclast_epi128(self.0, key.0)) }
 
         fn multiply_halves(self, other: Self) -> [Self; 2] {
-            [Self(_mm256_clmulepi64_epi128::<0>(self.0, other.0)), Self(_mm256_clmulepi64_epi128::<1>(self.0, other.0))]
+            let (Self(a), Self(b)) = (self, other);
+            [Self(_mm256_clmulepi64_epi128::<0x00>(a, b)), Self(_mm256_clmulepi64_epi128::<0x11>(a, b))]
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { sse::multiply_carryless(a, b) }
 

@@ -42,7 +42,8 @@ impl Vector for Avx512 {
         fn apply_last_aes_round(self, _: Self, key: Self) -> Self { Self(_mm512_aesenclast_epi128(self.0, key.0)) }
 
         fn multiply_halves(self, other: Self) -> [Self; 2] {
-            [Self(_mm512_clmulepi64_epi128::<0>(self.0, other.0)), Self(_mm512_clmulepi64_epi128::<1>(self.0, other.0))]
+            let (Self(a), Self(b)) = (self, other);
+            [Self(_mm512_clmulepi64_epi128::<0x00>(a, b)), Self(_mm512_clmulepi64_epi128::<0x11>(a, b))]
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { sse::multiply_carryless(a, b) }
 

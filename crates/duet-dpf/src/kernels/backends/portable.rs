@@ -77,7 +77,7 @@ impl Vector for Portable {
     }
 
     fn multiply_halves(self, other: Self) -> [Self; 2] {
-        self.to_halves().map(|half| cast(field::multiply_carryless(half, other.to_halves()[0])))
+        [0, 1].map(|half| cast(field::multiply_carryless(self.to_halves()[half], other.to_halves()[half])))
     }
 
     fn multiply_carryless(a: u64, b: u64) -> u128 {

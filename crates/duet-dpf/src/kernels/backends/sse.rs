@@ -31,7 +31,8 @@ impl Vector for Sse {
         fn apply_last_aes_round(self, _: Self, key: Self) -> Self { Self(_mm_aesenclast_si128(self.0, key.0)) }
 
         fn multiply_halves(self, other: Self) -> [Self; 2] {
-            [Self(_mm_clmulepi64_si128::<0>(self.0, other.0)), Self(_mm_clmulepi64_si128::<1>(self.0, other.0))]
+            let (Self(a), Self(b)) = (self, other);
+            [Self(_mm_clmulepi64_si128::<0x00>(a, b)), Self(_mm_clmulepi64_si128::<0x11>(a, b))]
         }
         fn multiply_carryless(a: u64, b: u64) -> u128 { multiply_carryless(a, b) }
 

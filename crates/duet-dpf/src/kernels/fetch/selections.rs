@@ -96,7 +96,7 @@ impl<V: Vector> Group<'_, V> {
                 let [_, high] = state.multiply_halves(V::splat_half(high_roots[leaf]));
                 self.tag_sums = self.tag_sums.xor(low).xor(high);
             });
-            let (blocks, _) = self.source.expand_entries(entries, [0, 1]);
+            let blocks = self.source.expand_entries(entries, [0, 1]);
             let [first_pair, _] = blocks[1].interleave_integers::<4>(blocks[3]);
             let [second_pair, _] = blocks[5].interleave_integers::<4>(blocks[7]);
             let [quad_bits, _] = first_pair.interleave_integers::<8>(second_pair);

@@ -197,9 +197,7 @@ fn add_products<V: Vector, const OCTETS: usize, const TERMS: usize>(
             let matrix = V::Matrices::load_matrix(&matrices[term], first_octet + octet);
             for index in 0..TILE_VECTORS {
                 let product = V::Matrices::apply_matrix(matrix, slices[term * SLICED_BYTES / size_of::<V>() + index]);
-                let sum = tiles[octet][index].xor(product);
-                // With few registers, the compiler must not load both terms at once.
-                tiles[octet][index] = if V::REGISTER_COUNT > 16 { sum } else { sum.pin() };
+                tiles[octet][index] = tiles[octet][index].xor(product).pin_sum();
             }
         }
     }

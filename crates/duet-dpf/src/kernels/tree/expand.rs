@@ -1,4 +1,4 @@
-//! The step that all levels and all widths share: expand a few nodes to 8 vectors, and apply the selected words.
+//! The step that all levels and all widths share: expand a few nodes to 8 to 10 vectors, and apply the selected words.
 
 use std::mem::MaybeUninit;
 
@@ -8,9 +8,9 @@ use crate::kernels::vector::{Vector, unroll};
 use crate::prg::{ROUND_COUNT, RoundKeys};
 use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
-use crate::update::LEAF_BLOCKS;
+use crate::update::{GRAPH_COUNT, LEAF_BLOCKS};
 
-/// The vectors that are encrypted together: the latency of an AES round times the number of AES units.
+/// The fewest vectors that are encrypted together: the latency of an AES round times the number of AES units.
 pub(crate) const GROUP_VECTORS: usize = 8;
 /// An offset counts eighths of a vector, which is the largest unit that an x86 address scales by at no cost.
 const OFFSETS_PER_VECTOR: usize = 8;
@@ -68,20 +68,16 @@ pub(crate) struct Source<'a, V> {
     pub(super) words: &'a [V; WINDOW_VECTORS],
 }
 
-/// Repeats `$body` for each output of each AES round but the last, with the keys before and after that round.
-macro_rules! for_each_round {
-    ($cipher:expr, $round:ident, $keys:ident, $output:ident, $body:block) => {
-        unroll!($round in [1, 2, 3, 4, 5, 6, 7, 8, 9] {
-            let $keys = [$cipher.round_keys[$round - 1], V::reload(&$cipher.round_keys[$round])];
-            unroll!($output in [0, 1, 2, 3, 4, 5, 6, 7] $body);
-        });
+/// Repeats `$body` for each of `$count` outputs.
+macro_rules! for_each_output {
+    ($output:ident < $count:ident, $body:block) => {
+        const { assert!(GROUP_VECTORS <= $count && $count <= 10) };
+        unroll!($output in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] { if $output < $count $body });
     };
 }
 
 impl<V: Vector> Source<'_, V> {
-    /// For each of `entries`, returns the first `GROUP_VECTORS / NODES` of `blocks` of its expansion, XOR those of its
-    /// selected words. If `blocks` has one more, also returns its last round key, for
-    /// [`finish_block`](Self::finish_block).
+    /// For each of `entries`, returns `blocks` of its expansion XOR those of its selected words.
     ///
     /// Where `i` has several bits set, the counter of `blocks[i]` must be affine in those bits, within the control bits.
     #[inline(always)]
@@ -89,12 +85,18 @@ impl<V: Vector> Source<'_, V> {
         &self,
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
-    ) -> ([V; GROUP_VECTORS], [V; NODES]) {
-        let mut counters = [0; GROUP_VECTORS];
-        for output in 0..GROUP_VECTORS {
-            counters[output] = blocks[output % (GROUP_VECTORS / NODES)];
-        }
-        self.expand_and_correct(entries, counters, blocks)
+    ) -> [V; GROUP_VECTORS] {
+        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, [blocks; NODES], blocks)
+    }
+
+    /// Like [`expand_entries`](Self::expand_entries), for the leaves of update keys.
+    #[inline(always)]
+    pub(crate) fn expand_leaves<const NODES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
+        &self,
+        entries: &[Entry; NODES],
+        blocks: [usize; BLOCKS],
+    ) -> [V; OUTPUTS] {
+        self.expand_and_correct::<_, _, _, GRAPH_COUNT>(entries, [blocks; NODES], blocks)
     }
 
     /// Returns one child for each of `entries`, which are results of [`Entry::select_child`].
@@ -104,130 +106,127 @@ impl<V: Vector> Source<'_, V> {
         entries: &[Entry; GROUP_VECTORS],
         arity: Arity,
     ) -> [V; GROUP_VECTORS] {
-        let mut counters = [0; GROUP_VECTORS];
+        let mut counters = [[0]; GROUP_VECTORS];
         for node in 0..GROUP_VECTORS {
-            counters[node] = entries[node].locate_words()[0] & (arity.child_count() - 1);
+            counters[node] = [entries[node].locate_words()[0] & (arity.child_count() - 1)];
         }
-        self.expand_and_correct(entries, counters, [0]).0
-    }
-
-    /// Returns block `block` of each of `entries`, whose corrections are in `last_keys`.
-    #[inline(always)]
-    pub(crate) fn finish_block(
-        &self,
-        entries: &[Entry; GROUP_VECTORS],
-        block: usize,
-        last_keys: &[V; GROUP_VECTORS],
-    ) -> [V; GROUP_VECTORS] {
-        let mut outputs = [V::zeroed(); GROUP_VECTORS];
-        for_each_round!(self.cipher, round, keys, output, {
-            outputs[output] = self.advance_output(entries, &outputs, output, block, round, keys);
-        });
-        for output in 0..GROUP_VECTORS {
-            outputs[output] = self.apply_last_round(outputs[output], last_keys[output]);
-        }
-        outputs
-    }
-
-    /// The corrections enter through the last round key, like the feed-forward of the state. Their terms are spread
-    /// evenly between the AES instructions, so that they run beside the AES units even where the scheduler is small.
-    #[inline(always)]
-    fn expand_and_correct<const NODES: usize, const BLOCKS: usize>(
-        &self,
-        entries: &[Entry; NODES],
-        counters: [usize; GROUP_VECTORS],
-        blocks: [usize; BLOCKS],
-    ) -> ([V; GROUP_VECTORS], [V; NODES]) {
-        const STEP_COUNT: usize = (ROUND_COUNT - 1) * GROUP_VECTORS;
-        const { assert!(GROUP_VECTORS <= NODES * BLOCKS && NODES * BLOCKS * TABLE_COUNT <= STEP_COUNT) };
-        let (term_count, node_outputs) = (NODES * BLOCKS * TABLE_COUNT, GROUP_VECTORS / NODES);
-        let (mut outputs, mut further_keys) = ([V::zeroed(); GROUP_VECTORS], [V::zeroed(); NODES]);
-        // The compiler would not remove the stores of an initialization.
-        let mut last_keys = [MaybeUninit::uninit(); GROUP_VECTORS];
-        let (mut masks, mut common_key, mut key) = ([V::zeroed(); TABLE_COUNT], V::zeroed(), V::zeroed());
-        for_each_round!(self.cipher, round, keys, output, {
-            outputs[output] = self.advance_output(entries, &outputs, output, counters[output], round, keys);
-            let step = (round - 1) * GROUP_VECTORS + output;
-            let term = (step * term_count).div_ceil(STEP_COUNT);
-            if term * STEP_COUNT < (step + 1) * term_count {
-                let (node, block, table) =
-                    (term / TABLE_COUNT / BLOCKS, term / TABLE_COUNT % BLOCKS, term % TABLE_COUNT);
-                if block == 0 && table == 0 {
-                    (masks, common_key) = self.prepare_corrections(&entries[node]);
-                }
-                let correction = read_vector(self.words, entries[node].words[table], blocks[block]).and(masks[table]);
-                key = correction.xor(if table == 0 { common_key } else { key }).pin();
-                match (table + 1 == TABLE_COUNT, block < node_outputs) {
-                    (true, true) => last_keys[node * node_outputs + block] = MaybeUninit::new(key),
-                    (true, false) => further_keys[node] = key,
-                    (false, _) => {}
-                }
-            }
-        });
-        unroll!(output in [0, 1, 2, 3, 4, 5, 6, 7] {
-            // SAFETY: the steps have covered every term, and the last term of an output stores its key.
-            let key = unsafe { last_keys[output].assume_init_ref() };
-            // The last two keys are still in registers.
-            let key = if output + 2 < GROUP_VECTORS { V::reload(key) } else { *key };
-            outputs[output] = self.apply_last_round(outputs[output], key);
-        });
-        (outputs, further_keys)
-    }
-
-    /// Returns the mask of each of a node's control bits, and its state XOR the last round key.
-    #[inline(always)]
-    fn prepare_corrections(&self, entry: &Entry) -> ([V; TABLE_COUNT], V) {
-        let state = self.read_state(entry);
-        let mut masks = [state.extend_signs().pin(); TABLE_COUNT];
-        for table in 0..TABLE_COUNT {
-            masks[table] = masks[table].broadcast_lane(table);
-        }
-        (masks, state.xor(V::reload(&self.cipher.round_keys[ROUND_COUNT])))
-    }
-
-    /// Returns the AES state of `outputs[output]` after `round`, which the earlier outputs have already passed.
-    ///
-    /// Each control bit reaches one column in round 1, and round 2 is an XOR of functions of single columns. So its result
-    /// is affine in those bits, and only the blocks whose index has at most one bit set need the first two rounds.
-    #[inline(always)]
-    fn advance_output<const NODES: usize>(
-        &self,
-        entries: &[Entry; NODES],
-        outputs: &[V; GROUP_VECTORS],
-        output: usize,
-        counter: usize,
-        round: usize,
-        [previous_key, key]: [V; 2],
-    ) -> V {
-        let (node, block) = (output / (GROUP_VECTORS / NODES), output % (GROUP_VECTORS / NODES));
-        let input = match (round, block.count_ones() > 1) {
-            (1, false) => self.read_state(&entries[node]).xor(V::reload(&self.cipher.input_masks[counter])),
-            (1, true) => return outputs[output],
-            (2, true) => {
-                let (first, bit) = (output - block, 1 << block.ilog2());
-                return outputs[output - bit].xor(outputs[first].xor(outputs[first + bit]));
-            }
-            _ => outputs[output],
-        };
-        input.apply_aes_round(previous_key, key).pin()
+        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, counters, [0])
     }
 
     #[inline(always)]
     pub(crate) fn read_state(&self, entry: &Entry) -> V {
-        read_vector(self.states, entry.state, 0)
+        locate_vectors(self.states, entry.state)[0]
     }
 
+    /// The corrections enter through the last round key, like the feed-forward of the state. Each output has one term for
+    /// each control bit. The terms are spread evenly between the rounds, so that they run beside the AES units.
     #[inline(always)]
-    fn apply_last_round(&self, state: V, last_key: V) -> V {
-        state.apply_last_aes_round(self.cipher.round_keys[ROUND_COUNT - 1], last_key)
+    fn expand_and_correct<const NODES: usize, const BLOCKS: usize, const OUTPUTS: usize, const CONTROL_BITS: usize>(
+        &self,
+        entries: &[Entry; NODES],
+        counters: [[usize; BLOCKS]; NODES],
+        blocks: [usize; BLOCKS],
+    ) -> [V; OUTPUTS] {
+        const { assert!(OUTPUTS == NODES * BLOCKS && CONTROL_BITS * OUTPUTS <= 4 * (ROUND_COUNT - 1)) };
+        let term_count = CONTROL_BITS * OUTPUTS;
+        // The compiler would not remove the stores that initialize the keys.
+        let (mut outputs, mut last_keys) = ([V::zeroed(); OUTPUTS], [MaybeUninit::uninit(); OUTPUTS]);
+        let mut corrections = Corrections::<V, BLOCKS, CONTROL_BITS>::new(self, &entries[0], blocks);
+        unroll!(round in [1, 2, 3, 4, 5, 6, 7, 8, 9] {
+            let keys = [self.cipher.round_keys[round - 1], V::reload(&self.cipher.round_keys[round])];
+            for_each_output!(output < OUTPUTS, {
+                let (node, block) = (output / BLOCKS, output % BLOCKS);
+                self.apply_round(&entries[node], &mut outputs[node * BLOCKS..], block, counters[node][block], round, keys);
+            });
+            unroll!(offset in [0, 1, 2, 3] {
+                let term = term_count * (round - 1) / (ROUND_COUNT - 1) + offset;
+                if term < term_count * round / (ROUND_COUNT - 1) {
+                    let (node, term) = (term / (BLOCKS * CONTROL_BITS), term % (BLOCKS * CONTROL_BITS));
+                    if node > 0 && term == 0 {
+                        corrections = Corrections::new(self, &entries[node], blocks);
+                    }
+                    if let Some((block, key)) = corrections.add_term(term) {
+                        last_keys[node * BLOCKS + block].write(key);
+                    }
+                }
+            });
+        });
+        for_each_output!(output < OUTPUTS, {
+            // SAFETY: the rounds have covered every term, and the last term of an output writes its key.
+            let key = unsafe { last_keys[output].assume_init_ref() };
+            // There are registers for the outputs and for the last few keys.
+            let key = if 2 * OUTPUTS - output > 12 { V::reload(key) } else { *key };
+            outputs[output] = outputs[output].apply_last_aes_round(self.cipher.round_keys[ROUND_COUNT - 1], key);
+        });
+        outputs
+    }
+
+    /// Applies `round` to `outputs[block]`. The earlier outputs of the node have already passed it.
+    ///
+    /// Each control bit reaches one column in round 1, and round 2 is an XOR of functions of single columns. So its result
+    /// is affine in those bits, and only the blocks whose index has at most one bit set need the first two rounds.
+    #[inline(always)]
+    fn apply_round(&self, entry: &Entry, outputs: &mut [V], block: usize, counter: usize, round: usize, keys: [V; 2]) {
+        if round > 2 || block.count_ones() <= 1 {
+            if round == 1 {
+                outputs[block] = self.read_state(entry).xor(V::reload(&self.cipher.input_masks[counter]));
+            }
+            outputs[block] = outputs[block].apply_aes_round(keys[0], keys[1]).pin();
+        } else if round == 2 {
+            let bit = 1 << block.ilog2();
+            outputs[block] = outputs[block - bit].xor(outputs[0].xor(outputs[bit])).pin();
+        }
     }
 }
 
-/// Returns the vector `block` vectors after `offset`.
+/// The last round keys of one node, while they are summed.
+struct Corrections<'a, V, const BLOCKS: usize, const CONTROL_BITS: usize> {
+    words: [&'a [V; LEAF_BLOCKS]; TABLE_COUNT],
+    blocks: [usize; BLOCKS],
+    /// Each lane is filled with its control bit.
+    controls: V,
+    keys: [V; BLOCKS],
+}
+
+impl<'a, V: Vector, const BLOCKS: usize, const CONTROL_BITS: usize> Corrections<'a, V, BLOCKS, CONTROL_BITS> {
+    #[inline(always)]
+    fn new(source: &Source<'a, V>, entry: &Entry, blocks: [usize; BLOCKS]) -> Self {
+        let mut words = [locate_vectors(source.words, 0); TABLE_COUNT];
+        for table in 0..TABLE_COUNT {
+            // SAFETY: a reference is valid for reads. The compiler would scale plain offsets in a vector, which is slower.
+            words[table] = locate_vectors(source.words, unsafe { std::ptr::read_volatile(&entry.words[table]) });
+        }
+        let state = source.read_state(entry);
+        // The payloads of a leaf's first term already contain the last round key.
+        let key = if CONTROL_BITS == GRAPH_COUNT {
+            state
+        } else {
+            state.xor(V::reload(&source.cipher.round_keys[ROUND_COUNT]))
+        };
+        Self { words, blocks, controls: state.extend_signs().pin(), keys: [key; BLOCKS] }
+    }
+
+    /// Adds the node's term `term`, in the order that needs the fewest registers. Returns the block that this completes,
+    /// with its key.
+    #[inline(always)]
+    fn add_term(&mut self, term: usize) -> Option<(usize, V)> {
+        let is_leaf = CONTROL_BITS == GRAPH_COUNT;
+        let (block, bit) =
+            if is_leaf { (term / CONTROL_BITS, term % CONTROL_BITS) } else { (term % BLOCKS, term / BLOCKS) };
+        let (words, index, mask) = (self.words, self.blocks[block], self.controls.broadcast_lane(bit));
+        // A selection saves an instruction, but on Zen 3 it occupies an AES unit. One in each leaf balances the units.
+        self.keys[block] = match (is_leaf, bit) {
+            (false, _) => self.keys[block].xor(words[bit][index].and(mask)).pin(),
+            (true, 0) => self.keys[block].xor(mask.select_bytes(words[1][index], words[0][index]).pin()).pin_sum(),
+            (true, _) => self.keys[block].xor(words[2][index].xor(words[3][index]).and(mask).pin()).pin(),
+        };
+        (bit + 1 == CONTROL_BITS).then_some((block, self.keys[block]))
+    }
+}
+
 #[inline(always)]
-fn read_vector<V: Vector>(window: &[V; WINDOW_VECTORS], offset: u16, block: usize) -> V {
-    assert!(block < LEAF_BLOCKS);
+fn locate_vectors<V: Vector>(window: &[V; WINDOW_VECTORS], offset: u16) -> &[V; LEAF_BLOCKS] {
     let byte_offset = usize::from(offset) * (size_of::<V>() / OFFSETS_PER_VECTOR);
     // SAFETY: `WINDOW_VECTORS` exceeds the largest offset by `LEAF_BLOCKS` vectors. An `Entry` has whole vectors' offsets.
-    unsafe { window.as_ptr().byte_add(byte_offset).add(block).read() }
+    unsafe { &*window.as_ptr().byte_add(byte_offset).cast() }
 }

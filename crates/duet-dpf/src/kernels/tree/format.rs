@@ -34,7 +34,7 @@ impl<'a> GroupFormat<'a> {
     pub(crate) fn new(catalog: &'a Catalog, kind: KeyKind, backend: Backend) -> Self {
         let (shape, leaf_slots, leaf_blocks) = match kind {
             KeyKind::Fetch => (catalog.fetch_shape(), SLOT_COUNT, SELECTION_BLOCKS),
-            KeyKind::Update => (catalog.update_shape(), SLOT_COUNT, LEAF_BLOCKS),
+            KeyKind::Update => (catalog.update_shape(), catalog.get_payload_hash().count_slots(), LEAF_BLOCKS),
         };
         let (mut word_offsets, mut vector_count) = (Vec::new(), CIPHER_VECTORS + shape.get_word_layout(0).0);
         let level_sizes = shape.get_arities().iter().map(|arity| SLOT_COUNT * arity.child_count());

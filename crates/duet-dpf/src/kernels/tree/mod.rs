@@ -71,7 +71,7 @@ fn expand_level<V: Vector, const NODES: usize, const ARITY: usize>(
     children: &mut [V],
 ) {
     for (entries, children) in entries.as_chunks::<NODES>().0.iter().zip(children.as_chunks_mut().0) {
-        *children = source.expand_entries(entries, blocks).0;
+        *children = source.expand_entries(entries, blocks);
     }
 }
 

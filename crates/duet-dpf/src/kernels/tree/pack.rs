@@ -7,6 +7,7 @@ use crate::fetch::{SELECTION_BLOCKS, SELECTION_BYTES};
 use crate::kernels::vector::MAX_WIDTH;
 use crate::kernels::{Kernel, Vector};
 use crate::prg::{BLOCK_BYTES, Block, Nonce, ROUND_COUNT, RoundKeys, Seed, context, derive_round_keys, get_counter};
+use crate::slots::TABLE_SIZE;
 use crate::tree::{Arity, decode_top_states, decode_word};
 use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES};
 
@@ -26,7 +27,7 @@ pub(crate) struct KeyParts<'a> {
 
 /// Fills `group` from `keys`, of which there may be fewer than a vector has blocks.
 ///
-/// An absent key gets zero states, and ciphers that expand zero to zero. It thus selects no word and adds nothing.
+/// An absent key gets zero states, and ciphers that expand zero to zero. It thus adds nothing.
 pub(crate) struct PackKeys<'a> {
     pub(crate) format: &'a GroupFormat<'a>,
     pub(crate) keys: &'a [KeyParts<'a>],
@@ -76,11 +77,23 @@ impl Kernel for PackKeys<'_> {
                 (None, KeyKind::Fetch) => {
                     pack_words::<V, SELECTION_BLOCKS>(encodings, SELECTION_BYTES, pad_word, skewed_blocks, words);
                 }
-                (None, KeyKind::Update) => {
-                    pack_words::<V, LEAF_BLOCKS>(encodings, PAYLOAD_BYTES, pad_word, skewed_blocks, words);
-                }
+                (None, KeyKind::Update) => pack_payloads(encodings, ciphers[1].round_keys[ROUND_COUNT], words),
             }
         }
+    }
+}
+
+/// A leaf applies exactly one payload of the first two tables, so those absorb the last round key `last_key`.
+#[inline(always)]
+fn pack_payloads<V: Vector>(encodings: Vec<&[u8]>, last_key: V, output: &mut [Block]) {
+    let (first_payload, payloads) = output.split_at_mut(LEAF_BLOCKS * V::WIDTH);
+    // The first and the last payload are zero, and so are all those of an absent key.
+    let zero_start = if encodings.len() < V::WIDTH { 0 } else { payloads.len() - first_payload.len() };
+    first_payload.fill(0);
+    payloads[zero_start..].fill(0);
+    pack_words::<V, LEAF_BLOCKS>(encodings, PAYLOAD_BYTES, pad_word, HEAD_BLOCK, payloads);
+    for vector in &mut bytemuck::cast_slice_mut::<_, V>(output)[..2 * TABLE_SIZE * LEAF_BLOCKS] {
+        *vector = vector.xor(last_key);
     }
 }
 

@@ -20,7 +20,7 @@ pub(super) fn add_leaves<V: Vector>(
     mut totals: &mut [V],
     mut prefetcher: Prefetcher<V>,
 ) {
-    let mut end_keys = [[V::zeroed(); TILE_LEAVES]; 2];
+    let mut ends = [[V::zeroed(); TILE_LEAVES]; 2];
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
         let tile_bytes = TILE_LEAVES * width.get_total_bytes();
@@ -31,20 +31,20 @@ pub(super) fn add_leaves<V: Vector>(
             let tile;
             (tile, totals) = totals.split_at_mut(tile_bytes / size_of::<V>());
             let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
-            add_embeddings(source, width, entries, embeddings, &mut end_keys, &mut prefetcher);
-            add_ends(source, width, entries, heads, &end_keys);
+            add_embeddings(source, width, entries, embeddings, &mut ends, &mut prefetcher);
+            add_ends(width, &ends, heads);
         }
     });
 }
 
-/// Adds lanes 0 to 63. Stores the last round key of each leaf's head block and, at 32 bits, of its tail block.
+/// Adds lanes 0 to 63. Stores each leaf's head block in `ends` and, at 32 bits, its tail block.
 #[inline(always)]
 fn add_embeddings<V: Vector>(
     source: &Source<V>,
     width: Width,
     entries: &[Entry; TILE_LEAVES],
     totals: &mut [V],
-    end_keys: &mut [[V; TILE_LEAVES]; 2],
+    ends: &mut [[V; TILE_LEAVES]; 2],
     prefetcher: &mut Prefetcher<V>,
 ) {
     const { assert!(PLANE_BLOCKS == 4 && BLOCK_BYTES == 16) };
@@ -53,17 +53,17 @@ fn add_embeddings<V: Vector>(
         Width::Bits8 => {
             for (index, entries) in entries.as_chunks::<2>().0.iter().enumerate() {
                 prefetcher.prefetch_step();
-                let planes;
-                (planes, end_keys[0].as_chunks_mut().0[index]) =
-                    source.expand_entries(entries, [0, 1, 2, 3, HEAD_BLOCK]);
-                add_skewed_shares::<V, 1>(planes, &mut totals[index * step_vectors..]);
+                let [a, b, c, d, first_head, e, f, g, h, second_head] =
+                    source.expand_leaves(entries, [0, 1, 2, 3, HEAD_BLOCK]);
+                (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
+                add_skewed_shares::<V, 1>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
             }
         }
         Width::Bits16 => {
             for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
                 prefetcher.prefetch_step();
-                let planes;
-                (planes, [end_keys[0][index]]) = source.expand_entries(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                let planes: [V; 9] = source.expand_leaves(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                ends[0][index] = planes[8];
                 add_skewed_shares::<V, 2>(
                     join_integers::<V, 1>(&planes[..4], &planes[4..]),
                     &mut totals[index * step_vectors..],
@@ -76,8 +76,8 @@ fn add_embeddings<V: Vector>(
                 unroll!(half in [0, 1] {
                     prefetcher.prefetch_step();
                     let blocks = [[0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK], [8, 9, 10, 11, 12, 13, 14, 15, TAIL_BLOCK]][half];
-                    let planes;
-                    (planes, [end_keys[half][index]]) = source.expand_entries(entries, blocks);
+                    let planes: [V; 9] = source.expand_leaves(entries, blocks);
+                    ends[half][index] = planes[8];
                     halves[half] = join_integers::<V, 1>(&planes[..4], &planes[4..]);
                 });
                 unroll!(part in [0, 1] {
@@ -91,18 +91,12 @@ fn add_embeddings<V: Vector>(
 
 /// Adds the checksums and lanes 64 to 67.
 #[inline(always)]
-fn add_ends<V: Vector>(
-    source: &Source<V>,
-    width: Width,
-    entries: &[Entry; TILE_LEAVES],
-    totals: &mut [V],
-    [head_keys, tail_keys]: &[[V; TILE_LEAVES]; 2],
-) {
+fn add_ends<V: Vector>(width: Width, [heads, tails]: &[[V; TILE_LEAVES]; 2], totals: &mut [V]) {
     let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
-    let [checksums, low_halves] = separate_halves(source.finish_block(entries, HEAD_BLOCK, head_keys));
+    let [checksums, low_halves] = separate_halves(*heads);
     add_group_sums::<V, 8, _>(checksums, checksum_totals);
     if width == Width::Bits32 {
-        let [high_halves, _] = separate_halves(source.finish_block(entries, TAIL_BLOCK, tail_keys));
+        let [high_halves, _] = separate_halves(*tails);
         let [a, c, e, g, b, d, f, h] = join_integers::<V, 2>(&low_halves, &high_halves);
         add_group_sums::<V, 4, _>([a, b, c, d, e, f, g, h], scalar_totals);
     } else {

@@ -40,8 +40,8 @@ pub(crate) struct EvaluateChunk<'a> {
     pub(crate) states: &'a mut MappedBlocks,
     /// The chunk's totals, unless only the check is computed.
     pub(crate) totals: Option<(Sign, &'a mut [u8])>,
-    /// The weight of each position, if the check is computed. Then the chunk must be dense.
-    pub(crate) weights: Option<&'a [u64]>,
+    /// The weights of each two positions, if the check is computed. Then the chunk must be dense.
+    pub(crate) weights: Option<&'a [[u64; 2]]>,
     /// For each key, the unreduced sums of the low and the high halves of the leaves times their weights.
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
 }
@@ -63,7 +63,7 @@ impl Kernel for EvaluateChunk<'_> {
                     &source,
                     &subtree.levels[level],
                     children,
-                    &weights[chunk.first_leaf..],
+                    &weights[chunk.first_leaf / 2..],
                     leaf_sums,
                 );
                 source = format.create_source(group, leaf_level, children);
@@ -96,22 +96,38 @@ fn expand_and_sum_leaves<V: Vector>(
     source: &Source<V>,
     entries: &[Entry],
     leaves: &mut [V],
-    weights: &[u64],
+    weights: &[[u64; 2]],
     leaf_sums: &mut [[Block; 2]],
 ) {
-    let weights = weights[..4 * entries.len()].as_chunks::<GROUP_VECTORS>().0;
+    // The sums stay in memory, because the expansion needs every register.
     let mut sums = [V::zeroed(); 2];
-    for ((entries, leaves), weights) in entries.as_chunks::<2>().0.iter().zip(leaves.as_chunks_mut().0).zip(weights) {
-        let (states, _) = source.expand_entries(entries, [0, 1, 2, 3]);
+    let (steps, (whole_weights, last_weights)) =
+        (entries.as_chunks::<2>().0, weights.as_chunks::<{ GROUP_VECTORS / 2 }>());
+    for (step, (entries, leaves)) in steps.iter().zip(leaves.as_chunks_mut().0).enumerate() {
+        let states = source.expand_entries(entries, [0, 1, 2, 3]);
         *leaves = states;
-        V::prefetch(weights.as_ptr().wrapping_add(MAX_SUBTREE_LEAVES));
-        for index in 0..GROUP_VECTORS {
-            let [low, high] = states[index].multiply_halves(V::splat_half(weights[index]));
-            sums = [sums[0].xor(low), sums[1].xor(high)];
-        }
+        sums = match whole_weights.get(step) {
+            Some(weights) => add_products(&sums, &states, weights),
+            None => add_products(&sums, leaves, last_weights),
+        };
     }
     let [low_sums, high_sums] = [sums[0].to_blocks(), sums[1].to_blocks()];
     for (key, [low, high]) in leaf_sums.iter_mut().enumerate() {
         (*low, *high) = (*low ^ low_sums[key], *high ^ high_sums[key]);
     }
+}
+
+/// Returns `sums` plus the products of the halves of `states` with `weights`.
+///
+/// Siblings share a multiplication, as in Winograd's inner product: `(s + w')(s' + w) = s w + s' w' + s s' + w w'`. The last
+/// term is equal at both parties, and the proof cancels `s s'`.
+#[inline(always)]
+fn add_products<V: Vector>(sums: &[V; 2], states: &[V; GROUP_VECTORS], weights: &[[u64; 2]]) -> [V; 2] {
+    V::prefetch(weights.as_ptr().wrapping_add(MAX_SUBTREE_LEAVES / 2));
+    let mut sums = [V::reload(&sums[0]), V::reload(&sums[1])];
+    for (&[even, odd], &[even_weight, odd_weight]) in states.as_chunks().0.iter().zip(weights) {
+        let [low, high] = even.xor(V::splat_half(odd_weight)).multiply_halves(odd.xor(V::splat_half(even_weight)));
+        sums = [sums[0].xor(low), sums[1].xor(high)];
+    }
+    sums
 }

@@ -13,10 +13,12 @@ pub use self::update::{derive_proof_share, finish_check};
 const CONTROL_BITS: [u128; 4] = [1 << 31, 1 << 63, 1 << 95, 1 << 127];
 const CONTROL_MASK: u128 = CONTROL_BITS[0] | CONTROL_BITS[1] | CONTROL_BITS[2] | CONTROL_BITS[3];
 
+#[derive(Clone)]
 pub struct Reference {
     row_count: usize,
     slot_cipher: Aes128,
     permutation_cipher: Aes128,
+    payload_cipher: Aes128,
 }
 
 /// The leaf states of one party, and the part of the public share after the tree.
@@ -30,6 +32,7 @@ impl Reference {
         Self {
             row_count: row_count as usize,
             slot_cipher: derive_cipher("v1 slot key", slot_seed),
+            payload_cipher: derive_cipher("v2 payload slot key", slot_seed),
             permutation_cipher: derive_cipher("v2 permutation key", slot_seed),
         }
     }

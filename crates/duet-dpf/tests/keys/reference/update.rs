@@ -36,23 +36,59 @@ impl Reference {
         })
     }
 
+    pub fn list_payload_slots(&self, position: usize) -> [usize; 4] {
+        const SEGMENT_COUNT: usize = 88 * 88 * 88 * 7;
+        if self.row_count < 65_536 {
+            let substitute = Self { row_count: 1 << 22, ..self.clone() };
+            return substitute.list_payload_slots(substitute.get_position(position));
+        }
+        let hash = |input: usize| u128::from(encrypt(&self.payload_cipher, input as u128) as u64);
+        let segment =
+            (position * SEGMENT_COUNT + ((hash(position) * SEGMENT_COUNT as u128) >> 64) as usize) / self.row_count;
+        let length = (self.row_count.div_ceil(SEGMENT_COUNT) + 1).max(13);
+        let (mut residues, mut fraction) = (Vec::from_iter(0..length), hash((1 << 32) + segment));
+        for index in 1..length {
+            fraction = fraction % (1 << 64) * (index as u128 + 1);
+            residues.swap(index, (fraction >> 64) as usize);
+        }
+        let (mut coordinates, mut unit) = ([0; 4], SEGMENT_COUNT);
+        for (table, radix) in
+            [0, 1, 2, 0, 1, 2, 3, 0, 1, 2, 0, 1, 2].into_iter().zip([2, 2, 2, 2, 2, 2, 7, 2, 2, 2, 11, 11, 11])
+        {
+            unit /= radix;
+            coordinates[table] = coordinates[table] * radix + segment / unit % radix;
+        }
+        coordinates[3] =
+            coordinates[3] * length + residues.iter().position(|&residue| residue == position % length).unwrap();
+        [0, 1, 2, 3].map(|table| 88 * table + coordinates[table])
+    }
+
     /// Returns the state at each position.
     pub fn list_leaf_states(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<u128> {
-        self.expand_update_tree(party, public_share, secret_share).states
+        self.list_leaf_pairs(party, public_share, secret_share).as_flattened()[..self.row_count].to_vec()
+    }
+
+    /// Returns the states of each two siblings. The last leaf may lie beyond the catalog.
+    pub fn list_leaf_pairs(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<[u128; 2]> {
+        self.expand_update_tree(party, public_share, secret_share).states.as_chunks().0.to_vec()
     }
 
     /// Returns the party's share of each row at full width.
     pub fn evaluate_update(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<RowTotal> {
         let leaves = self.expand_update_tree(party, public_share, secret_share);
         let (leaf_nonce, payloads) = leaves.words.split_at(16);
-        assert_eq!(payloads.len(), 352 * 280);
+        assert_eq!(payloads.len(), 353 * 280);
+        let payloads = [&[0; 280], payloads, &[0; 280]].concat();
         let cipher = derive_cipher("v1 leaf key", leaf_nonce);
         let evaluate_row = |row: usize| {
             let position = self.get_position(row);
             let state = leaves.states[position];
             let blocks: [u128; 18] = std::array::from_fn(|index| expand_state(&cipher, state, index));
             let mut bytes: [u8; 288] = bytemuck::cast(blocks);
-            for slot in select_slots(self.list_update_slots(1, position), state) {
+            let [first_bit, second_bit] = [31, 63].map(|bit| state >> bit & 1 == 1);
+            let slots =
+                self.list_payload_slots(position).into_iter().zip([!first_bit, first_bit, second_bit, second_bit]);
+            for (slot, _) in slots.filter(|&(_, is_selected)| is_selected) {
                 xor_bytes(&mut bytes[..280], &payloads[280 * slot..][..280]);
             }
             let read_lane = |lane: usize| match lane {
@@ -95,10 +131,17 @@ impl Reference {
             Party::Helper => derive_proof_share(public_share, secret_share),
         });
         let (mut sum, mut divisor) = (0, 1);
-        for (position, state) in self.list_leaf_states(party, public_share, secret_share).into_iter().enumerate() {
-            let residue = state as u64 ^ multiply(folding, (state >> 64) as u64);
-            sum = multiply(sum, point ^ position as u64) ^ multiply(residue, divisor);
-            divisor = multiply(divisor, point ^ position as u64);
+        for (even, states) in (0..).step_by(2).zip(self.list_leaf_pairs(party, public_share, secret_share)) {
+            // Each factor is multiplied by the denominator of its weight.
+            let (even_pole, odd_pole) = (point ^ even, point ^ (even + 1));
+            let [low, high] = [0, 64].map(|shift| {
+                let factor =
+                    multiply((states[0] >> shift) as u64, odd_pole) ^ u64::from(even + 1 < self.row_count as u64);
+                multiply(factor, multiply((states[1] >> shift) as u64, even_pole) ^ 1)
+            });
+            let poles = multiply(even_pole, odd_pole);
+            sum = multiply(sum, poles) ^ multiply(low ^ multiply(folding, high), divisor);
+            divisor = multiply(divisor, poles);
         }
         let inverse =
             (0..64).rev().fold(1, |power, bit| multiply(multiply(power, power), if bit > 0 { divisor } else { 1 }));
@@ -111,7 +154,10 @@ impl Reference {
         let numerator = evaluate(0, 0) ^ multiply(folding, evaluate(304, 0));
         let denominator = evaluate(608, u64::from(party == Party::Leader));
         (
-            [multiply(sum, inverse) ^ proof[912], denominator ^ proof[913]],
+            [
+                multiply(sum, inverse) ^ proof[915] ^ multiply(folding, proof[916]) ^ proof[912],
+                denominator ^ proof[913],
+            ],
             [proof[912], proof[913], proof[914] ^ numerator],
         )
     }
@@ -119,14 +165,14 @@ impl Reference {
     fn expand_update_tree<'a>(&self, party: Party, public_share: &'a [u8], secret_share: &[u8]) -> Leaves<'a> {
         assert_eq!(public_share[0], 2, "format version");
         let list_slots = |leaves_per_node, node| self.list_update_slots(leaves_per_node, node);
-        Self::expand_tree(party, public_share, secret_share, self.row_count, &[4, 4, 2], list_slots)
+        Self::expand_tree(party, public_share, secret_share, self.row_count.next_multiple_of(2), &[4, 4, 2], list_slots)
     }
 }
 
 /// Returns the helper's proof share.
 pub fn derive_proof_share(public_share: &[u8], root: &[u8]) -> Vec<u8> {
-    let leaf_nonce = &public_share[public_share.len() - 352 * 280 - 16..][..16];
-    derive_bytes("v1 proof share", &[leaf_nonce, root].concat(), 7320)
+    let leaf_nonce = &public_share[public_share.len() - 353 * 280 - 16..][..16];
+    derive_bytes("v1 proof share", &[leaf_nonce, root].concat(), 7336)
 }
 
 /// Returns the output share, given the result of [`Reference::start_check`] and the other party's opening.
