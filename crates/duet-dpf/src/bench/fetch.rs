@@ -3,12 +3,12 @@
 use bytemuck::Zeroable;
 use rand::Rng;
 
-use super::{Benchmark, PARTIES, Phone, Samples, list_repetitions, verify_result};
-use crate::{Error, FETCH_BATCH_SIZE, FetchEvaluator, FetchKey, ServingRow, ServingTable, add_answer};
+use super::{Benchmark, FETCH_KEY_COUNT, PARTIES, Phone, Samples, list_repetitions, verify_result};
+use crate::{Error, FetchEvaluator, FetchKey, ServingRow, ServingTable, add_answer};
 
 impl Benchmark<'_> {
     pub(super) fn measure_fetches(&mut self) -> Samples {
-        let phones = &self.phones[..FETCH_BATCH_SIZE];
+        let phones = &self.phones[..FETCH_KEY_COUNT];
         let (catalog, record_hash) = (self.evaluator.catalog(), rand::random());
         let mut rows = vec![ServingRow::zeroed(); self.row_count()];
         rand::rng().fill_bytes(bytemuck::cast_slice_mut(&mut rows));

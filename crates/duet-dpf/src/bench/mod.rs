@@ -14,10 +14,13 @@ use serde::Serialize;
 use self::update::{choose_sparse_width, choose_typical_width};
 use crate::kernels::EncryptBlocks;
 use crate::{
-    Backend, Catalog, Error, Evaluator, FETCH_BATCH_SIZE, FetchDecoder, KeyShares, MAX_ROWS, Party, Row,
-    UPDATE_BATCH_SIZE, Width, generate_fetch, generate_update,
+    Backend, Catalog, Error, Evaluator, FetchDecoder, KeyShares, MAX_ROWS, Party, Row, Width, generate_fetch,
+    generate_update,
 };
 
+/// A busy server's typical batches. They are below the kernels' limits, because it evaluates requests as they arrive.
+const UPDATE_KEY_COUNT: usize = 16;
+const FETCH_KEY_COUNT: usize = 32;
 /// A batch runs up to this often for each party, and the report has the medians.
 const MAX_REPETITION_COUNT: usize = 7;
 /// No further repetition of a batch starts after this time.
@@ -30,8 +33,8 @@ const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 /// and is the median over all threads.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    /// The first pass of a round, which includes the sparsity check. 85% of the rows have 8 bits, 0.1% have 32, and the
-    /// others have 16. Every pass has batches of `batch_size` keys.
+    /// The first pass of a round, which includes the sparsity check. 6.5% of the rows have 16 bits, 0.1% have 32, and the
+    /// others have 8. Every pass has batches of `batch_size` keys.
     pub update_ns_per_row: f64,
     /// The first pass, with every row at 8 bits.
     pub update_8_bit_ns_per_row: f64,
@@ -101,8 +104,8 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         verify_ns_per_row,
         fetch_ns_per_row,
         keygen_ms: keygen_ns / 1e6,
-        batch_size: UPDATE_BATCH_SIZE,
-        fetch_batch_size: FETCH_BATCH_SIZE,
+        batch_size: UPDATE_KEY_COUNT,
+        fetch_batch_size: FETCH_KEY_COUNT,
         backend: backend.to_string(),
         row_count,
         thread_count: thread_count.get(),
@@ -141,7 +144,7 @@ impl Benchmark<'_> {
     fn generate_phones(&mut self) -> Samples {
         let (row_count, catalog, rng) = (self.row_count(), self.evaluator.catalog(), &mut rand::rng());
         let mut samples = Vec::new();
-        for _ in 0..UPDATE_BATCH_SIZE.max(FETCH_BATCH_SIZE) {
+        for _ in 0..UPDATE_KEY_COUNT.max(FETCH_KEY_COUNT) {
             let sample = rand::seq::index::sample(rng, row_count, row_count.min(MAX_ROWS));
             let indices: Vec<u32> = sample.iter().map(|index| index as u32).collect();
             let rows: Vec<(u32, Row)> = indices.iter().map(|&row| (row, rng.random())).collect();

@@ -3,17 +3,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use super::{Benchmark, PARTIES, Phone, Samples, list_repetitions, verify_result};
+use super::{Benchmark, PARTIES, Phone, Samples, UPDATE_KEY_COUNT, list_repetitions, verify_result};
 use crate::{
-    Accumulator, CheckState, Error, Layout, Party, RowTotal, Sign, TILE_ROWS, UPDATE_BATCH_SIZE, UpdateKey, Width,
-    combine_totals,
+    Accumulator, CheckState, Error, Layout, Party, RowTotal, Sign, TILE_ROWS, UpdateKey, Width, combine_totals,
 };
 
 /// Returns the width of `row` in a typical first pass.
 pub(super) fn choose_typical_width(row: usize) -> Option<Width> {
-    Some(match (row % 1000, row % 20) {
-        (0, _) => Width::Bits32,
-        (_, 0..3) => Width::Bits16,
+    Some(match row % 1000 {
+        0 => Width::Bits32,
+        1..=65 => Width::Bits16,
         _ => Width::Bits8,
     })
 }
@@ -43,7 +42,7 @@ impl Benchmark<'_> {
                 };
                 self.evaluator.accumulate_and_check(challenge, keys, accumulator)
             })?;
-            for &(row, lanes) in self.phones[..UPDATE_BATCH_SIZE].iter().flat_map(|phone| &phone.rows) {
+            for &(row, lanes) in self.phones[..UPDATE_KEY_COUNT].iter().flat_map(|phone| &phone.rows) {
                 let Some(width) = layout.get_widths()[row as usize] else { continue };
                 let mut addend = Vec::new();
                 RowTotal::new(lanes).encode(width, &mut addend);
@@ -76,8 +75,8 @@ impl Benchmark<'_> {
             let decode_key = |Phone { update, .. }: &Phone| {
                 UpdateKey::decode(self.evaluator.catalog(), party, &update.public_share, update.secret_share(party))
             };
-            self.time_per_row(UPDATE_BATCH_SIZE, samples, || {
-                let keys: Result<Vec<_>, _> = self.phones[..UPDATE_BATCH_SIZE].iter().map(decode_key).collect();
+            self.time_per_row(UPDATE_KEY_COUNT, samples, || {
+                let keys: Result<Vec<_>, _> = self.phones[..UPDATE_KEY_COUNT].iter().map(decode_key).collect();
                 keys.map(|keys| evaluate(party, &Vec::from_iter(&keys)))
             })
         });
