@@ -52,6 +52,16 @@ fn link_unnamed_file(_directory: &Path, _path: &Path, _text: &str) -> io::Result
 mod tests {
     use super::*;
 
+    /// The watchdog sees the same end of its input as after a kill between the link and the rename.
+    #[test]
+    fn a_staging_file_that_is_not_renamed_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("worker.pem");
+        fs::create_dir(&path).unwrap();
+        assert_eq!(write_private_file(directory.path(), &path, "key").unwrap_err().kind(), ErrorKind::IsADirectory);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
     #[test]
     fn a_write_removes_the_staging_file_of_an_interrupted_one() {
         let directory = tempfile::tempdir().unwrap();

@@ -16,10 +16,15 @@ impl PrimaryState {
         let is_synchronized = self.cosigner.lock().is_synchronized();
         let (mut schedule, mut key) = (self.key_schedule.lock(), self.sealing_key.lock());
         let today = Day::from_unix_time(coordinator.leadership.clock.get_unix_time());
+        let previous_window = schedule.get_window();
         let (window, salt) = coordinator.read_ledger(|ledger| {
             let chain = is_synchronized.then(|| ledger.get_chain());
             (schedule.advance_window(today, secret.get_first_expiry(), chain), ledger.get_settings().sealing_key_id)
         });
+        if let Some(Day(first_expiry_day)) = window.first_needed.filter(|day| Some(*day) > previous_window.first_needed)
+        {
+            tracing::info!(first_expiry_day, "no round needs an earlier HPKE key");
+        }
         let id = secret.derive_sealing_key_id(window.advertised, salt);
         key.take_if(|key| key.value.id != id);
         let sign = || secret.sign_sealing_key(&coordinator.deployment, id).expect("the advertised key is not deleted");

@@ -53,6 +53,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("Malformed answer", 24),
     ("DeviceBusy answer", 24),
     ("ListsDeleted answer", 400),
+    ("KeyExpired answer", 400),
+    ("no round needs an earlier HPKE key", 400),
     ("NoVerdict answer", 400),
     ("ack from a published list", 400),
     ("restore", 24),

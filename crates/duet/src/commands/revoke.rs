@@ -21,7 +21,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { files, config }: Arguments) -> Result<()> {
     let revoked_count = config.open()?.revoke_credentials(&files)?;
-    println!("{revoked_count} certificates are revoked. Copy each credential to the nodes of its role.");
+    println!("Revoked certificates: {revoked_count}. Copy each credential to the nodes of its role.");
     println!("To have the other operator and phones refuse them too, run `duet init` and send the new profile.");
     Ok(())
 }
