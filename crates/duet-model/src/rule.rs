@@ -65,7 +65,7 @@ pub struct SessionInput<'a> {
 pub struct Update {
     /// The row indices and the lanes to add to them. Withheld rows are absent; an empty update is uploaded too.
     pub rows: Vec<(u32, Row)>,
-    /// To be stored with the upload and passed to [`Participation::record_ack`].
+    /// To be passed to [`Participation::record_update`] when the upload is sealed.
     pub pending: PendingUpdate,
 }
 

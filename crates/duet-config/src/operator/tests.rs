@@ -1,0 +1,136 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::config::tests::LEADER;
+
+fn initialize_operator(directory: &TempDir, name: &str, text: &str) -> Operator {
+    let path = directory.path().join(name).join("duet.toml");
+    // Each name gets its own token issuer.
+    files::write_public(&path, &text.replace("d75a", &hex::encode(&name[..2]))).unwrap();
+    let operator = Operator::open(&path).unwrap();
+    operator.initialize().unwrap();
+    operator
+}
+
+fn join_operators() -> (TempDir, Operator, Operator, Deployment) {
+    let directory = TempDir::new().unwrap();
+    let leader = initialize_operator(&directory, "leader", LEADER);
+    let helper = initialize_operator(&directory, "helper", &LEADER.replace("leader", "helper"));
+    let deployment = leader.join(read_profile(&helper)).unwrap();
+    helper.join(read_profile(&leader)).unwrap();
+    (directory, leader, helper, deployment)
+}
+
+fn read_profile(operator: &Operator) -> Profile {
+    files::read_json(&operator.get_profile_path()).unwrap()
+}
+
+#[track_caller]
+fn assert_error<T>(result: Result<T>, expected: &str) {
+    let message = format!("{:#}", result.err().expect("an error"));
+    assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+}
+
+#[test]
+fn both_operators_write_the_same_deployment() {
+    let (_directory, leader, helper, _) = join_operators();
+    let [text, peer_text] = [leader, helper].map(|side| files::read_text(&side.get_deployment_path()).unwrap());
+    assert_eq!(text, peer_text);
+    assert!(!text.contains("PRIVATE"));
+}
+
+#[test]
+fn a_shared_issuer_needs_the_development_switch() {
+    let directory = TempDir::new().unwrap();
+    let text = LEADER.replace("token_issuers = [", &format!("token_issuers = [\"{}\", ", "11".repeat(32)));
+    let leader = initialize_operator(&directory, "leader", &format!("allow_unsafe_settings = true{text}"));
+    let helper = initialize_operator(&directory, "helper", &text.replace("leader", "helper"));
+    leader.join(read_profile(&helper)).unwrap();
+    assert_error(helper.join(read_profile(&leader)), "both operators list 1111");
+    assert!(!helper.get_deployment_path().exists());
+}
+
+#[test]
+fn key_files_are_private_and_refused_otherwise() {
+    let (_directory, leader, _, deployment) = join_operators();
+    leader.load_secret(&deployment).unwrap();
+    leader.load_tls(&deployment, Role::Worker).unwrap();
+    for entry in fs::read_dir(leader.get_key_path("")).unwrap().map(Result::unwrap) {
+        assert_eq!(entry.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        fs::set_permissions(entry.path(), Permissions::from_mode(0o640)).unwrap();
+    }
+    assert_error(leader.load_secret(&deployment), "root.key holds a private key and has mode 0640");
+    assert_error(leader.load_tls(&deployment, Role::Worker), "worker.pem holds a private key");
+    assert_error(leader.renew_credentials(1), "authority.key holds a private key");
+}
+
+#[test]
+fn renewal_sets_the_expiry() {
+    let (_directory, leader, _, deployment) = join_operators();
+    let old_expiry = leader.read_credential_expiry(Role::Admin).unwrap();
+    leader.renew_credentials(DEFAULT_CREDENTIAL_DAYS + 10).unwrap();
+    assert_eq!((leader.read_credential_expiry(Role::Admin).unwrap() - old_expiry) / (24 * 3600), 10);
+    leader.load_tls(&deployment, Role::Admin).unwrap();
+}
+
+#[test]
+fn revocations_accumulate_reach_the_profile_and_spare_the_current_credentials() {
+    let (directory, leader, helper, deployment) = join_operators();
+    let (current_path, copy_path) = (leader.get_credential_path(Role::Worker), directory.path().join("copy.pem"));
+    fs::copy(&current_path, &copy_path).unwrap();
+    assert_error(leader.revoke_credentials(std::slice::from_ref(&copy_path)), "worker.pem is in use");
+    // Version 0.2.2 kept no record of the credentials that it replaced.
+    fs::remove_file(current_path).unwrap();
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(leader.revoke_credentials(&[]).unwrap(), 2);
+    assert_error(leader.revoke_credentials(&[directory.path().join("typo.pem")]), "holds no certificate");
+    assert_eq!(leader.revoke_credentials(&[copy_path]).unwrap(), 3);
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(leader.revoke_credentials(&[]).unwrap(), 6);
+    leader.load_tls(&deployment, Role::Worker).unwrap();
+
+    leader.initialize().unwrap();
+    let deployment = helper.join(read_profile(&leader)).unwrap();
+    assert!(deployment.get_profile(Party::Leader).authority_pem.contains("X509 CRL"));
+    helper.load_tls(&deployment, Role::Worker).unwrap();
+}
+
+#[test]
+fn initialization_never_replaces_keys() {
+    let (_directory, leader, _, deployment) = join_operators();
+    assert!(!leader.initialize().unwrap());
+    assert_eq!(&read_profile(&leader), deployment.get_profile(Party::Leader));
+    fs::remove_file(leader.get_key_path(ROOT_SECRET_FILE)).unwrap();
+    assert_error(leader.initialize(), "restore the key");
+    leader.load_tls(&deployment, Role::Worker).unwrap();
+}
+
+#[test]
+fn foreign_keys_are_refused() {
+    let (_directory, leader, helper, deployment) = join_operators();
+    fs::copy(helper.get_key_path(ROOT_SECRET_FILE), leader.get_key_path(ROOT_SECRET_FILE)).unwrap();
+    assert_error(leader.load_secret(&deployment), "is not the root secret of the leader");
+    fs::copy(leader.get_credential_path(Role::Worker), leader.get_credential_path(Role::Admin)).unwrap();
+    assert_error(leader.load_tls(&deployment, Role::Admin), "expected Admin");
+}
+
+#[test]
+fn addresses_can_change_but_keys_and_parameters_cannot() {
+    let (directory, _, helper, deployment) = join_operators();
+    let leader = initialize_operator(&directory, "leader", &LEADER.replace("duet.example", "new.example"));
+    assert_error(leader.load_deployment(), "its value of endpoints differs");
+    assert_eq!(leader.join(read_profile(&helper)).unwrap().get_id(), deployment.get_id());
+    leader.load_deployment().unwrap();
+
+    let other = initialize_operator(&directory, "other", LEADER);
+    assert_error(leader.join(read_profile(&other)), "fixed for the life of a deployment");
+    let other = initialize_operator(&directory, "other", &LEADER.replace("rows = 1000", "rows = 999"));
+    assert_error(other.join(read_profile(&helper)), "parameters.catalog_rows is 1000, expected 999");
+    let other = initialize_operator(&directory, "other", &format!("{LEADER}[parameters.learning]\nrating_mean = 3"));
+    assert_error(other.join(read_profile(&helper)), "parameters.learning.rating_mean is 3.5, expected 3.0");
+    let newer = initialize_operator(&directory, "newer", &LEADER.replace("format_version = 1", "format_version = 2"));
+    assert_error(newer.join(read_profile(&helper)), "parameters.learning.unit is 64, expected 8");
+}
