@@ -243,7 +243,7 @@ impl PrimarySession {
     fn get_loaded_version(&self) -> Option<Version> {
         match self.view.get_role().serves_fetches() {
             true => self.tables.get_loaded_version(),
-            false => self.tables.get_announced_version().map(|version| version.record.version),
+            false => self.aggregator.widths.get_loaded_version(),
         }
     }
 

@@ -12,6 +12,7 @@ use duet_control::aggregation::VersionWidths;
 use duet_io::Backoff;
 use duet_protocol::Version;
 use duet_transport::Side;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::FirstPass;
@@ -30,12 +31,17 @@ pub(crate) struct WidthLoader {
     network: Arc<Network>,
     tables: Arc<ServingTables>,
     first_pass: Arc<FirstPass>,
+    loaded_version: Mutex<Option<Version>>,
 }
 
 impl WidthLoader {
     pub(super) fn new(shared: &Shared, tables: Arc<ServingTables>, first_pass: Arc<FirstPass>) -> Self {
         let (identity, view, network) = (shared.identity.clone(), shared.view.clone(), shared.network.clone());
-        Self { identity, view, network, tables, first_pass }
+        Self { identity, view, network, tables, first_pass, loaded_version: Mutex::default() }
+    }
+
+    pub(crate) fn get_loaded_version(&self) -> Option<Version> {
+        *self.loaded_version.lock()
     }
 
     /// Follows the published versions in every role, because a worker can be assigned batches after its role has changed.
@@ -47,6 +53,7 @@ impl WidthLoader {
                 widths = self.tables.wait_for_widths(min_version) => widths,
                 widths = self.request_widths(min_version) => widths,
             };
+            *self.loaded_version.lock() = Some(widths.version);
             min_version = Version(widths.version.0 + 1);
             self.first_pass.prepare_layouts(widths).await;
         }

@@ -40,11 +40,14 @@ impl Fetcher {
 
     /// Returns the encoded response to `request`.
     pub(crate) async fn handle_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
-        if self.view.get_role().serves_fetches() {
+        // A load balancer does not know the roles, and a worker that has just begun to serve has no table yet.
+        let servers = match self.view.get_role().serves_fetches() && self.tables.get_loaded_version().is_some() {
+            true => Vec::new(),
+            false => self.network.list_neighbors(Side::Own, |member| member.role.serves_fetches()),
+        };
+        if servers.is_empty() {
             return self.queue_fetch(request, token).await;
         }
-        // A load balancer, or a phone that starts at this worker, does not know the roles.
-        let servers = self.network.list_neighbors(Side::Own, |member| member.role.serves_fetches());
         let call = ForwardFetch { request: Payload(request.as_bytes().clone()), token: token.text };
         Ok(self.network.call_hedged(Side::Own, &servers, call).await?.1.0.into())
     }

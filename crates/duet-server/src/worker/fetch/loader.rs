@@ -1,6 +1,6 @@
 //! Loads each published version, and passes its shards on.
 //!
-//! Workers form groups of about the square root of their number. One member of each group reads a given serving shard
+//! Serving workers form groups of about the square root of their number. One member of each group reads a given shard
 //! from its holders and passes it to the others, so no worker serves or calls more than about two groups' worth of
 //! workers. A version without serving shards is derived from the exact shards, which each worker reads from their holders.
 
@@ -17,7 +17,7 @@ use duet_protocol::{Payload, Version};
 use duet_transport::{Router, Side};
 use futures::{StreamExt, stream};
 use tokio::sync::{RwLock, Semaphore, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::ServingTables;
 use super::table::Table;
@@ -36,6 +36,8 @@ const LOAD_CONCURRENCY: usize = 12;
 const MAX_UNGROUPED_WORKERS: usize = 12;
 /// After this long a shard is read from its holders instead of from the group.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The tables outlive the serving role by this long, for the fetches that are already on their way.
+const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
 /// Fills the [`ServingTables`], and keeps them intact.
 pub(crate) struct TableLoader {
@@ -85,8 +87,29 @@ impl TableLoader {
         route(self, Self::handle_read_serving_shard)
     }
 
-    /// Loads the newest published version into the buffer that the newest loaded one does not use.
+    /// Keeps the tables current while this worker's role serves fetches, and frees their memory while it does not.
     pub(crate) async fn run_loader(self: Arc<Self>) -> Result<()> {
+        let wait_for_role =
+            |serves: bool| wait_for_value(&self.view.role, move |role| (role.serves_fetches() == serves).then_some(()));
+        let wait_for_release = async || loop {
+            wait_for_role(false).await;
+            if timeout(RELEASE_DELAY, wait_for_role(true)).await.is_err() {
+                break;
+            }
+        };
+        loop {
+            wait_for_role(true).await;
+            tokio::select! {
+                result = self.load_versions() => return result,
+                () = wait_for_release() => {}
+            }
+            self.loading.send_replace(None);
+            self.tables.loaded.send_replace(Vec::new());
+        }
+    }
+
+    /// Loads the newest published version into the buffer that the newest loaded one does not use.
+    async fn load_versions(&self) -> Result<()> {
         let (mut next_buffer, mut newest_buffer) = (self.allocate_buffer()?, self.allocate_buffer()?);
         loop {
             let locations = self.wait_for_announcement(self.tables.get_loaded_version()).await;
@@ -159,7 +182,8 @@ impl TableLoader {
 
     /// Returns the active members of this worker's group.
     fn list_group_members(&self) -> Vec<WorkerId> {
-        let members = &self.view.get_directory(Side::Own).members;
+        let directory = self.view.get_directory(Side::Own);
+        let members = Vec::from_iter(directory.members.iter().filter(|member| member.role.serves_fetches()));
         if members.len() <= MAX_UNGROUPED_WORKERS {
             return Vec::new();
         }
