@@ -34,9 +34,16 @@ const MAX_OPENING_KEYS: NonZero<usize> = NonZero::new(1024).unwrap();
 /// A device token that this worker has verified.
 #[derive(Clone)]
 pub(crate) struct Token {
-    /// The device's token for the helper, which the leader passes on without verifying it.
+    /// The bearer token as it arrived.
     pub(crate) text: String,
     pub(crate) claims: VerifiedToken,
+}
+
+impl Token {
+    /// Returns the device's token for the helper, which the leader passes on without verifying it.
+    pub(crate) fn get_helper_token(&self) -> String {
+        select_token(&self.text, Party::Helper).to_owned()
+    }
 }
 
 /// An upload that has been authenticated and opened.
@@ -96,11 +103,10 @@ impl Keyring {
             let Failure { code, detail } = error.into();
             Failure::new(code, format!("at the {}, {detail}", format!("{party:?}").to_lowercase()))
         })?;
-        let text = select_token(&bearer_token, Party::Helper).to_owned();
         if party == Party::Leader {
-            claims.check_peer_subject(&text)?;
+            claims.check_peer_subject(select_token(&bearer_token, Party::Helper))?;
         }
-        Ok(Token { claims, text })
+        Ok(Token { claims, text: bearer_token })
     }
 
     /// Helper: decodes the requests that the leader has relayed, and verifies their tokens.

@@ -121,7 +121,8 @@ impl OneSidedSender {
 
     async fn query_status(&self, party: Party) -> Result<Status> {
         let status = self.operators.get_admin(party).get_ledger_status().await?;
-        let mut worker_addresses: Vec<_> = status.workers.into_iter().map(|worker| worker.info.address).collect();
+        let workers = status.workers.into_iter().filter(|worker| worker.role.evaluates_uploads());
+        let mut worker_addresses: Vec<_> = workers.map(|worker| worker.info.address).collect();
         let first_index = worker_addresses.len() * self.shard.index as usize / self.shard.count as usize;
         worker_addresses.rotate_left(first_index);
         Ok(Status { epoch: status.epoch, worker_addresses })

@@ -25,7 +25,7 @@ impl Fetcher {
     }
 
     async fn answer_batch(self: &Arc<Self>, RelayFetches { version, fetches }: RelayFetches) -> BatchResult {
-        let _slot = self.admission.admit_relay(fetches.len())?;
+        let _slot = self.admit_relay(fetches.len())?;
         self.tables.wait_for_version(version).await?;
         let table = self.tables.get_table(version)?;
         let fetches = fetches.into_iter().map(|(bytes, token)| (bytes.0, token)).collect();

@@ -54,7 +54,7 @@ impl Fetcher {
 
     pub(super) async fn handle_forward_fetch(self: Arc<Self>, call: ForwardFetch) -> Result<Result<Payload, Failure>> {
         let answer = async {
-            let _permit = self.admission.admit_relay(1)?;
+            let _permit = self.admit_relay(1)?;
             let requests = vec![(call.request.0, call.token)];
             let (request, token) = self.keyring.decode_requests(RequestKind::Fetch, requests).await.remove(0)?;
             self.queue_fetch(request, token).await.map(Payload::from)
@@ -114,7 +114,10 @@ impl Fetcher {
         let version = table.locations.version.clone();
         let request = RelayFetches {
             version: version.record.version,
-            fetches: jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.text.clone())).collect(),
+            fetches: jobs
+                .iter()
+                .map(|job| (Payload(job.request.as_bytes().clone()), job.token.get_helper_token()))
+                .collect(),
         };
         let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
         let ((_, helper_answers), answers) = tokio::try_join!(

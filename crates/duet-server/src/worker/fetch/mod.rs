@@ -9,12 +9,13 @@ mod tables;
 
 use std::sync::Arc;
 
+use duet_control::WorkerRole;
 use duet_dpf::{FETCH_RANGE_ROWS, FetchKey, add_answer};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{DeviceId, MaskSecret, OpeningKey, Party, Request};
 use duet_transport::Router;
 use rayon::prelude::*;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SemaphorePermit};
 
 pub(crate) use self::loader::TableLoader;
 use self::table::Table;
@@ -70,6 +71,14 @@ impl Fetcher {
             Party::Leader => route(self, Self::handle_forward_fetch),
             Party::Helper => route(self, Self::handle_relay_fetches),
         }
+    }
+
+    /// Admits fetches that another worker has sent. After a change of its role, a worker without a table refuses them at once.
+    fn admit_relay(&self, fetch_count: usize) -> Result<SemaphorePermit<'_>, Failure> {
+        if self.view.get_role() != WorkerRole::Combined && self.tables.get_loaded_version().is_none() {
+            return Err(Failure::new(ErrorCode::Unavailable, "a worker has no serving table in memory"));
+        }
+        self.admission.admit_relay(fetch_count)
     }
 
     fn open_fetch(

@@ -26,7 +26,7 @@ impl Ingest {
     pub(crate) async fn handle_outcome_query(&self, query: OutcomeQuery, token: Token) -> Result<Ack, Failure> {
         token.claims.authorize_key(&query.device_key)?;
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
-        let request = SignQueryReceipt { query: query.clone(), token: token.text };
+        let request = SignQueryReceipt { query: query.clone(), token: token.get_helper_token() };
         let (_, receipt) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
         let expected_upload = Some((query.upload_id, query.base_version));
         let named_upload =

@@ -130,7 +130,7 @@ impl Ingest {
         let base_versions: Vec<_> = requests.iter().map(|request| request.get_header().version).collect();
         let round = status.arrival_round;
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
-        let tokens = jobs.iter().map(|job| job.token.text.clone()).collect();
+        let tokens = jobs.iter().map(|job| job.token.get_helper_token()).collect();
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };
         let (checks, openings) = tokio::try_join!(
             self.store_and_evaluate(&segment, (keys, base_versions), round),
