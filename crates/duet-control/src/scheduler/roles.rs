@@ -105,7 +105,8 @@ fn average_utilization(
     (!values.is_empty()).then(|| values.iter().copied().sum::<f64>() / values.len() as f64)
 }
 
-/// Returns the serving share at which both roles would be equally busy, if they clearly are not at `share`.
+/// Returns a serving share halfway to that at which both roles would be equally busy, if they clearly are not at `share`.
+/// A whole step would follow each publication's burst, and a worker that changes its role pays for both in that round.
 fn adjust_share(
     share: f64,
     workers: &BTreeMap<WorkerId, Worker>,
@@ -114,7 +115,7 @@ fn adjust_share(
     let serving = average_utilization(workers, utilizations, WorkerRole::Serving)?;
     let evaluating = average_utilization(workers, utilizations, WorkerRole::Evaluating)?;
     (serving.max(evaluating) >= MIN_ADJUSTED_UTILIZATION && (serving - evaluating).abs() > UTILIZATION_TOLERANCE)
-        .then(|| share * serving / (share * serving + (1.0 - share) * evaluating))
+        .then(|| share.midpoint(share * serving / (share * serving + (1.0 - share) * evaluating)))
 }
 
 /// Sends more phones to the serving workers that are less busy than their mean, and fewer to the others.

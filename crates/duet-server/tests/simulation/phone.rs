@@ -9,6 +9,7 @@ use duet_protocol::http::{ErrorCode, FETCH_PATH, Outcome, Problem, SERVICE_PATH,
 use duet_protocol::token::issue_token;
 use duet_protocol::{
     Ack, DeviceId, Domain, FetchResponse, Party, Request, SealingKeys, Secret, SigningKey, Version, decode, hash_value,
+    join_tokens,
 };
 use duet_transport::{Role, RpcError};
 use futures::future::join_all;
@@ -64,8 +65,9 @@ impl Phone {
         // Phone 6 belongs to the account of phone 0.
         let account = if self.index == 6 { 0 } else { self.index };
         let (subject, key) = (format!("account-{account}"), SigningKey::from_seed(&Secret(rand::random())));
-        let token =
-            issue_token(&self.topology.token_issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 7 * 86_400);
+        let issue = |issuer| issue_token(issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 7 * 86_400);
+        let [leader_token, helper_token] = self.topology.token_issuers.each_ref().map(issue);
+        let token = join_tokens(&leader_token, &helper_token);
         let device = Device { id: DeviceId(hash_value(Domain::Device, &subject).truncate()), key, token };
         let (mut version, max_pause_ms) = (Version(0), choose(&[2000, 8000, 8000]));
         loop {

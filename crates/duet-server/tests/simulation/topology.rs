@@ -57,7 +57,7 @@ pub struct Topology {
     pub policy: Policy,
     pub changes: Vec<PlannedChange>,
     pub secrets: [OperatorSecret; 2],
-    pub token_issuer: SigningKey,
+    pub token_issuers: [SigningKey; 2],
     pub nodes: Vec<NodeId>,
     pub coordinator_count: usize,
     pub phone_count: usize,
@@ -106,12 +106,12 @@ impl Topology {
         };
         let nodes: Vec<_> = PARTIES.into_iter().flat_map(create_nodes).collect();
         let secrets = PARTIES.map(|_| OperatorSecret::from_root(Secret(rand::random())));
-        let token_issuer = SigningKey::from_seed(&Secret(rand::random()));
+        let token_issuers = PARTIES.map(|_| SigningKey::from_seed(&Secret(rand::random())));
         let [leader, helper] = PARTIES.map(|party| Profile {
             coordinators: (0..coordinator_count)
                 .map(|index| NodeId::new(party, Role::Coordinator, index).get_address())
                 .collect(),
-            token_issuers: vec![token_issuer.get_public_key().into()],
+            token_issuers: vec![token_issuers[party as usize].get_public_key().into()],
             ..Profile::new(secrets[party as usize].derive_public_keys(), parameters.clone())
         });
         let deployment = Deployment::new(leader, helper).unwrap();
@@ -121,7 +121,7 @@ impl Topology {
             policy,
             changes: draw_changes(&parameters),
             secrets,
-            token_issuer,
+            token_issuers,
             nodes,
             coordinator_count,
             phone_count,

@@ -3,6 +3,7 @@
 mod body;
 mod budget;
 mod trees;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use self::body::BufferPool;
 use self::budget::{Budget, Reservation};
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
+use self::window::UploadWindow;
 use super::batching::create_overload_failure;
 use super::limits::Limits;
 use crate::Failure;
@@ -41,6 +43,7 @@ pub(super) struct AdmissionControl {
     response_budget: Arc<Budget>,
     public_reads: Semaphore,
     relays: Semaphore,
+    pub(super) upload_window: UploadWindow,
     pub(super) trees: TreeCache,
 }
 
@@ -67,6 +70,7 @@ impl AdmissionControl {
             buffers: BufferPool::new(limits.body_bytes / 4),
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
             public_reads: Semaphore::new(MAX_PUBLIC_READS),
+            upload_window: UploadWindow::default(),
             relays: Semaphore::new(MAX_RELAYED_REQUESTS),
             trees: TreeCache::new(limits.tree_bytes),
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::WorkerRole;
 use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, RequestKind, encode};
@@ -23,6 +24,9 @@ const BATCH_SLOTS: usize = 3;
 const LINGER_PER_ROW: Duration = Duration::from_nanos(2000);
 /// Leaves more than half of a second for both operators' scans.
 const MAX_LINGER: Duration = Duration::from_millis(400);
+/// A saturated serving worker's fetches would wait in any case, and fuller batches let it answer more.
+const SATURATED_MAX_LINGER: Duration = Duration::from_secs(1);
+const SATURATED_UTILIZATION_PERCENT: u8 = 80;
 
 impl Fetcher {
     /// Fails if any fetch would be refused.
@@ -70,12 +74,17 @@ impl Fetcher {
     pub(crate) async fn run_fetches(self: Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
         let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
-        let rows_per_thread = self.tables.evaluator.catalog().row_count() / self.compute.thread_count as u32;
-        let linger = (LINGER_PER_ROW * rows_per_thread).min(MAX_LINGER);
         loop {
-            let (jobs, slot) = batches.gather_batch(FETCH_BATCH_SIZE, || linger, &slots).await?;
+            let (jobs, slot) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_linger(), &slots).await?;
             tokio::spawn(self.clone().process_fetches(jobs, slot));
         }
+    }
+
+    fn get_linger(&self) -> Duration {
+        let rows_per_thread = self.tables.evaluator.catalog().row_count() / self.compute.thread_count as u32;
+        let is_saturated =
+            self.view.get_role() == WorkerRole::Serving && (self.utilization_meter)() >= SATURATED_UTILIZATION_PERCENT;
+        (LINGER_PER_ROW * rows_per_thread).min(if is_saturated { SATURATED_MAX_LINGER } else { MAX_LINGER })
     }
 
     async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, _slot: OwnedSemaphorePermit) {
@@ -92,7 +101,10 @@ impl Fetcher {
             result = self.answer_with_helper(&jobs, &keys, true).await;
         }
         match result {
-            Ok(responses) => jobs.into_iter().zip(responses).for_each(|(job, response)| job.respond(response)),
+            Ok(responses) => {
+                self.admission.upload_window.wait_for_capacity(self.compute.thread_count).await;
+                jobs.into_iter().zip(responses).for_each(|(job, response)| job.respond(response));
+            }
             Err(failure) => jobs.into_iter().for_each(|job| job.respond(Err(failure.clone()))),
         }
     }

@@ -28,6 +28,7 @@ use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::keyring::Keyring;
 use crate::worker::network::Network;
+use crate::worker::utilization::UtilizationMeter;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
@@ -42,6 +43,7 @@ pub(crate) struct Fetcher {
     view: Arc<View>,
     metrics: Arc<WorkerMetrics>,
     admission: Arc<AdmissionControl>,
+    utilization_meter: UtilizationMeter,
     network: Arc<Network>,
     tables: Arc<ServingTables>,
     queue: Queue,
@@ -59,6 +61,7 @@ impl Fetcher {
             view: shared.view.clone(),
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
+            utilization_meter: shared.utilization_meter.clone(),
             network,
             tables,
             queue,

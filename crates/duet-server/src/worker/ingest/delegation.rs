@@ -72,7 +72,10 @@ impl Ingest {
     ) -> Result<Vec<CheckState>, Failure> {
         self.first_pass.claim_segment(segment.id, keys.clone());
         let base_versions: Vec<_> = base_versions.iter().copied().map(Some).collect();
-        Ok(self.start_checks((segment.id, &keys), &base_versions, round).await?.into_iter().flatten().collect())
+        let checks = self.start_checks((segment.id, &keys), &base_versions, round).await?;
+        // The last claim counts, and a hedged call may meanwhile have made one for a worker that will not finish.
+        self.first_pass.claim_segment(segment.id, keys);
+        Ok(checks.into_iter().flatten().collect())
     }
 
     /// Returns the workers that can evaluate for this one. It evaluates by itself rather than put both copies in one zone.

@@ -82,11 +82,12 @@ impl Ingest {
         if jobs.is_empty() {
             return;
         }
+        let window_guard = self.admission.upload_window.add_uploads(jobs.len());
         let stored = tokio::select! {
             result = self.store_segment(epoch, &jobs, opened.into_iter().map(|upload| upload.key).collect()) => result,
             refusal = self.view.wait_for_outage() => Err(refusal),
         };
-        drop(slot);
+        drop((slot, window_guard));
         let (result, helper_failures) = match stored {
             Ok(stored) => (self.submit_segment(stored.submission).await, stored.helper_failures),
             Err(failure) => (Err(failure), Vec::new()),
