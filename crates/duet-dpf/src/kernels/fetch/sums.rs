@@ -15,8 +15,6 @@ use crate::slots::{SLOT_COUNT, TABLE_COUNT, TABLE_SIZE};
 /// Records of which one column is sliced before it is added. The slices take up to 12 KiB, and stay in the L1 cache.
 const MAX_PART_RECORDS: usize = 192;
 const MAX_PART_TERMS: usize = MAX_PART_RECORDS / 4;
-/// Covers the latency of the L2 and L3 caches for the records.
-const PREFETCH_DISTANCE_RECORDS: usize = 16;
 /// While a chunk is added, the table is read from main memory this far ahead of it.
 const READ_AHEAD_BYTES: usize = CHUNK_RECORDS * size_of::<RowRecord>();
 /// The size of a sliced column, of a term's records or of an octet's sums.
@@ -24,7 +22,7 @@ const SLICED_BYTES: usize = 8 * size_of::<Column>();
 /// Vectors of one octet that are held in registers while the terms pass by.
 const TILE_VECTORS: usize = 4;
 
-/// For each slot and each octet of keys, the sliced columns of a record.
+/// For each slot, each column of a record and each octet of keys, a sliced column.
 pub(super) struct Sums<'a, V, const COLUMNS: usize> {
     vectors: &'a mut [V],
     octet_count: usize,
@@ -55,12 +53,16 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         order: &ChunkOrder,
         key_bits: &KeyBits,
     ) {
-        let mut part_records = [&records[0]; MAX_PART_RECORDS + PREFETCH_DISTANCE_RECORDS];
+        let mut part_records = [&records[0]; MAX_PART_RECORDS];
         let (mut word_indices, mut part_bits) = ([0; MAX_PART_RECORDS], [0; MAX_PART_RECORDS]);
         let mut next_bytes = records.as_ptr().cast::<u8>().wrapping_add(READ_AHEAD_BYTES);
         for (slot, (start, record_count)) in order.list_slots().enumerate() {
             let offsets = &order.offsets[start..][..record_count.next_multiple_of(Self::TERM_RECORDS)];
             for offsets in offsets.chunks(MAX_PART_RECORDS) {
+                // The processor's own prefetcher loses a stream that pauses for a whole part.
+                for index in (MAX_PART_RECORDS..2 * MAX_PART_RECORDS).step_by(CACHE_LINE_BYTES / size_of::<u16>()) {
+                    V::prefetch(offsets.as_ptr().wrapping_add(index));
+                }
                 let words = key_bits.get_table(slot / TABLE_SIZE);
                 // The compiler vectorizes the first two loops only while they are separate.
                 for (record, &offset) in part_records.iter_mut().zip(offsets) {
@@ -68,10 +70,6 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
                 }
                 for (index, &offset) in word_indices.iter_mut().zip(offsets) {
                     *index = get_word_index(offset);
-                }
-                for record in &part_records[..PREFETCH_DISTANCE_RECORDS] {
-                    V::prefetch(&record[0]);
-                    V::prefetch(&record[COLUMNS - 1]);
                 }
                 for (bits, &index) in part_bits.iter_mut().zip(&word_indices[..offsets.len()]) {
                     *bits = words[usize::from(index)];
@@ -92,7 +90,7 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
     #[inline(always)]
     fn slice_column(
         &mut self,
-        records: &[&[Column; COLUMNS]; MAX_PART_RECORDS + PREFETCH_DISTANCE_RECORDS],
+        records: &[&[Column; COLUMNS]; MAX_PART_RECORDS],
         term_count: usize,
         column: usize,
         next_bytes: &mut *const u8,
@@ -106,7 +104,6 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
             let mut columns = [&records[0][column]; 8];
             for index in 0..Self::TERM_RECORDS {
                 columns[index] = &records[index][column];
-                V::prefetch(&records[index + PREFETCH_DISTANCE_RECORDS][column]);
             }
             V::Matrices::slice_column(columns, &mut slices[term * Self::COLUMN_VECTORS..]);
         }
