@@ -21,11 +21,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("row_count={row_count} backend={}; ns per (phone, row)", Backend::detect());
     for _ in 0..REPETITION_COUNT {
         let report = bench::run_benchmark(row_count, Backend::detect(), NonZeroUsize::MIN)?;
-        let (duet_ns, peer_ns) = (report.update_ns_per_row, measure_peer(&buckets, row_count as usize)?);
+        let peer_ns = measure_peer(&buckets, row_count as usize)?;
+        // The peer evaluates every row at 32 bits, and has no sparsity check. Duet's figures include its check.
+        let (mix_ns, full_width_ns) = (report.update_ns_per_row, report.update_32_bit_ns_per_row);
         println!(
-            "duet={duet_ns:.1} fss-rs={peer_ns:.1} ratio={:.1} aes_block={:.3}",
-            peer_ns / duet_ns,
-            report.aes_block_ns
+            "fss-rs={peer_ns:.1} duet_32_bit={full_width_ns:.1} ratio={:.1} duet_mix={mix_ns:.1} ratio={:.1}",
+            peer_ns / full_width_ns,
+            peer_ns / mix_ns
         );
     }
     Ok(())
