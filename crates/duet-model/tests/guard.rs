@@ -105,6 +105,17 @@ fn a_spike_is_reversed_with_the_round_that_trained_on_it() {
 }
 
 #[test]
+fn small_spikes_fail_only_if_many_rows_have_them_at_once() {
+    for (spike_count, expected_count) in [(5, 0), (50, 50)] {
+        let mut model = Model::new(&Settings::default(), FIRST_ROUND, 100);
+        let mut spikes = [ZERO; 100];
+        spikes[..spike_count].fill(create_sum(10, 0, 0));
+        [[ZERO; 100], [ZERO; 100], spikes, [ZERO; 100]].iter().for_each(|sums| model.run_round(ROUND_SIZE, sums));
+        assert_eq!(model.reversals.len(), expected_count);
+    }
+}
+
+#[test]
 fn a_hit_that_lasts_two_rounds_passes_whatever_its_values() {
     let sums = [create_sum(300, 2, 20), create_sum(280, -1, 3), ZERO, ZERO];
     assert_eq!(Model::create_steady().list_failures(&sums), [false; 4]);

@@ -53,6 +53,8 @@ impl HostileValues {
                 [embedding * unit, bias * unit, count_share, activity_share].map(|value| value * round_size)
             }
         };
+        // In the differential-privacy mode any activity would fail at once.
+        let activity = if plan.settings.noise.is_some() { 0.0 } else { activity };
         let mut draw_lane = |magnitude: f64| if rng.random() { magnitude as i32 } else { -magnitude as i32 };
         let mut row = [0; _];
         row[..DIMENSION].fill_with(|| draw_lane(embedding));

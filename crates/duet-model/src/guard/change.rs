@@ -17,7 +17,7 @@ pub(super) struct Change<R> {
     /// The row before the round.
     pub base: R,
     pub sum: R,
-    /// The number of contributions that `sum` claims, or an estimate from above if the rule does not count them.
+    /// The number of contributions that `sum` claims, or an estimate if the rule does not count them.
     pub contribution_count: u64,
 }
 
@@ -53,7 +53,8 @@ impl Change<Row> {
 impl<'a> Change<&'a Row> {
     pub fn new(bounds: &RuleBounds, upload_count: u64, base: &'a Row, sum: &'a Row) -> Self {
         let contribution_count = match bounds.max_count_noise {
-            Some(noise) => get_count(sum) + noise + bounds.estimate_repeat_count(base),
+            // A quarter of the largest noise is 2 standard deviations. The limits on values have margins of their own.
+            Some(noise) => get_count(sum) + noise / 4 + bounds.estimate_repeat_count(base),
             None => sum[ACTIVITY_LANE].max(0) as u64,
         };
         Self { base, sum, contribution_count: contribution_count.min(upload_count) }
@@ -82,10 +83,12 @@ impl<'a> Change<&'a Row> {
     /// Returns whether the contributors of `next`, a later change of the same row, disagree with an unusual step of
     /// this change. They do if their own step falls short, by over half of that step, of what remains of it.
     pub fn is_contradicted_by(self, next: Self, bounds: &RuleBounds) -> bool {
+        /// The row's earlier mean is evidence against the step too, with the weight of this many contributions.
+        const BASE_WEIGHT: u64 = 4;
         let root = compute_root(self.contribution_count);
         // Projected on one direction, the scatter of any group of lanes is about that of a single lane.
         let sampling_error = SCALE * i128::from(bounds.bias.max_scatter * ROOT_SCALE)
-            / i128::from(2 * compute_root(next.contribution_count + 1));
+            / i128::from(2 * compute_root(next.contribution_count + BASE_WEIGHT));
         bounds.list_groups().into_iter().any(|(lanes, group)| {
             if self.judge_group((lanes.clone(), group), u32::MAX.into(), root) == Verdict::Usual {
                 return false;
@@ -104,8 +107,10 @@ impl<'a> Change<&'a Row> {
 
     #[inline(always)]
     fn judge_group(self, (lanes, group): (Range<usize>, &StepBounds), max_magnitude: u64, root: u64) -> Verdict {
-        let (magnitude, norm) = measure_lanes(&self.sum[lanes.clone()]);
-        if magnitude > max_magnitude + group.max_noise {
+        let (magnitude_bound, norm) = measure_lanes(&self.sum[lanes.clone()]);
+        let limit = max_magnitude + group.max_noise;
+        if magnitude_bound > limit && self.sum[lanes.clone()].iter().any(|lane| u64::from(lane.unsigned_abs()) > limit)
+        {
             return Verdict::Impossible;
         }
         let allowance = group.max_scatter * root / ROOT_SCALE + group.max_noise;
@@ -163,16 +168,17 @@ pub(super) fn get_count(row: &Row) -> u64 {
     row[COUNT_LANE].max(0) as u64
 }
 
-/// Returns the largest magnitude among at most 64 `lanes`, and their Euclidean norm to within 0.5%.
+/// Returns an upper bound on the magnitudes of at most 64 `lanes`, and their Euclidean norm to within 1 or 0.5%.
 #[inline(always)]
 fn measure_lanes(lanes: &[i32]) -> (u64, u64) {
     /// The squares of 64 values of this many bits sum to at most 2^30.
     const MAX_BITS: u32 = 12;
-    let magnitude = lanes.iter().fold(0, |largest, lane| lane.unsigned_abs().max(largest));
-    if magnitude == 0 || lanes.len() == 1 {
-        return (magnitude.into(), magnitude.into());
+    // Unlike a maximum, this is one vector instruction on every processor.
+    let magnitude_bits = lanes.iter().fold(0, |bits, lane| bits | lane.unsigned_abs());
+    if magnitude_bits == 0 || lanes.len() == 1 {
+        return (magnitude_bits.into(), magnitude_bits.into());
     }
-    let shift = (magnitude.ilog2() + 1).saturating_sub(MAX_BITS);
+    let shift = (magnitude_bits.ilog2() + 1).saturating_sub(MAX_BITS);
     let square: i32 = lanes.iter().map(|lane| i32::from((lane >> shift) as i16).pow(2)).sum();
-    (magnitude.into(), u64::from(square.cast_unsigned().isqrt()) << shift)
+    (magnitude_bits.into(), u64::from(square.cast_unsigned().isqrt()) << shift)
 }

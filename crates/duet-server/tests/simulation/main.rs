@@ -58,6 +58,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("NoVerdict answer", 400),
     ("ack from a published list", 400),
     ("restore", 24),
+    ("reversal", 24),
+    ("fetch of a marked row", 100),
     ("parameter change", 100),
     ("subtraction pass", 24),
     ("Widened total", 24),

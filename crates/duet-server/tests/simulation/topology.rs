@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use duet_ledger::Policy;
-use duet_model::NoiseSettings;
+use duet_model::{NoiseSettings, Rule};
 use duet_protocol::{Deployment, OperatorSecret, Parameters, Party, Profile, Secret, SigningKey};
 use duet_transport::Role;
 use rand::seq::IndexedRandom;
@@ -71,7 +71,8 @@ impl Topology {
     pub fn draw() -> Self {
         // The last of two or three shards is full or partial.
         let mut parameters = Parameters::new(choose(&[1100, 2048, 2300]), rand::random_range(1..=2), 100);
-        parameters.learning.rule = duet_model::Rule::AppSupplied;
+        // The phones upload random values, so a guard reverses nearly every round.
+        parameters.learning.rule = choose(&[Rule::BuiltIn, Rule::AppSupplied, Rule::AppSupplied]);
         parameters.seed = rand::random();
         parameters.max_staleness = rand::random_range(1..=3);
         if rand::random_bool(0.12) {

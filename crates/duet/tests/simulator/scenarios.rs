@@ -39,6 +39,7 @@ test_scenarios! {
     gateways,
     helper_disks_lost,
     helper_unreachable,
+    hostile_values,
     hung_disks,
     leader_disks_lost,
     leader_unreachable,

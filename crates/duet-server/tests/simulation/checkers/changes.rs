@@ -84,15 +84,20 @@ impl ChangeChecker {
 
     /// Returns what the round of `record` must add as its reversal, and records the version's own.
     pub fn take_reversal(&mut self, record: &VersionRecord, next: Option<OperatorUpdate>) -> Vec<(u32, Row)> {
-        let reversal = std::mem::replace(&mut self.due_reversal, next);
-        let expected = reversal.as_ref().map(OperatorUpdate::compute_hash);
+        let rows = self.decode_due_reversal();
+        let expected = std::mem::replace(&mut self.due_reversal, next).as_ref().map(OperatorUpdate::compute_hash);
         assert_eq!(record.changes.reversal, expected, "P2: version {} lists the wrong reversal", record.version);
+        rows
+    }
+
+    /// Returns the rows of the reversal that the latest version names.
+    pub fn decode_due_reversal(&self) -> Vec<(u32, Row)> {
         let decode = |(index, hash)| {
             count_occurrence("reversal");
             let shard_rows = self.topology.deployment.get_parameters().get_shard_rows(index);
             UpdatePart::decode(&self.reversal_parts[&hash], shard_rows).unwrap().0
         };
-        reversal.into_iter().flat_map(|update| update.parts).flat_map(decode).collect()
+        self.due_reversal.clone().into_iter().flat_map(|update| update.parts).flat_map(decode).collect()
     }
 
     /// Returns the rows that the administrators have approved for the round of `record`.

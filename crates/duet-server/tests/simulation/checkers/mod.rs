@@ -95,6 +95,7 @@ impl Checkers {
                 &signed.record,
                 additions,
                 self.changes.get_restored_rows(&signed.record),
+                self.changes.decode_due_reversal().into_iter().map(|(index, _)| index).collect(),
             );
             self.storage.observe_publication(&signed.record, &shards, manifest);
             if let Some(updates) = chain.get_operator_updates(version) {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use duet_dpf::{Row, ServingRow};
+use duet_dpf::{Row, ServingRow, serve_row};
 use duet_model::NoiseSampler;
+use duet_model::{MARK_LANE, Mark};
 use duet_protocol::{Digest, Party, Round, Version, VersionRecord, hash_bytes};
 
 use crate::topology::{PARTIES, Topology};
@@ -13,11 +14,13 @@ use crate::trace::count_occurrence;
 pub struct ModelChecker {
     topology: Arc<Topology>,
     models: Vec<Vec<Row>>,
+    /// For each version, the rows that the next one reverses.
+    failed_rows: Vec<Vec<u32>>,
 }
 
 impl ModelChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, models: Vec::new() }
+        Self { topology, models: Vec::new(), failed_rows: Vec::new() }
     }
 
     pub fn get_next_version(&self) -> Version {
@@ -30,6 +33,7 @@ impl ModelChecker {
         record: &VersionRecord,
         additions: impl Iterator<Item = &'a (u32, Row)>,
         restored_rows: Option<&BTreeMap<u32, Row>>,
+        failed_rows: Vec<u32>,
     ) -> Vec<Digest> {
         let (version, parameters) = (record.version, self.topology.deployment.get_parameters());
         assert_eq!(version, self.get_next_version(), "P2: versions are out of order");
@@ -53,6 +57,7 @@ impl ModelChecker {
         let expected_hash = VersionRecord::compute_model_hash(&shards);
         assert_eq!(record.model_hash, expected_hash, "P2: version {version} is not its predecessor plus its list");
         self.models.push(rows);
+        self.failed_rows.push(failed_rows);
         shards
     }
 
@@ -60,8 +65,17 @@ impl ModelChecker {
         let model = self.models.get(version.0 as usize).expect("P3: only a published version is served");
         assert_eq!(rows.len(), row_indices.len());
         for (index, row) in row_indices.iter().zip(rows) {
-            let expected = ServingRow::new(&model[*index as usize], [0; 3]).decode();
-            assert_eq!(row.map(|row| row.decode()), Some(expected), "P3: row {index} is not that of version {version}");
+            let (row, expected) = (row.expect("every row has a slot").decode(), serve_row(&model[*index as usize]));
+            assert_eq!(row[..MARK_LANE], expected[..MARK_LANE], "P3: row {index} is not that of version {version}");
+            let is_marked = Mark::from_fetched_row(&row).is_some_and(Mark::is_pending);
+            let has_failed = self.failed_rows[version.0 as usize].contains(index);
+            assert_eq!(
+                is_marked, has_failed,
+                "row {index} of version {version} must be marked if it awaits a reversal"
+            );
+            if is_marked {
+                count_occurrence("fetch of a marked row");
+            }
         }
         count_occurrence("fetch");
     }
