@@ -23,6 +23,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_BLOCKS_PER_BATCH_INTERVAL: u32 = 4;
 /// 20 blocks a second take about 7% of a small coordinator's core.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+/// Without it a small cluster under load has a block for nearly every segment.
+const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(20);
 /// A checkpoint at full scale has about 60 MB.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -92,8 +94,8 @@ impl PrimaryState {
             wait_for_signal(&self.proposer_signal, IDLE_INTERVAL).await;
             return Ok(BlockResponders::default());
         };
-        *next_block_time = Instant::now()
-            + MAX_BLOCK_INTERVAL.min(self.scheduler.lock().get_batch_interval() / MAX_BLOCKS_PER_BATCH_INTERVAL);
+        let block_interval = self.scheduler.lock().get_batch_interval() / MAX_BLOCKS_PER_BATCH_INTERVAL;
+        *next_block_time = Instant::now() + block_interval.clamp(MIN_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL);
         self.commit_command(Command::Propose(body)).await?;
         Ok(BlockResponders { height, responders })
     }
