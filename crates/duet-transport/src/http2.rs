@@ -12,6 +12,7 @@ use anyhow::{Context as _, Result};
 use axum::body::Body;
 use bytes::Bytes;
 use duet_io::BatchingStream;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use h2::{RecvStream, SendStream, server::SendResponse};
 use http::{
     Request, Response, StatusCode,
@@ -25,10 +26,9 @@ use tokio::{
     time::Instant,
 };
 
-/// The window of a stream. An upload needs no window update.
-const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-/// The window of a connection. It takes memory only while handlers do not read their bodies.
-const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+/// The window of a connection, and of each stream. A session uses less than the third of it after which h2 sends a window
+/// update. It takes memory only while handlers do not read their bodies.
+const WINDOW_BYTES: u32 = 1 << 20;
 /// A phone needs one stream. Proxies and load generators put many phones on one connection.
 const MAX_CONCURRENT_STREAMS: u32 = 256;
 /// The limit of a request head: one TLS record.
@@ -38,23 +38,25 @@ pub(crate) const BATCH_BYTES: usize = 64 << 10;
 /// `100 Continue` is repeated at most this often while a body arrives.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A future that passes each request of one connection to a handler, in a task of its own.
+/// A future that passes each request of one connection to a handler. The handlers run in the same task, so that what
+/// they write shares a packet with the frames of the connection itself.
 pub(crate) struct Http2Connection<S, H> {
     stream: BatchingStream<S>,
     connection: h2::server::Connection<BatchingStream<S>, Bytes>,
     handler: H,
+    responses: FuturesUnordered<BoxFuture<'static, Result<()>>>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send, H: Unpin> Http2Connection<S, H> {
     pub(crate) async fn accept(stream: S, handler: H) -> Result<Self> {
         let stream = BatchingStream::new(stream, BATCH_BYTES);
         let handshake = h2::server::Builder::new()
-            .initial_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_header_list_size(MAX_HEAD_BYTES)
             .handshake(stream.clone());
-        Ok(Self { stream, connection: handshake.await?, handler })
+        Ok(Self { stream, connection: handshake.await?, handler, responses: FuturesUnordered::new() })
     }
 
     pub(crate) fn graceful_shutdown(mut self: Pin<&mut Self>) {
@@ -72,22 +74,29 @@ where
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.stream.clone().poll_connection(context, |context| {
-            while let Some((request, responder)) = ready!(self.connection.poll_accept(context)).transpose()? {
-                let responder = Arc::new(Mutex::new(responder));
-                let headers = request.headers();
-                let length = headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
-                let expects_continue =
-                    headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
-                let progress_responder = expects_continue.then(|| responder.clone());
-                let create_body = |stream| {
-                    Body::new(RequestBody { stream, length, responder: progress_responder, reported_at: None })
-                };
+            // The second poll of the connection writes the frames that the handlers have queued.
+            for _ in 0..2 {
+                while let Poll::Ready(accepted) = self.connection.poll_accept(context)? {
+                    let Some((request, responder)) = accepted else { return Poll::Ready(Ok(())) };
+                    let responder = Arc::new(Mutex::new(responder));
+                    let response = (self.handler)(convert_request(request, &responder));
+                    self.responses.push(Box::pin(send_response(response, responder)));
+                }
                 // An error means that the client has reset the stream or closed the connection.
-                tokio::spawn(send_response((self.handler)(request.map(create_body)), responder));
+                while let Poll::Ready(Some(_)) = self.responses.poll_next_unpin(context) {}
             }
-            Poll::Ready(Ok(()))
+            Poll::Pending
         })
     }
+}
+
+fn convert_request(request: Request<RecvStream>, responder: &Arc<Mutex<SendResponse<Bytes>>>) -> Request<Body> {
+    let headers = request.headers();
+    let length = headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+    let expects_continue =
+        headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
+    let responder = expects_continue.then(|| responder.clone());
+    request.map(|stream| Body::new(RequestBody { stream, length, responder, reported_at: None }))
 }
 
 async fn send_response(

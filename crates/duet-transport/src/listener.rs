@@ -43,7 +43,11 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
         let socket = create_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        socket.listen(BACKLOG)
+        let listener = socket.listen(BACKLOG)?;
+        // New connections then send their first TCP acks with their data. Sandboxed kernels may lack this option.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&listener).set_tcp_quickack(false);
+        std::io::Result::Ok(listener)
     };
     listen().with_context(|| format!("cannot listen on {address}"))
 }

@@ -53,9 +53,7 @@ impl Dialer {
         let create_error = |_| create_timeout_error("connect_timeout", limit);
         let stream = timeout(limit, self.connect_tcp(uri.clone())).await.map_err(create_error)??;
         let round_trip_time = started_at.elapsed();
-        // Sandboxed kernels may lack this option.
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        configure_socket(&stream);
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let name = ServerName::try_from(host).map_err(io::Error::other)?;
         let handshake = self.tls_connector.connect(name, MeteredStream::new(stream));
@@ -70,6 +68,19 @@ impl Dialer {
             None => self.tcp_connector.clone().call(uri).await.map_err(|error| flatten_error(&error))?,
         };
         Ok(stream.into_inner())
+    }
+}
+
+/// Sandboxed kernels may lack these options, and a connection works without them.
+fn configure_socket(stream: &TcpStream) {
+    // A connection is closed only when nothing more is to be sent or received. A reset takes one packet instead of three.
+    let _ = stream.set_zero_linger();
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    {
+        let socket = socket2::SockRef::from(stream);
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        // The first TCP acks then travel with data.
+        let _ = socket.set_tcp_quickack(false);
     }
 }
 

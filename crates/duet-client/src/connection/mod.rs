@@ -41,8 +41,8 @@ use crate::Error;
 pub struct ConnectionOptions {
     /// The limit for name resolution with the TCP handshake, and again for the TLS handshake.
     pub connect_timeout: Duration,
-    /// A request pings its worker three times in this time. It is abandoned if no byte arrives for `probe_delay +
-    /// connect_timeout`, plus three times the longest delay that the link has shown.
+    /// A request pings its worker once in this time, or three times once a pong has been late. It is abandoned if no byte
+    /// arrives for `probe_delay + connect_timeout`, plus three times the longest delay that the link has shown.
     pub probe_delay: Duration,
     /// The longest time without progress of the request or the response, for a worker that does answer pings.
     pub response_timeout: Duration,

@@ -25,7 +25,7 @@ use super::ConnectionOptions;
 const WINDOW_BYTES: u32 = 4 << 20;
 /// rustls asks for 4 KiB at a time, which would be one system call each.
 const READ_BUFFER_BYTES: usize = 32 << 10;
-/// A request pings this many times in `probe_delay`.
+/// A request pings once in `probe_delay`, and this many times once a pong has been delayed by the link or by the worker.
 const PINGS_PER_PROBE_DELAY: u32 = 3;
 /// A lost packet silences a connection for about one queueing delay, and TCP's slow start can double that delay.
 const QUEUEING_DELAY_FACTOR: u32 = 3;
@@ -110,7 +110,8 @@ impl LivenessMonitor {
         }
         loop {
             if self.pending_ping.is_none() {
-                sleep(options.probe_delay / PINGS_PER_PROBE_DELAY).await;
+                let ping_count = if self.is_late(self.queueing_delay) { PINGS_PER_PROBE_DELAY } else { 1 };
+                sleep(options.probe_delay / ping_count).await;
             }
             match self.exchange_ping(options, started_at).await {
                 Ok(true) => on_late_pong(),
@@ -135,7 +136,7 @@ impl LivenessMonitor {
             if let Ok(result) = result {
                 result.map_err(io::Error::other)?;
                 self.pending_ping = None;
-                return Ok(!ping.is_queued && ping.sent_at.elapsed() > 2 * self.round_trip_time + MAX_PONG_DELAY);
+                return Ok(!ping.is_queued && self.is_late(ping.sent_at.elapsed()));
             }
             let limit = options.probe_delay + options.connect_timeout + QUEUEING_DELAY_FACTOR * self.queueing_delay;
             deadline = received_at + limit;
@@ -144,6 +145,10 @@ impl LivenessMonitor {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, message));
             }
         }
+    }
+
+    fn is_late(&self, pong_delay: Duration) -> bool {
+        pong_delay > 2 * self.round_trip_time + MAX_PONG_DELAY
     }
 
     fn send_ping(&mut self) -> io::Result<PendingPing> {
