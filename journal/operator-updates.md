@@ -52,3 +52,5 @@ statement that expires with the epoch and that the execution rules verify.
   response now folds them and the serving hash into the model hash, which is 32 bytes less than before in every round.
 - A record can be folded without changing its hash, so that old SDKs can verify it. That would have let the leader hide new parameters from a phone, although
   both signatures hold. The helper's mask now depends on them.
+- A restore first took a version's rows as they were published. A version with marks still holds the hostile values, so restoring it made them permanent and
+  unmarked. Exports and restores now apply the version's reversal, which is retained with its model.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{BlobId, Manifest};
+use duet_model::Rule;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
 use serde::Serialize;
@@ -174,6 +175,10 @@ pub struct BaseShard {
     pub serving_hash: Option<Digest>,
     /// The number of uploads in the round. Without any, there are no totals.
     pub upload_count: u32,
+    /// The training rule in force, which decides the guard's bounds.
+    pub rule: Rule,
+    /// The `rounds_per_epoch` in force.
+    pub rounds_per_epoch: u32,
     /// The hash of the shard's part of the preceding version's reversal.
     pub reversal_hash: Option<Digest>,
     /// The sequence number of the round's restore, and the hash of the shard's part of it.

@@ -1,5 +1,6 @@
 //! Public training parameters, identical for phones and both operators.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::NoiseSettings;
@@ -44,13 +45,21 @@ pub struct Settings {
 }
 
 /// The source of a deployment's updates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
     /// The SDK's rule. The [`Guard`](crate::Guard) reverses changes that this rule does not make.
     BuiltIn,
     /// The app computes its own updates. Their bounds are unknown, so there is no guard.
     AppSupplied,
+}
+
+impl std::fmt::Display for Rule {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
 }
 
 /// A configuration that cannot be trained safely.

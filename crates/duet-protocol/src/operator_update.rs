@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Row;
-use duet_model::Settings;
+use duet_model::{Rule, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, Error, Parameters, UploadId, Version, hash_value};
@@ -60,6 +60,8 @@ pub struct MutableParameters {
     pub rating_mean: f64,
     /// See [`Settings::rating_deviation`].
     pub rating_deviation: f64,
+    /// See [`Settings::rule`].
+    pub rule: Rule,
 }
 
 // Neither encoding can represent NaN.
@@ -74,18 +76,18 @@ impl Hash for MutableParameters {
 impl From<&Parameters> for MutableParameters {
     fn from(parameters: &Parameters) -> Self {
         let Parameters { min_round_size, max_round_size, .. } = *parameters;
-        let Settings { rounds_per_epoch, rating_mean, rating_deviation, .. } = parameters.learning;
-        Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation }
+        let Settings { rounds_per_epoch, rating_mean, rating_deviation, rule, .. } = parameters.learning;
+        Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule }
     }
 }
 
 impl std::fmt::Display for MutableParameters {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation } = self;
+        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule } = self;
         write!(
             formatter,
             "min_round_size={min_round_size}, max_round_size={max_round_size}, rounds_per_epoch={rounds_per_epoch}, \
-             rating_mean={rating_mean}, rating_deviation={rating_deviation}"
+             rating_mean={rating_mean}, rating_deviation={rating_deviation}, rule={rule}"
         )
     }
 }
@@ -104,9 +106,9 @@ impl Parameters {
 
     /// Returns these parameters with the values in `changed`, if there are any.
     pub fn apply_changes(&self, changed: Option<MutableParameters>) -> Self {
-        let MutableParameters { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation } =
+        let MutableParameters { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule } =
             changed.unwrap_or_else(|| self.into());
-        let learning = Settings { rounds_per_epoch, rating_mean, rating_deviation, ..self.learning.clone() };
+        let learning = Settings { rounds_per_epoch, rating_mean, rating_deviation, rule, ..self.learning.clone() };
         Self { min_round_size, max_round_size, learning, ..self.clone() }
     }
 }

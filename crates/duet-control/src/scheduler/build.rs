@@ -100,12 +100,14 @@ impl Build {
         let in_progress = membership.list_tasks();
         let base_manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
         let sealed_round = self.version.get_source_round().and_then(|round| chain.get_sealed_round(round));
-        let updates = chain.list_next_updates();
+        let (updates, learning) = (chain.list_next_updates(), chain.get_published_parameters().learning);
         for &index in unbuilt_shards {
             let base = base_manifest.map(|manifest| BaseShard {
                 hash: manifest.shards[index as usize],
                 serving_hash: manifest.serving_shards.get(index as usize).copied(),
                 upload_count: sealed_round.map_or(0, |sealed| sealed.summary.upload_count),
+                rule: learning.rule,
+                rounds_per_epoch: learning.rounds_per_epoch,
                 reversal_hash: manifest.reversal_parts.get(&index).copied(),
                 restore: updates.iter().find_map(|update| match update.origin {
                     UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),

@@ -35,6 +35,12 @@ impl Chain {
         self.deployment.get_parameters().apply_changes(self.state.summary.extension.changes.parameters)
     }
 
+    /// Returns the parameters of the round that produces the next version.
+    pub fn get_published_parameters(&self) -> Parameters {
+        let changed = self.get_latest_version().and_then(|version| version.record.changes.parameters);
+        self.deployment.get_parameters().apply_changes(changed)
+    }
+
     /// Returns the number of agreed changes, which is the sequence number of the next.
     pub fn get_change_count(&self) -> u64 {
         self.state.summary.extension.changes.count
@@ -103,10 +109,7 @@ impl Chain {
         let pending_parts = match origin {
             UpdateOrigin::Reversal(version) if version >= self.get_next_version() => return false,
             UpdateOrigin::Restore(number) if number >= self.get_change_count() => return false,
-            UpdateOrigin::Reversal(version) => {
-                let is_latest = version.0 + 1 == self.get_next_version().0;
-                self.get_manifest(version).filter(|_| is_latest).map(|manifest| &manifest.reversal_parts)
-            }
+            UpdateOrigin::Reversal(version) => self.get_manifest(version).map(|manifest| &manifest.reversal_parts),
             UpdateOrigin::Restore(number) => match self.get_scheduled_change().map(|scheduled| &*scheduled.approval) {
                 Some(Approval { sequence_number, change: CosignedChange::Restore { parts, .. } }) => {
                     (*sequence_number == number).then_some(parts)

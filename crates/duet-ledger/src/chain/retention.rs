@@ -130,13 +130,23 @@ impl Chain {
     /// are no longer served. Those of all versions can be hundreds of thousands.
     pub fn list_archived_blobs(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
         let updates = self.state.operator_updates.range(versions.clone()).flat_map(|(_, updates)| updates.iter());
+        // A model that is restored or exported needs its reversal. Those of the latest rounds are listed with their updates.
+        let is_reversal_listed = |version: Version| {
+            let successor = Version(version.0 + 1);
+            successor == self.get_next_version() || self.state.operator_updates.contains_key(&successor)
+        };
+        let reversal_parts = (self.state.manifests.range(versions.clone()))
+            .filter_map(move |(&version, manifest)| {
+                manifest.get_reversal(version).filter(|_| !is_reversal_listed(version))
+            })
+            .flat_map(|reversal| Vec::from_iter(BlobId::list_update_parts(&reversal)));
         let lists_and_shards = self.state.history.range(versions).rev().flat_map(|(&version, signed)| {
             let round = version.get_source_round().filter(|_| version >= self.retention.first_listed_version);
             let manifest = self.get_manifest(version).filter(|_| version < self.get_first_served_version());
             let shards = manifest.into_iter().flat_map(move |manifest| BlobId::list_shards(version, &manifest.shards));
             round.map(|round| BlobId::List { round, hash: signed.record.list.hash }).into_iter().chain(shards)
         });
-        lists_and_shards.chain(updates.flat_map(BlobId::list_update_parts))
+        lists_and_shards.chain(updates.flat_map(BlobId::list_update_parts)).chain(reversal_parts)
     }
 
     /// Returns whether `blob` will never be needed. Once true, this stays true for every later state of the chain, so

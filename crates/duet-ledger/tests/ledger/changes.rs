@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{
-    Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, Endorsement, LedgerError, Manifest,
-    Policy, Proposer, Verdict,
+    Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCHS_PER_HOUR, Endorsement, LedgerError,
+    Manifest, Policy, Proposer, Verdict,
 };
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
+use crate::time::skip_epochs;
 
 pub fn create_restore() -> CosignedChange {
     CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(5))].into() }
@@ -152,6 +153,18 @@ fn a_reversal_is_listed_once_and_does_not_count_as_an_upload() {
         publish_reversal(&mut pair);
     }
     assert!(!is_required(&pair, first_part));
+}
+
+#[test]
+fn a_retained_model_keeps_its_reversal_after_the_list_is_deleted() {
+    let policy = Policy { retained_lists: 0, retained_list_days: 0, ..Policy::new(2) };
+    let mut pair = LedgerPair::new(Keys::new(2, 2), policy);
+    pair.publish_version();
+    skip_epochs(&mut pair, EPOCHS_PER_HOUR);
+    pair.fill_round();
+    let part = publish_reversal(&mut pair);
+    pair.complete_rounds(5);
+    assert!(is_required(&pair, part) && pair.get_chain().get_operator_updates(Version(2)).is_none());
 }
 
 #[test]

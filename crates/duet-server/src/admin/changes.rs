@@ -64,14 +64,28 @@ impl Admin {
         ensure!(record.changes.lists_updates(&updates), "the operator updates of version {version} are not retained");
         let mut result = Vec::new();
         for update in updates {
-            let mut downloads = Vec::new();
-            for (id, &index) in BlobId::list_update_parts(&update).zip(update.parts.keys()) {
-                downloads.push(self.download_part(id, index));
-            }
-            let parts = stream::iter(downloads).buffered(TRANSFER_CONCURRENCY).try_collect().await?;
+            let parts = self.download_parts(&update).await?;
             result.push((update, parts));
         }
         Ok(result)
+    }
+
+    /// Like [`Admin::download_model`], but without the changes that the guard has marked in `version`.
+    pub async fn download_corrected_model(&self, version: Version) -> Result<Vec<Row>> {
+        let manifest = self.get_manifest(version).await?;
+        let mut rows = self.download_shards(version, &manifest).await?;
+        if let Some(reversal) = manifest.get_reversal(version) {
+            for part in self.download_parts(&reversal).await? {
+                part.apply_to(reversal.origin, 0, &mut rows);
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn download_parts(&self, update: &OperatorUpdate) -> Result<Vec<UpdatePart>> {
+        let parts = BlobId::list_update_parts(update).zip(update.parts.keys());
+        let downloads: Vec<_> = parts.map(|(id, &index)| self.download_part(id, index)).collect();
+        stream::iter(downloads).buffered(TRANSFER_CONCURRENCY).try_collect().await
     }
 
     async fn download_part(&self, id: BlobId, shard_index: u32) -> Result<UpdatePart> {

@@ -2,12 +2,13 @@
 
 mod changes;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_control::WorkerState;
 use duet_dpf::Row;
-use duet_ledger::{BlobId, Change, RetainedModel};
+use duet_ledger::{BlobId, Change, Manifest, RetainedModel};
 use duet_protocol::{
     Deployment, Party, Payload, Round, SignedVersion, UploadId, Version, VersionRecord, decode_list, hash_bytes,
 };
@@ -66,7 +67,7 @@ pub enum MissingVersionError {
 #[derive(Clone)]
 pub struct Admin {
     client: Client,
-    primary: std::sync::Arc<PrimaryClient>,
+    primary: Arc<PrimaryClient>,
     deployment: Deployment,
     party: Party,
 }
@@ -128,6 +129,10 @@ impl Admin {
 
     /// Returns the rows of a published version from this operator's workers, verified against its record.
     pub async fn download_model(&self, version: Version) -> Result<Vec<Row>> {
+        self.download_shards(version, &*self.get_manifest(version).await?).await
+    }
+
+    async fn get_manifest(&self, version: Version) -> Result<Arc<Manifest>> {
         let model = self.primary.call_with_retry(GetManifest { version }, CALL_TIMEOUT).await?;
         let Some((signed, manifest)) = model else {
             let is_published = self.get_head().await?.is_some_and(|head| head.record.version > version);
@@ -139,6 +144,10 @@ impl Admin {
         };
         let record = signed.verify(&self.deployment)?;
         ensure!(record.version == version && manifest.matches(record), "the manifest does not match version {version}");
+        Ok(manifest)
+    }
+
+    async fn download_shards(&self, version: Version, manifest: &Manifest) -> Result<Vec<Row>> {
         let mut rows: Vec<Row> = bytemuck::zeroed_vec(self.deployment.get_parameters().catalog_rows as usize);
         let mut remainder: &mut [u8] = bytemuck::cast_slice_mut(&mut rows);
         let downloads: Vec<_> =

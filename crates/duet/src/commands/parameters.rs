@@ -1,6 +1,7 @@
 //! `duet parameters`.
 
 use anyhow::Result;
+use duet_model::Rule;
 use duet_protocol::MutableParameters;
 use duet_server::CosignedChange;
 
@@ -31,8 +32,15 @@ pub struct Arguments {
     /// The standard deviation of all ratings
     #[arg(long, value_name = "RATING")]
     rating_deviation: Option<f64>,
+    /// Which training rule the phones run: built_in, or app_supplied, which turns the plausibility guard off
+    #[arg(long, value_parser = parse_rule)]
+    rule: Option<Rule>,
     #[command(flatten)]
     config: ConfigArgument,
+}
+
+fn parse_rule(name: &str) -> serde_json::Result<Rule> {
+    serde_json::from_value(name.into())
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -46,6 +54,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             rounds_per_epoch: arguments.rounds_per_epoch.unwrap_or(current.rounds_per_epoch),
             rating_mean: arguments.rating_mean.unwrap_or(current.rating_mean),
             rating_deviation: arguments.rating_deviation.unwrap_or(current.rating_deviation),
+            rule: arguments.rule.unwrap_or(current.rule),
         };
         if parameters == current {
             println!("In force: {current}.");

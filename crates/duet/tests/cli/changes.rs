@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use duet_client::MemoryStorage;
 use duet_config::PARTIES;
 use duet_local::LocalCluster;
-use duet_model::Row;
+use duet_model::{Row, Rule};
 use duet_protocol::{Party, Version};
 
 use crate::support::phones::Phones;
@@ -70,9 +71,42 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
         let [original, copy] = ["", "copy-"].map(|prefix| std::fs::read(path.join(format!("{prefix}{file}"))).unwrap());
         assert!(original == copy, "{file}");
     }
-    let output = run_duet(path, "audit deployment.json").await;
-    assert_contains(output.clone(), "uploads:  1,");
-    assert_contains(output, "3 restores");
+    let audit = async || run_duet(path, "audit deployment.json").await;
+    wait_until("the workers serve the last restore", async || audit().await.contains("3 restores")).await;
+    assert_contains(audit().await, "uploads:  1,");
+}
+
+#[tokio::test]
+async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_changes() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.parameters.learning.rule, options.retained_models) = (Rule::BuiltIn, 10);
+    })
+    .await;
+    let (path, phones) = (directory.path(), Phones::open(directory.path()));
+    let run_at_both = async |arguments| {
+        for party in PARTIES {
+            run_duet(path, &format_command(&cluster, party, arguments)).await;
+        }
+    };
+    let upload_large_values = async |version| {
+        let mut phone = phones.open_phone(MemoryStorage::default());
+        phone.prepare_rows(Version(version), vec![(7, [1 << 20; _])]).await.unwrap();
+        phone.flush_outbox().await.unwrap();
+    };
+    let initial_rows = download_model(&cluster, 0).await;
+    upload_large_values(0).await;
+    let marked_rows = download_model(&cluster, 1).await;
+    assert!(marked_rows != initial_rows && download_model(&cluster, 2).await == initial_rows);
+    run_at_both("model restore --model-version 1").await;
+    assert!(download_model(&cluster, 3).await == initial_rows, "a restore must not bring back a marked change");
+
+    run_at_both("parameters --rule app_supplied").await;
+    download_model(&cluster, 4).await;
+    upload_large_values(4).await;
+    assert!(download_model(&cluster, 5).await == marked_rows);
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    assert_eq!(admin.get_version(Version(5)).await.unwrap().record.changes.next_reversal, None);
+    assert_contains(run_duet(path, "audit deployment.json").await, "1 reversals");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
 use duet_control::{BaseShard, Event};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
-use duet_model::{Guard, GuardState};
+use duet_model::{Guard, GuardState, Settings};
 use duet_protocol::{Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use futures::future::try_join_all;
 use tokio::sync::Semaphore;
@@ -29,6 +29,7 @@ const MAX_BULK_BUILDS: usize = 8;
 struct ShardInputs {
     round: Round,
     upload_count: u32,
+    guard: Option<Guard>,
     first_row: u32,
     rows: Vec<Row>,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
@@ -128,9 +129,13 @@ impl Builder {
         let (version, range) =
             (round.get_input_version(), self.identity.deployment.get_parameters().get_shard_rows(index));
         let bytes = self.storage.load_blob(BlobId::Shard { version, index, hash: base.hash }, &[]).await?;
+        let BaseShard { rule, rounds_per_epoch, .. } = base;
+        let settings =
+            Settings { rule, rounds_per_epoch, ..self.identity.deployment.get_parameters().learning.clone() };
         let mut inputs = ShardInputs {
             round,
             upload_count: base.upload_count,
+            guard: Guard::from_settings(&settings),
             first_row: range.start,
             rows: bytemuck::pod_collect_to_vec(&bytes),
             updates: Vec::new(),
@@ -148,7 +153,7 @@ impl Builder {
     fn apply_changes(
         &self,
         index: u32,
-        ShardInputs { round, upload_count, first_row, mut rows, updates }: ShardInputs,
+        ShardInputs { round, upload_count, guard, first_row, mut rows, updates }: ShardInputs,
         ShardHistory { widths, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> Vec<(BlobId, Payload)> {
@@ -158,7 +163,6 @@ impl Builder {
                 changes.iter().for_each(|(row_index, _)| guard_state.forget_row(row_index - first_row));
             }
         }
-        let guard = Guard::from_settings(&self.identity.deployment.get_parameters().learning);
         let mut check =
             guard.as_ref().map(|guard| guard.start_round(&mut guard_state, round.0, upload_count, rows.len()));
         let mut serving_rows = Vec::with_capacity(rows.len());

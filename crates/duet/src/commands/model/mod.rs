@@ -118,7 +118,7 @@ fn list_models(config: &ConfigArgument) -> Result<()> {
 
 async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<Vec<Row>> {
     let admin = config.open_admin()?;
-    admin.download_model(choose_version(&admin, version).await?).await
+    admin.download_corrected_model(choose_version(&admin, version).await?).await
 }
 
 /// Returns `version`, or else the latest version.

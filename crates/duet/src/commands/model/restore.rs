@@ -14,9 +14,9 @@ use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").args(["file", "model_version"]).required(true).multiple(true))]
 pub struct Arguments {
     /// A .npy or .safetensors file, as `duet model export` writes it
-    #[arg(required_unless_present = "model_version")]
     file: Option<PathBuf>,
     /// The version to restore, from `duet model list`. With FILE, the version that supplies the biases, rater counts or
     /// columns that the file lacks [default: the latest]
@@ -44,13 +44,13 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
 /// Returns the rows of the version or of the file, which may have fewer than the catalog.
 async fn load_rows(admin: &Admin, parameters: &Parameters, arguments: &Arguments) -> Result<Vec<Row>> {
     let version = choose_version(admin, arguments.model_version).await?;
-    let Some(path) = &arguments.file else { return admin.download_model(version).await };
+    let Some(path) = &arguments.file else { return admin.download_corrected_model(version).await };
     let file = EmbeddingFile::read(path, parameters.catalog_rows)?;
     let mut rows = if file.is_complete() {
         vec![[0; LANE_COUNT]; file.get_row_count()]
     } else {
         println!("Version {version} supplies what the file lacks. The other operator must use the same version.");
-        admin.download_model(version).await?
+        admin.download_corrected_model(version).await?
     };
     rows.truncate(file.get_row_count());
     file.write_rows(&parameters.learning, &mut rows);
