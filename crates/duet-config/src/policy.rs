@@ -81,7 +81,7 @@ impl PolicySettings {
     }
 
     /// Checks `round_size` against the `parameters` of a new deployment. A running one may have changed its limits.
-    pub(crate) fn check_round_size(&self, parameters: &Parameters) -> Result<()> {
+    pub fn check_round_size(&self, parameters: &Parameters) -> Result<()> {
         let Parameters { min_round_size, max_round_size, .. } = *parameters;
         let round_size = self.round_size.unwrap_or(max_round_size);
         ensure!(

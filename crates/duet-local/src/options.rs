@@ -109,6 +109,7 @@ impl LocalOptions {
             "coordinators_per_operator={coordinators_per_operator} must be in {COORDINATOR_COUNTS:?}"
         );
         self.parameters.validate()?;
+        self.get_policy().check_round_size(&self.parameters)?;
         self.get_policy().validate(&self.parameters)
     }
 
