@@ -30,6 +30,9 @@ struct Arguments {
     /// The account of every phone. By default each has its own.
     #[arg(long)]
     subject: Option<String>,
+    /// After a failed session, a phone runs the next one when the SDK tells it to, until one is acked.
+    #[arg(long)]
+    until_acked: bool,
 }
 
 /// One line of the output, in JSON.
@@ -38,8 +41,10 @@ struct SessionResult {
     /// The time since the first phone woke.
     start_seconds: f64,
     end_seconds: f64,
+    session_count: u32,
     attempt_count: u64,
     sent_bytes: u64,
+    received_bytes: u64,
     /// `None` if the session was acked.
     error: Option<String>,
     /// Whether the error named a window in which to return.
@@ -50,12 +55,14 @@ struct SessionResult {
 struct AttemptCounter {
     attempt_count: AtomicU64,
     sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
 }
 
 impl Interceptor for AttemptCounter {
     fn observe_attempt(&self, attempt: &Attempt<'_>) {
         self.attempt_count.fetch_add(1, Relaxed);
         self.sent_bytes.fetch_add(attempt.sent_bytes, Relaxed);
+        self.received_bytes.fetch_add(attempt.received_bytes, Relaxed);
     }
 }
 
@@ -78,7 +85,7 @@ async fn main() -> Result<()> {
         let mut phone = Phone::open(connection, MemoryStorage::default(), options.clone())?;
         let subject = arguments.subject.clone().unwrap_or_else(|| phone.get_public_key().to_string());
         phone.set_token(issuer.issue_token(&subject, &phone.get_public_key(), Duration::from_hours(1)));
-        sessions.spawn(run_session(phone, counter, start_time));
+        sessions.spawn(run_session(phone, counter, start_time, arguments.until_acked));
     }
     for result in sessions.join_all().await {
         println!("{}", serde_json::to_string(&result)?);
@@ -86,18 +93,29 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn run_session(mut phone: Phone, counter: Arc<AttemptCounter>, start_time: Instant) -> SessionResult {
+async fn run_session(
+    mut phone: Phone,
+    counter: Arc<AttemptCounter>,
+    start_time: Instant,
+    until_acked: bool,
+) -> SessionResult {
     let row_count = phone.get_connection().get_deployment().get_catalog().row_count();
     let rows = rand::seq::index::sample(&mut rand::rng(), row_count as usize, 100);
     let ratings =
         Vec::from_iter(rows.iter().map(|row| Rating { row: row as u32, value: rand::random_range(1.0..5.0) }));
     let start_seconds = start_time.elapsed().as_secs_f64();
-    let error = phone.run_session(&ratings).await.err();
+    let (mut error, mut session_count) = (phone.run_session(&ratings).await.err(), 1);
+    while until_acked && error.is_some() {
+        tokio::time::sleep(phone.get_next_session_delay()).await;
+        (error, session_count) = (phone.run_session(&ratings).await.err(), session_count + 1);
+    }
     SessionResult {
         start_seconds,
         end_seconds: start_time.elapsed().as_secs_f64(),
+        session_count,
         attempt_count: counter.attempt_count.load(Relaxed),
         sent_bytes: counter.sent_bytes.load(Relaxed),
+        received_bytes: counter.received_bytes.load(Relaxed),
         has_retry_window: error.as_ref().is_some_and(|error| error.get_retry_window().is_some()),
         error: error.map(|error| error.to_string()),
     }

@@ -17,7 +17,7 @@ use duet_protocol::http::{
     BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
     ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
-use duet_protocol::{OutcomeQuery, Party, Request, RequestKind, Round, SignedVersion, Version, decode};
+use duet_protocol::{OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -155,7 +155,7 @@ impl PhoneApi {
                 () = self.view.wait_for_cordon() => return Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
             }
             match self.handle_request(kind, request.clone(), token.clone()).await {
-                Err(failure) if self.is_capacity_failure(&failure) && Instant::now() < deadline => {
+                Err(failure) if self.is_capacity_failure(&request, &failure) && Instant::now() < deadline => {
                     sleep(RESUBMISSION_DELAY).await;
                 }
                 result => return result,
@@ -163,9 +163,15 @@ impl PhoneApi {
         }
     }
 
-    fn is_capacity_failure(&self, failure: &Failure) -> bool {
-        *failure == create_overload_failure()
-            || (failure.code == ErrorCode::Overloaded && self.view.find_refusal().is_some())
+    fn is_capacity_failure(&self, request: &Request, failure: &Failure) -> bool {
+        match (failure.code, request.get_header()) {
+            (ErrorCode::Overloaded, _) => *failure == create_overload_failure() || self.view.find_refusal().is_some(),
+            // The version is published, so a busy worker is still loading it.
+            (ErrorCode::UnknownVersion, RequestHeader { kind: RequestKind::Fetch, version, .. }) => {
+                self.tables.get_announced_version().is_some_and(|latest| latest.record.version >= *version)
+            }
+            _ => false,
+        }
     }
 
     /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
