@@ -45,7 +45,7 @@ row instead of one for 32. Running the sparsity check on that same expansion wou
 the worker that answered the fetch. The real cost is elsewhere: both operators would hold 85 KB for each phone between
 its fetch and its upload, across worker failures; an upload would no longer be one self-contained message that any
 worker can take; the two messages would be linked; and a phone could only update rows that it had fetched. The stored
-upload would not shrink. Separate trees stay. Sharing is worth another look if phones' uplinks become the limit.
+upload would not shrink. Separate trees stayed, until `shared-tree.md` found a way to share only the upper levels.
 
 ## Smaller choices
 
