@@ -3,15 +3,12 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::io;
 use std::ops::{Deref, DerefMut};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use memmap2::MmapMut;
 
 use crate::prg::Block;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Covers the accumulators of one round: that of its first pass, and one of a further pass.
-const MAX_IDLE_MAPPINGS: usize = 2;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Returns at least `byte_count` zero bytes, on huge pages if the system has them and they would fill at least one.
 pub fn map_huge_pages(byte_count: usize) -> io::Result<MmapMut> {
@@ -53,63 +50,5 @@ impl DerefMut for MappedBlocks {
     #[inline(always)]
     fn deref_mut(&mut self) -> &mut [Block] {
         self.0.as_deref_mut().map_or(&mut [], bytemuck::cast_slice_mut)
-    }
-}
-
-/// Keeps the most recently dropped large mappings, so that each round does not fault in new pages.
-#[derive(Default)]
-pub(crate) struct MemoryPool(Mutex<Vec<MmapMut>>);
-
-impl MemoryPool {
-    pub(crate) fn allocate_zeroed(self: &Arc<Self>, byte_count: usize) -> io::Result<PooledMemory> {
-        let fits = |mapping: &mut MmapMut| (byte_count..byte_count + byte_count / 2).contains(&mapping.len());
-        let idle_mapping = self.lock_mappings().extract_if(.., fits).next();
-        let mapping = match idle_mapping {
-            Some(mut mapping) => {
-                mapping[..byte_count].fill(0);
-                mapping
-            }
-            // The spare pages stay unmapped unless a later round's totals are a little larger.
-            None => map_huge_pages(byte_count + byte_count / 8)?,
-        };
-        Ok(PooledMemory { mapping: Some(mapping), byte_count, pool: self.clone() })
-    }
-
-    fn lock_mappings(&self) -> MutexGuard<'_, Vec<MmapMut>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// Page-aligned bytes that return to their [`MemoryPool`].
-pub(crate) struct PooledMemory {
-    /// `None` only during the drop.
-    mapping: Option<MmapMut>,
-    byte_count: usize,
-    pool: Arc<MemoryPool>,
-}
-
-impl Deref for PooledMemory {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        &self.mapping.as_deref().unwrap_or_default()[..self.byte_count]
-    }
-}
-
-impl DerefMut for PooledMemory {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.mapping.as_deref_mut().unwrap_or_default()[..self.byte_count]
-    }
-}
-
-impl Drop for PooledMemory {
-    fn drop(&mut self) {
-        let mut mappings = self.pool.lock_mappings();
-        mappings.extend(self.mapping.take().filter(|mapping| mapping.len() >= HUGE_PAGE_BYTES));
-        if mappings.len() > MAX_IDLE_MAPPINGS {
-            // The field is unmapped after the lock is released.
-            self.mapping = Some(mappings.remove(0));
-        }
     }
 }

@@ -39,6 +39,7 @@ mod fetch;
 mod field;
 mod huge_pages;
 mod kernels;
+mod memory_pool;
 mod pool;
 mod positions;
 mod prg;
@@ -58,6 +59,7 @@ pub use fetch::{
 };
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
+pub use memory_pool::MemoryPool;
 pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};
 pub use shares::{KeyShares, Party};
 pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};

@@ -6,12 +6,13 @@ use super::PassKind;
 
 /// If at most one row in this many fails, the next pass costs little at any width, and 32 bits save a third one.
 const SPARSE_FAILURE_RATIO: usize = 500;
+const ZERO_TOTAL: &[u8] = &[0; Width::Bits32.get_total_bytes()];
 
 /// Turns both operators' totals of one shard into the exact change of each row.
 ///
 /// While [`Self::get_next_pass`] names a pass, the caller obtains its totals and passes them to [`Self::handle_totals`].
 pub struct ShardVerifier {
-    /// The opened totals of all passes so far.
+    /// A total of zero, which all unchanged rows share, and then the other opened totals of all passes so far.
     totals: Vec<u8>,
     rows: Vec<RowState>,
     next_pass: Option<(PassKind, Vec<Option<Width>>)>,
@@ -36,7 +37,7 @@ impl ShardVerifier {
     /// Starts with a pass of `kind` over rows with `widths`.
     pub fn new(kind: PassKind, widths: Vec<Width>) -> Self {
         Self {
-            totals: Vec::new(),
+            totals: ZERO_TOTAL.to_vec(),
             rows: vec![RowState { latest: None, verdict: Verdict::Failed }; widths.len()],
             next_pass: Some((kind, widths.into_iter().map(Some).collect())),
         }
@@ -53,13 +54,17 @@ impl ShardVerifier {
     /// If no pass is needed.
     pub fn handle_totals(&mut self, leader_total: &[u8], helper_total: &[u8]) -> Result<(), Error> {
         let (kind, widths) = self.next_pass.clone().expect("a pass is needed");
-        let mut offset = self.totals.len();
-        self.totals.extend_from_slice(leader_total);
-        combine_totals(&widths, &mut self.totals[offset..], Sign::Minus, helper_total)
-            .inspect_err(|_| self.totals.truncate(offset))?;
+        let mut opened = leader_total.to_vec();
+        combine_totals(&widths, &mut opened, Sign::Minus, helper_total)?;
+        let mut opened = &opened[..];
+        self.totals.reserve_exact(opened.len());
         let mut is_contradicted = false;
         for (row, width) in self.rows.iter_mut().zip(widths).filter_map(|(row, width)| Some((row, width?))) {
-            let total = decode_total(&self.totals, (offset as u32, width));
+            let bytes = opened.split_off(..width.get_total_bytes()).expect("the length was checked");
+            let is_zero = ZERO_TOTAL.starts_with(bytes);
+            let offset = if is_zero { 0 } else { self.totals.len() };
+            self.totals.extend_from_slice(if is_zero { &[] } else { bytes });
+            let total = RowTotal::decode(width, bytes);
             is_contradicted |= row
                 .latest
                 .is_some_and(|earlier| !total.is_congruent(&decode_total(&self.totals, earlier), earlier.1.min(width)));
@@ -75,8 +80,8 @@ impl ShardVerifier {
                 _ => Verdict::Failed,
             };
             *row = RowState { latest: Some((offset as u32, width)), verdict };
-            offset += width.get_total_bytes();
         }
+        self.totals.shrink_to_fit();
         self.plan_next_pass(kind, is_contradicted);
         Ok(())
     }

@@ -1,14 +1,15 @@
 //! One version's serving rows with their hashes, laid out for the fetch kernel.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use bytemuck::{Pod, Zeroable};
-use memmap2::MmapMut;
 use rayon::prelude::*;
 
 use super::{QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, ServingRow, TreeHasher};
-use crate::{Catalog, TILE_ROWS, map_huge_pages};
+use crate::memory_pool::PooledMemory;
+use crate::{Catalog, MemoryPool, TILE_ROWS};
 
 /// Records that the kernel sorts by slot at once. `journal/zen3-kernels.md` compares other sizes.
 pub(crate) const CHUNK_RECORDS: usize = 2048;
@@ -23,7 +24,7 @@ const TILE_LEAVES: usize = TILE_ROWS / ROWS_PER_LEAF;
 /// Each row is stored at its **position**, which is the index of its leaf in an update key. A table can be reused for
 /// another version by writing and hashing all its rows again.
 pub struct ServingTable {
-    memory: MmapMut,
+    memory: PooledMemory,
     row_count: usize,
     /// By row.
     positions: Vec<u32>,
@@ -42,15 +43,15 @@ pub(crate) struct Section {
 
 impl ServingTable {
     /// Allocates a table for `catalog`. Its rows must be written and hashed before it answers fetches.
-    pub fn allocate(catalog: &Catalog) -> io::Result<Self> {
+    pub fn allocate(catalog: &Catalog, pool: &Arc<MemoryPool>) -> io::Result<Self> {
         let row_count = catalog.row_count() as usize;
-        let memory = map_huge_pages(row_count.div_ceil(SECTION_ROWS) * size_of::<Section>())?;
+        let memory = pool.allocate_zeroed(row_count.div_ceil(SECTION_ROWS) * size_of::<Section>())?;
         Ok(Self { memory, row_count, positions: catalog.get_leaf_order().list_all_positions() })
     }
 
     /// Returns a table that holds all `rows` of the version whose record has the hash `record_hash`.
     pub fn from_rows(catalog: &Catalog, record_hash: &[u8; 32], rows: &[ServingRow]) -> io::Result<Self> {
-        let mut table = Self::allocate(catalog)?;
+        let mut table = Self::allocate(catalog, &MemoryPool::new(catalog))?;
         assert_eq!(rows.len(), table.row_count, "rows does not have the catalog's row_count");
         table.write_rows(0, rows);
         table.hash_rows(record_hash, 0..catalog.row_count());
@@ -59,8 +60,7 @@ impl ServingTable {
 
     /// Stores `rows` from `first_row`. Their positions are spread over the table, so all of it must be hashed afterwards.
     pub fn write_rows(&mut self, first_row: u32, rows: &[ServingRow]) {
-        let byte_count = self.count_bytes();
-        let sections: &mut [Section] = bytemuck::cast_slice_mut(&mut self.memory[..byte_count]);
+        let sections: &mut [Section] = bytemuck::cast_slice_mut(&mut self.memory);
         for (&position, row) in self.positions[first_row as usize..][..rows.len()].iter().zip(rows) {
             sections[position as usize / SECTION_ROWS].records[position as usize % SECTION_ROWS].row = *row;
         }
@@ -123,16 +123,11 @@ impl ServingTable {
     }
 
     pub(crate) fn get_sections(&self) -> &[Section] {
-        bytemuck::cast_slice(&self.memory[..self.count_bytes()])
+        bytemuck::cast_slice(&self.memory)
     }
 
     fn get_sections_mut(&mut self) -> &mut [Section] {
-        let byte_count = self.count_bytes();
-        bytemuck::cast_slice_mut(&mut self.memory[..byte_count])
-    }
-
-    fn count_bytes(&self) -> usize {
-        self.row_count.div_ceil(SECTION_ROWS) * size_of::<Section>()
+        bytemuck::cast_slice_mut(&mut self.memory)
     }
 
     fn list_tiles(&self, positions: Range<u32>) -> Range<usize> {

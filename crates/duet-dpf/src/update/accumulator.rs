@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use super::Layout;
-use crate::huge_pages::PooledMemory;
 use crate::kernels::{Chunk, ReadTotals};
+use crate::memory_pool::PooledMemory;
 use crate::{Backend, count_total_bytes};
 
 /// The sum of one party's shares of any number of keys, for each row at its width.

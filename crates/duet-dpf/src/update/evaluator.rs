@@ -1,14 +1,15 @@
 //! The operators' entry point for update keys, which distributes the chunks of a layout over threads.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fmt, io};
 
 use rayon::prelude::*;
 
 use super::layout::TreeIndex;
 use super::{Accumulator, Layout, UpdateKey};
-use crate::huge_pages::{MappedBlocks, MemoryPool};
+use crate::huge_pages::MappedBlocks;
 use crate::kernels::{Chunk, EvaluateChunk, GroupFormat, KeyKind, PackKeys};
+use crate::memory_pool::MemoryPool;
 use crate::pool::Pool;
 use crate::prg::Block;
 use crate::{Backend, Catalog, Challenge, CheckState, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width};
@@ -21,9 +22,9 @@ pub struct Evaluator {
     catalog: Catalog,
     backend: Backend,
     tree_index: OnceLock<TreeIndex>,
-    /// Selects every row, for checks without an accumulator.
-    check_layout: OnceLock<Layout>,
-    accumulator_memory: Arc<MemoryPool>,
+    /// Selects every row, for checks without an accumulator. It is that of the last check with one, to save its memory.
+    check_layout: Mutex<Option<Arc<Layout>>>,
+    memory_pool: Arc<MemoryPool>,
     packed_keys: Pool<MappedBlocks>,
     node_states: Pool<MappedBlocks>,
 }
@@ -36,11 +37,11 @@ impl Evaluator {
     pub fn new(catalog: Catalog, backend: Backend) -> Self {
         backend.assert_supported();
         Self {
+            memory_pool: MemoryPool::new(&catalog),
             catalog,
             backend,
             tree_index: OnceLock::new(),
-            check_layout: OnceLock::new(),
-            accumulator_memory: Arc::default(),
+            check_layout: Mutex::default(),
             packed_keys: Pool::default(),
             node_states: Pool::default(),
         }
@@ -54,6 +55,11 @@ impl Evaluator {
     /// Returns the back end.
     pub fn backend(&self) -> Backend {
         self.backend
+    }
+
+    /// Returns the pool of the accumulators' memory.
+    pub fn get_memory_pool(&self) -> &Arc<MemoryPool> {
+        &self.memory_pool
     }
 
     /// Derives the challenge of the sparsity check from the operators' shared secret `verify_key`.
@@ -71,7 +77,7 @@ impl Evaluator {
         self.assert_row_count("widths", widths.len());
         let index = self.tree_index.get_or_init(|| TreeIndex::new(&self.catalog));
         let format = GroupFormat::new(&self.catalog, KeyKind::Update, self.backend);
-        Layout::new(format, index, widths, self.accumulator_memory.clone())
+        Layout::new(format, index, widths, self.memory_pool.clone())
     }
 
     /// Returns the sum of the shares of `keys` for every row at 32 bits, which is the simplest way to evaluate a few keys.
@@ -105,6 +111,7 @@ impl Evaluator {
     ) -> Vec<CheckState> {
         self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
         assert!(accumulator.get_layout().selects_every_row, "the sparsity check needs a layout with every row");
+        *self.lock_check_layout() = Some(accumulator.get_layout().clone());
         let check_batch =
             |keys| self.evaluate_batch(keys, accumulator.split_chunks(), Some(Sign::Plus), Some(challenge));
         keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
@@ -113,8 +120,10 @@ impl Evaluator {
     /// Starts the sparsity check of each key, on the current `rayon` thread pool.
     pub fn start_checks(&self, challenge: &Challenge, keys: &[&UpdateKey]) -> Vec<CheckState> {
         let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.catalog.row_count() as usize]);
-        let chunks = &self.check_layout.get_or_init(create_layout).chunks;
-        let list_chunks = || chunks.iter().map(|chunk| (chunk, &mut [][..])).collect();
+        let layout = self.lock_check_layout().clone();
+        let layout = layout.unwrap_or_else(|| Arc::new(create_layout()));
+        self.lock_check_layout().get_or_insert(layout.clone());
+        let list_chunks = || layout.chunks.iter().map(|chunk| (chunk, &mut [][..])).collect();
         let check_batch = |keys| self.evaluate_batch(keys, list_chunks(), None, Some(challenge));
         keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
     }
@@ -173,6 +182,10 @@ impl Evaluator {
         let start_check =
             |(key, sums): (&&UpdateKey, _)| challenge.start_check(backend, key.party, &key.load_proof(), sums);
         keys.iter().zip(leaf_sums).map(start_check).collect()
+    }
+
+    fn lock_check_layout(&self) -> MutexGuard<'_, Option<Arc<Layout>>> {
+        self.check_layout.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn assert_row_count(&self, argument: &str, actual: usize) {

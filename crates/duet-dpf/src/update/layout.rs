@@ -3,8 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use crate::huge_pages::MemoryPool;
 use crate::kernels::{Chunk, GroupFormat, Location, MAX_SUBTREE_LEAVES, SubtreePlanner, TILE_LEAVES, pad_entries};
+use crate::memory_pool::MemoryPool;
 use crate::slots::Candidates;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS};
 use crate::{Catalog, TILE_ROWS, Width, count_total_bytes};

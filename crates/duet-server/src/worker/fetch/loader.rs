@@ -4,39 +4,42 @@
 //! from its holders and passes it to the others, so no worker serves or calls more than about two groups' worth of
 //! workers. A version without serving shards is derived from the exact shards, which each worker reads from their holders.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::RowWidths;
 use duet_control::{ModelLocations, WorkerId};
-use duet_dpf::ServingTable;
+use duet_dpf::{MemoryPool, ServingTable};
 use duet_io::Backoff;
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, Version};
 use duet_transport::{Router, Side};
 use futures::{StreamExt, stream};
-use tokio::sync::{RwLock, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::ServingTables;
 use super::table::Table;
 use crate::api::ReadServingShard;
 use crate::monitor::WorkerMetrics;
-use crate::worker::compute::Compute;
+use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
 use crate::worker::network::Network;
 use crate::worker::storage::{Storage, check_hash};
 use crate::worker::view::{View, wait_for_value};
 use crate::worker::{Identity, MemoryFaults, MemoryRegion, Shared, route};
 
+/// The newest complete table, and either the one before it or the one that is being loaded.
+const MAX_TABLES: usize = 2;
 /// The number of shards in transit to one worker.
 const LOAD_CONCURRENCY: usize = 12;
 /// Up to this many workers form no groups, and each reads every shard from its holders.
 const MAX_UNGROUPED_WORKERS: usize = 12;
 /// After this long a shard is read from its holders instead of from the group.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
-/// The tables outlive the serving role by this long, for the fetches that are already on their way.
+/// A table outlives its version or the serving role by this long, for the fetches that are already on their way.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
 /// Fills the [`ServingTables`], and keeps them intact.
@@ -46,20 +49,15 @@ pub(crate) struct TableLoader {
     pub(super) events: Arc<EventQueue>,
     pub(super) metrics: Arc<WorkerMetrics>,
     pub(super) tables: Arc<ServingTables>,
+    memory_pool: Arc<MemoryPool>,
+    /// Each table holds one until its last scan has ended.
+    leases: Arc<Semaphore>,
     faults: Arc<MemoryFaults>,
     view: Arc<View>,
     network: Arc<Network>,
     storage: Arc<Storage>,
     /// The table that is being loaded, or was loaded last.
     loading: watch::Sender<Option<Arc<Table>>>,
-}
-
-/// The memory of a table, which successive versions reuse, because faulting in new pages takes up to 4 s for each GiB
-/// in a virtual machine.
-struct Buffer {
-    memory: Arc<RwLock<ServingTable>>,
-    /// Has one permit, which the table in `memory` holds.
-    lease: Arc<Semaphore>,
 }
 
 impl TableLoader {
@@ -75,6 +73,8 @@ impl TableLoader {
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
             tables,
+            memory_pool: shared.evaluator.get_memory_pool().clone(),
+            leases: Arc::new(Semaphore::new(MAX_TABLES)),
             faults: shared.faults.clone(),
             view: shared.view.clone(),
             network,
@@ -108,16 +108,17 @@ impl TableLoader {
         }
     }
 
-    /// Loads the newest published version into the buffer that the newest loaded one does not use.
-    async fn load_versions(&self) -> Result<()> {
-        let (mut next_buffer, mut newest_buffer) = (self.allocate_buffer()?, self.allocate_buffer()?);
+    /// Loads each newest published version, while the one before it is served.
+    async fn load_versions(self: &Arc<Self>) -> Result<()> {
         loop {
-            let locations = self.wait_for_announcement(self.tables.get_loaded_version()).await;
+            let locations = tokio::select! {
+                biased;
+                locations = self.wait_for_announcement(self.tables.get_loaded_version()) => locations,
+                never = self.release_replaced_table() => match never {},
+            };
             self.loading.send_replace(None);
             self.tables.release_old_tables();
-            let lease = next_buffer.lease.clone().acquire_owned().await?;
-            let parameters = self.identity.deployment.get_parameters();
-            let table = Arc::new(Table::new(parameters, locations, next_buffer.memory.clone(), lease));
+            let table = self.allocate_table(locations).await?;
             self.loading.send_replace(Some(table.clone()));
             let (version, start_time) = (table.get_version(), Instant::now());
             tokio::select! {
@@ -125,7 +126,6 @@ impl TableLoader {
                     tracing::info!(%version, elapsed_ms = start_time.elapsed().as_millis() as u64, "loaded a version");
                     self.tables.add_table(table.clone());
                     self.events.flush();
-                    std::mem::swap(&mut next_buffer, &mut newest_buffer);
                 }
                 // Two publications later the shards may have been deleted.
                 _ = self.wait_for_announcement(Some(Version(version.0 + 1))) => {}
@@ -133,11 +133,26 @@ impl TableLoader {
         }
     }
 
-    fn allocate_buffer(&self) -> Result<Buffer> {
-        let catalog = self.identity.deployment.get_catalog();
-        let memory = ServingTable::allocate(catalog)
-            .with_context(|| format!("cannot allocate a serving table of {} rows", catalog.row_count()))?;
-        Ok(Buffer { memory: Arc::new(RwLock::new(memory)), lease: Arc::new(Semaphore::new(1)) })
+    /// Frees the older table once both operators serve the newer, if this worker's next accumulator needs its memory.
+    async fn release_replaced_table(&self) -> Infallible {
+        let loaded_version = self.tables.get_loaded_version();
+        self.view.wait_for_status(|status| status.serving_version >= loaded_version).await;
+        tokio::time::sleep(RELEASE_DELAY).await;
+        wait_for_value(&self.view.role, |role| role.evaluates_uploads().then_some(())).await;
+        self.tables.release_old_tables();
+        std::future::pending().await
+    }
+
+    async fn allocate_table(self: &Arc<Self>, locations: Arc<ModelLocations>) -> Result<Arc<Table>> {
+        let lease = self.leases.clone().acquire_owned().await?;
+        let allocate = move |loader: &Self| {
+            let (catalog, parameters) =
+                (loader.identity.deployment.get_catalog(), loader.identity.deployment.get_parameters());
+            let memory = ServingTable::allocate(catalog, &loader.memory_pool)
+                .with_context(|| format!("cannot allocate a serving table of {} rows", catalog.row_count()))?;
+            Ok(Arc::new(Table::new(parameters, locations, memory, lease)))
+        };
+        self.compute.run_with(self, Priority::Publication, allocate).await
     }
 
     /// Returns the latest published version once it is newer than `known_version`.

@@ -21,7 +21,7 @@ pub(super) struct Table {
     pub(super) memory: Arc<RwLock<ServingTable>>,
     pub(super) shards: Vec<Shard>,
     record_hash: Digest,
-    /// Keeps another version from reusing `memory`.
+    /// Bounds the number of tables in memory.
     _lease: OwnedSemaphorePermit,
 }
 
@@ -42,7 +42,7 @@ impl Table {
     pub(super) fn new(
         parameters: &Parameters,
         locations: Arc<ModelLocations>,
-        memory: Arc<RwLock<ServingTable>>,
+        memory: ServingTable,
         lease: OwnedSemaphorePermit,
     ) -> Self {
         let record = &locations.version.record;
@@ -55,6 +55,7 @@ impl Table {
             widths: OnceCell::new(),
         };
         let shards = (0..).zip(sources).map(create_shard).collect();
+        let memory = Arc::new(RwLock::new(memory));
         Self { record_hash: record.compute_hash(), locations, memory, shards, _lease: lease }
     }
 

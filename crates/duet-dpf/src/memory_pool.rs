@@ -1,0 +1,117 @@
+//! Passes the memory of one serving table or accumulator on to the next.
+//!
+//! A worker needs a second accumulator from a seal until the publication, and a second table from then until the new
+//! version is served. One mapping serves as both in turn. Faulting in new pages takes up to 4 s for each GiB in a virtual
+//! machine.
+
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use memmap2::MmapMut;
+
+use crate::huge_pages::HUGE_PAGE_BYTES;
+use crate::{Catalog, Width, map_huge_pages};
+
+/// A mapping has room for this much, so that a table fits where an accumulator was. Unused pages take no memory.
+const MIN_CAPACITY_BYTES_PER_ROW: usize = 128;
+
+/// Keeps the last dropped buffer that covered all rows of a catalog.
+pub struct MemoryPool {
+    row_count: usize,
+    idle_mapping: Mutex<Option<MmapMut>>,
+}
+
+/// Page-aligned bytes.
+pub(crate) struct PooledMemory {
+    /// `None` only during the drop.
+    mapping: Option<MmapMut>,
+    byte_count: usize,
+    /// Takes the mapping back, unless it is too small to keep.
+    pool: Option<Arc<MemoryPool>>,
+}
+
+impl MemoryPool {
+    /// Returns an empty pool.
+    pub fn new(catalog: &Catalog) -> Arc<Self> {
+        Arc::new(Self { row_count: catalog.row_count() as usize, idle_mapping: Mutex::default() })
+    }
+
+    pub(crate) fn allocate_zeroed(self: &Arc<Self>, byte_count: usize) -> io::Result<PooledMemory> {
+        if byte_count < self.row_count * Width::Bits8.get_total_bytes() {
+            return Ok(PooledMemory { mapping: Some(map_huge_pages(byte_count)?), byte_count, pool: None });
+        }
+        let idle_mapping = self.lock_mapping().take();
+        let mapping = match idle_mapping.filter(|mapping| mapping.len() >= byte_count) {
+            Some(mut mapping) => {
+                mapping[..byte_count].fill(0);
+                release_pages(&mut mapping, byte_count.next_multiple_of(HUGE_PAGE_BYTES));
+                mapping
+            }
+            // A later round's totals may be a little larger.
+            None => map_huge_pages((byte_count + byte_count / 8).max(self.row_count * MIN_CAPACITY_BYTES_PER_ROW))?,
+        };
+        Ok(PooledMemory { mapping: Some(mapping), byte_count, pool: Some(self.clone()) })
+    }
+
+    fn lock_mapping(&self) -> MutexGuard<'_, Option<MmapMut>> {
+        self.idle_mapping.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Returns the pages from `offset` on to the system. A failure only leaves them in memory.
+#[allow(unsafe_code, reason = "releasing pages changes their contents")]
+fn release_pages(mapping: &mut MmapMut, offset: usize) {
+    if offset < mapping.len() {
+        // SAFETY: the range is within the mapping, whose exclusive borrow excludes any other reference to its bytes.
+        #[cfg(unix)]
+        let _ = unsafe {
+            mapping.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, offset, mapping.len() - offset)
+        };
+    }
+}
+
+impl Deref for PooledMemory {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.mapping.as_deref().unwrap_or_default()[..self.byte_count]
+    }
+}
+
+impl DerefMut for PooledMemory {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.mapping.as_deref_mut().unwrap_or_default()[..self.byte_count]
+    }
+}
+
+impl Drop for PooledMemory {
+    fn drop(&mut self) {
+        if let Some(pool) = &self.pool {
+            // An earlier idle mapping is unmapped with the field, after the lock is released.
+            std::mem::swap(&mut *pool.lock_mapping(), &mut self.mapping);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_and_accumulators_reuse_one_zeroed_mapping_that_a_small_buffer_does_not_displace() {
+        const ROW_COUNT: usize = 100_000;
+        let pool = Arc::new(MemoryPool { row_count: ROW_COUNT, idle_mapping: Mutex::default() });
+        let use_memory = |bytes_per_row| {
+            let mut memory = pool.allocate_zeroed(ROW_COUNT * bytes_per_row).unwrap();
+            assert!(memory.iter().all(|byte| *byte == 0));
+            memory.fill(1);
+            (memory.as_ptr(), pool.lock_mapping().is_some())
+        };
+        let [accumulator, table, small, next_accumulator] = [80, 113, 20, 85].map(use_memory);
+        assert_eq!([table, next_accumulator], [(accumulator.0, false); 2]);
+        assert!(small.1);
+        assert!(!use_memory(280).1, "a mapping that is too small is released");
+    }
+}
