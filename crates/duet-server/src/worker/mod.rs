@@ -75,6 +75,9 @@ use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
 use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 
+/// A serving table, an accumulator, and the next of either.
+const CATALOG_BUFFER_COUNT: usize = 3;
+
 /// Runs a worker until a listener fails.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
@@ -98,6 +101,9 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
     let store = shared.open_store(disk, options.max_disk_bytes)?;
+    let memory_pool = shared.evaluator.get_memory_pool().clone();
+    // A lack of memory is reported when the table or the accumulator is allocated.
+    tokio::task::spawn_blocking(move || memory_pool.prefault_mappings(CATALOG_BUFFER_COUNT));
     let Worker { mut rpc_router, https_router, mut loops } = Worker::start(&shared, store);
     if options.allows_memory_faults {
         rpc_router = rpc_router.merge(route(&shared.faults, |faults, SetMemoryFault { fault }| {

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::aggregation::Aggregator;
+use super::compute::Compute;
 use super::events::EventQueue;
 use super::fetch::ServingTables;
 use super::keyring::Keyring;
@@ -35,6 +36,7 @@ use crate::stall::StallMonitor;
 /// Reports the components' state, and passes each command to its component.
 pub(crate) struct PrimarySession {
     identity: Arc<Identity>,
+    compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     releases: Arc<ReleaseLog>,
     view: Arc<View>,
@@ -61,6 +63,7 @@ impl PrimarySession {
     ) -> Self {
         Self {
             identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             releases: shared.releases.clone(),
             view: shared.view.clone(),
@@ -223,6 +226,7 @@ impl PrimarySession {
         if let Some(role) = directory.get_member(self.identity.id).map(|member| member.role)
             && self.view.role.send_replace(role) != role
         {
+            self.compute.set_role(role);
             tracing::info!(?role, "this worker's role changed");
         }
         self.view.set_directory(directory.clone());

@@ -1,17 +1,24 @@
-//! The threads that run the kernels. Their scheduling priorities keep acks ahead of all else. A fetch starts a
-//! session, so it runs behind evaluation: a saturated worker finishes the work that it has before it admits more.
+//! The threads that run the kernels.
+//!
+//! A publication's jobs start in the gaps between passes and scans. Once a worker has no gaps they start at once, and take
+//! most of its time: requests then queue in any case, and a round that is not published soon stops all uploads.
+
+mod gate;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::WorkerRole;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-/// The name and the niceness of each [`Priority`]'s threads. Fetches get a sixth of a contended core, which is less than
-/// their share of the work. A thread cannot raise its priority again without privileges, so each level has its own.
-const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 2), ("evaluate", 2), ("fetch", 9)];
+use self::gate::PublicationGate;
+
+/// The name and the niceness of each [`Priority`]'s threads. A pass gets a fifth of a core that a publication wants too.
+/// A thread cannot raise its priority again without privileges, so each level has its own.
+const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 0), ("evaluate", 6), ("fetch", 7)];
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
@@ -28,6 +35,7 @@ pub(crate) enum Priority {
 
 pub(crate) struct Compute {
     executor: Executor,
+    gate: Arc<PublicationGate>,
     pub(crate) thread_count: usize,
 }
 
@@ -47,12 +55,18 @@ impl Compute {
                 .build()
         };
         let pools = POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?;
-        Ok(Self { executor: Executor::Pools(pools), thread_count })
+        Ok(Self { executor: Executor::Pools(pools), gate: Arc::new(PublicationGate::new()), thread_count })
     }
 
     /// Returns the executor of a simulation, in which other tasks run during the delays before and after a job.
     pub(crate) fn create_inline(get_delay: fn() -> Duration) -> Self {
-        Self { executor: Executor::Inline(get_delay), thread_count: 1 }
+        Self { executor: Executor::Inline(get_delay), gate: Arc::new(PublicationGate::new()), thread_count: 1 }
+    }
+
+    /// In an operator with roles a publication never waits for gaps, because each of its sums needs so many workers that one
+    /// of them would always be waiting.
+    pub(crate) fn set_role(&self, role: WorkerRole) {
+        self.gate.set_enabled(role == WorkerRole::Combined);
     }
 
     /// Runs `job` in a pool, where it may use parallel iterators. It is skipped if the caller gives up before it starts.
@@ -71,9 +85,19 @@ impl Compute {
             }
         };
         let (sender, receiver) = oneshot::channel();
+        let (gate, is_for_phones) = (self.gate.clone(), matches!(priority, Priority::Evaluation | Priority::Fetch));
+        if is_for_phones {
+            gate.start_phone_job();
+        }
         pool.spawn_fifo(move || {
+            if matches!(priority, Priority::Publication) {
+                gate.wait_until_open();
+            }
             if !sender.is_closed() {
                 let _ = sender.send(job());
+            }
+            if is_for_phones {
+                gate.end_phone_job();
             }
         });
         receiver.await.expect("a job that panics aborts the process")
