@@ -14,6 +14,10 @@ const FULL_SCORE: u64 = u8::MAX as u64;
 const THRESHOLDS: [u8; 2] = [66, 102];
 /// The newest change weighs one in this many, once that many are known.
 const MAX_AVERAGED_ROUNDS: u8 = 4;
+/// Up to this many rows, 16 bits for all cost an upload about as much as opening it again for a further pass.
+const MAX_SMALL_CATALOG_ROWS: u32 = 1 << 18;
+/// If one row in this many has recently come near the limit of 8 bits, some other is bound to exceed it.
+const NEAR_LIMIT_RATIO: usize = 8;
 
 /// What version N records about one row, to fix its width in the two rounds that can be unpublished while N is the
 /// latest version. All zeros, as in a table without history, stand for 8 bits in both.
@@ -56,6 +60,15 @@ impl WidthHistory {
         };
         Self { widths: [self.widths[1], width], round_count: (round_count as u8).min(MAX_AVERAGED_ROUNDS - 1), scores }
     }
+
+    /// Gives all rows of one shard at least 16 bits in their newly predicted round, if that is likely to save a small
+    /// catalog its widened pass.
+    pub fn widen_shard(histories: &mut [Self], catalog_rows: u32) {
+        let near_limit_count = histories.iter().filter(|history| history.scores[0] > 0).count();
+        if catalog_rows <= MAX_SMALL_CATALOG_ROWS && near_limit_count * NEAR_LIMIT_RATIO >= histories.len() {
+            histories.iter_mut().for_each(|history| history.widths[1] = history.widths[1].max(Width::Bits16));
+        }
+    }
 }
 
 fn compute_score(peak: u64, limit: u64) -> u64 {
@@ -89,6 +102,16 @@ mod tests {
             [(0, 90, Bits8), (0, -130, Bits16), (65, 20_000, Bits8), (65, 70_000, Bits32), (3, i32::MIN, Bits32)]
         {
             assert_eq!(predict_widths(lane, &[change; 5]), [Bits8, Bits8, expected, expected, expected], "{change}");
+        }
+    }
+
+    #[test]
+    fn a_shard_is_widened_only_in_a_small_catalog_with_many_rows_near_the_limit() {
+        for (catalog_rows, row_count, expected) in [(200_000, 8, Bits16), (200_000, 9, Bits8), (2_000_000, 8, Bits8)] {
+            let mut histories = vec![WidthHistory::decode([0; 3]); row_count];
+            histories[0] = histories[0].advance(&[i32::MAX; LANE_COUNT]);
+            WidthHistory::widen_shard(&mut histories, catalog_rows);
+            assert_eq!([histories[0].widths, histories[1].widths], [[Bits8, Bits32], [Bits8, expected]]);
         }
     }
 

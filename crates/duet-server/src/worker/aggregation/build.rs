@@ -154,7 +154,7 @@ impl Builder {
         &self,
         index: u32,
         ShardInputs { round, upload_count, guard, first_row, mut rows, updates }: ShardInputs,
-        ShardHistory { widths, mut guard_state }: ShardHistory,
+        ShardHistory { mut widths, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> Vec<(BlobId, Payload)> {
         for (origin, part) in updates {
@@ -165,16 +165,18 @@ impl Builder {
         }
         let mut check =
             guard.as_ref().map(|guard| guard.start_round(&mut guard_state, round.0, upload_count, rows.len()));
-        let mut serving_rows = Vec::with_capacity(rows.len());
         let changes =
             verifier.into_iter().flat_map(ShardVerifier::list_changes).chain(std::iter::repeat([0; LANE_COUNT]));
-        for ((offset, row), (change, history)) in (0..).zip(&mut rows).zip(changes.zip(widths)) {
+        for ((offset, row), (change, history)) in (0..).zip(&mut rows).zip(changes.zip(&mut widths)) {
             if let Some(check) = &mut check {
                 check.inspect_row(offset, row, &change);
             }
             *row = std::array::from_fn(|lane| row[lane].wrapping_add(change[lane]));
-            serving_rows.push(ServingRow::new(row, history.advance(&change).encode()));
+            *history = history.advance(&change);
         }
+        WidthHistory::widen_shard(&mut widths, self.identity.deployment.get_parameters().catalog_rows);
+        let mut serving_rows: Vec<_> =
+            rows.iter().zip(widths).map(|(row, history)| ServingRow::new(row, history.encode())).collect();
         let (mut next_reversal, mut trailer) = (UpdatePart::default(), Vec::new());
         if let Some(reversals) = check.map(|check| check.finish()) {
             self.metrics.guard_failed_rows.inc_by(reversals.len() as u64);
