@@ -15,6 +15,10 @@ const MAX_BODY_BYTES: u64 = 256 * MIB;
 /// 340 trees at 2,000,000 rows. A tree is kept for the 1 to 2 s between a fetch and its upload.
 const MIN_TREE_BYTES: u64 = 16 * MIB;
 const MAX_TREE_BYTES: u64 = 512 * MIB;
+/// A relayed upload takes this much, with its opened key.
+const RELAYED_REQUEST_BYTES: u64 = 400 << 10;
+const MIN_RELAYED_REQUESTS: u64 = 256;
+const MAX_RELAYED_REQUESTS: u64 = 1024;
 const MIN_CONNECTIONS: u64 = 1024;
 const MAX_CONNECTIONS: u64 = 16_384;
 /// An idle connection takes about 30 KB, and one that receives a request fills two more buffers.
@@ -28,6 +32,8 @@ pub(super) struct Limits {
     pub(super) connection_count: usize,
     pub(super) body_bytes: usize,
     pub(super) tree_bytes: usize,
+    /// The requests that the worker processes for other workers at once.
+    pub(super) relayed_request_count: usize,
 }
 
 impl Limits {
@@ -36,9 +42,10 @@ impl Limits {
         connection_count: MAX_CONNECTIONS as usize,
         body_bytes: MAX_BODY_BYTES as usize,
         tree_bytes: MAX_TREE_BYTES as usize,
+        relayed_request_count: MAX_RELAYED_REQUESTS as usize,
     };
 
-    /// Gives phones at most half of the descriptors, and 5/8 of the memory beyond the minimum.
+    /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum.
     pub(super) fn derive(resources: &Resources, catalog_rows: u32) -> Result<Self> {
         let Resources { memory_bytes, memory_limit_name, descriptor_count } = *resources;
         let required_bytes = BASE_MEMORY_BYTES + MEMORY_BYTES_PER_ROW * u64::from(catalog_rows);
@@ -54,10 +61,12 @@ impl Limits {
         );
         let share_bytes = (memory_bytes - required_bytes) / 4;
         let connection_count = (MIN_CONNECTIONS + share_bytes / CONNECTION_BYTES).min(MAX_CONNECTIONS);
+        let relayed_request_count = MIN_RELAYED_REQUESTS + share_bytes / 2 / RELAYED_REQUEST_BYTES;
         Ok(Self {
             connection_count: connection_count.min(descriptor_count / 2) as usize,
             body_bytes: (MIN_BODY_BYTES + share_bytes).min(MAX_BODY_BYTES) as usize,
             tree_bytes: (MIN_TREE_BYTES + share_bytes / 2).min(MAX_TREE_BYTES) as usize,
+            relayed_request_count: relayed_request_count.min(MAX_RELAYED_REQUESTS) as usize,
         })
     }
 }
@@ -77,7 +86,8 @@ mod tests {
     fn the_limits_follow_the_scarcer_resource() {
         assert_eq!(derive_limits(u64::MAX, u64::MAX).unwrap(), Limits::MAX);
         assert_eq!(derive_limits(u64::MAX, 1024).unwrap(), Limits { connection_count: 512, ..Limits::MAX });
-        let expected = Limits { connection_count: 2048, body_bytes: 128 << 20, tree_bytes: 48 << 20 };
+        let expected =
+            Limits { connection_count: 2048, body_bytes: 128 << 20, tree_bytes: 48 << 20, relayed_request_count: 337 };
         assert_eq!(derive_limits(REQUIRED_BYTES + 256 * MIB, 20_000).unwrap(), expected);
     }
 

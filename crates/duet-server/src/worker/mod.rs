@@ -82,11 +82,12 @@ const CATALOG_BUFFER_COUNT: usize = 3;
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
     let phone_limits = Limits::derive(&options.resources, deployment.get_parameters().catalog_rows)?;
-    let Limits { connection_count, body_bytes, tree_bytes } = phone_limits;
+    let Limits { connection_count, body_bytes, tree_bytes, relayed_request_count } = phone_limits;
     tracing::info!(
         max_connections = connection_count,
         max_body_bytes = body_bytes,
         max_tree_bytes = tree_bytes,
+        max_relayed_requests = relayed_request_count,
         "derived the limits for phones"
     );
     crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;

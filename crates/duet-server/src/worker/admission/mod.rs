@@ -32,8 +32,6 @@ const MAX_REQUESTS_PER_DEVICE: usize = 4;
 const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
 /// Reads of records and lists need no token, so only this many run at once.
 const MAX_PUBLIC_READS: usize = 8;
-/// The requests that a worker processes for other workers at once. Each takes up to 400 KB.
-const MAX_RELAYED_REQUESTS: usize = 1024;
 
 pub(super) struct AdmissionControl {
     /// The number of requests in progress for each device that has any.
@@ -44,6 +42,7 @@ pub(super) struct AdmissionControl {
     public_reads: Semaphore,
     relays: Semaphore,
     pub(super) upload_window: UploadWindow,
+    max_relayed_requests: usize,
     pub(super) trees: TreeCache,
 }
 
@@ -71,7 +70,8 @@ impl AdmissionControl {
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
             public_reads: Semaphore::new(MAX_PUBLIC_READS),
             upload_window: UploadWindow::default(),
-            relays: Semaphore::new(MAX_RELAYED_REQUESTS),
+            relays: Semaphore::new(limits.relayed_request_count),
+            max_relayed_requests: limits.relayed_request_count,
             trees: TreeCache::new(limits.tree_bytes),
         }
     }
@@ -109,7 +109,7 @@ impl AdmissionControl {
     }
 
     pub(super) fn count_relayed_requests(&self) -> u32 {
-        (MAX_RELAYED_REQUESTS - self.relays.available_permits()) as u32
+        (self.max_relayed_requests - self.relays.available_permits()) as u32
     }
 
     pub(super) async fn admit_public_read(&self) -> Result<SemaphorePermit<'_>, Failure> {
