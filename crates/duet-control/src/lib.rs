@@ -31,5 +31,5 @@ pub use messages::{
 };
 pub use pacing::Pacer;
 pub use release::Release;
-pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, UnknownSession, WorkerStatus};
+pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus};
 pub use timing::{TIMING, Timing};

@@ -13,6 +13,7 @@ use super::evaluation::Evaluation;
 use super::membership::Membership;
 use super::passes::Passes;
 use super::storage::Storage;
+use super::timeline::{Phase, Timeline};
 use crate::aggregation::{AggregationCommand, AggregationEvent, ReducePlan, Source, UploadSet};
 use crate::{WorkerCommand, WorkerId};
 
@@ -27,6 +28,9 @@ pub(super) struct Aggregation {
     pub(super) passes: Passes,
     /// The plan that was last sent to the workers.
     pub(super) plan: Option<Arc<ReducePlan>>,
+    timeline: Timeline,
+    /// That of the last publication, until it is logged.
+    pub(super) finished_timeline: Option<Timeline>,
     /// When each worker's last wrong result for the next version was counted.
     incident_times: BTreeMap<WorkerId, Duration>,
 }
@@ -39,6 +43,8 @@ impl Default for Aggregation {
             build: Build::new(Version(0)),
             passes: Passes::new(Round(0)),
             plan: None,
+            timeline: Timeline::default(),
+            finished_timeline: None,
             incident_times: BTreeMap::new(),
         }
     }
@@ -54,6 +60,7 @@ impl Aggregation {
         }
         (self.passes, self.plan) = (Passes::new(version.get_source_round().unwrap_or_default()), None);
         self.incident_times.clear();
+        self.finished_timeline = self.timeline.get_start_time().map(|_| std::mem::take(&mut self.timeline));
         Vec::from_iter(std::mem::replace(&mut self.build, Build::new(version)).list_wrong_builders(chain))
     }
 
@@ -118,6 +125,20 @@ impl Aggregation {
             self.advance_passes(now, (round, &unbuilt_shards), (chain, storage), membership, copy_count)
         }) {
             self.build.start_tasks(now, chain, (&unbuilt_shards, &self.passes.list_waiting_shards()), membership);
+            self.timeline.record_phase(now, self.get_phase(&unbuilt_shards));
+        } else {
+            self.timeline.record_phase(now, Phase::Assignment);
+        }
+    }
+
+    /// Returns the phase of a publication whose batches are all assigned.
+    fn get_phase(&self, unbuilt_shards: &BTreeSet<u32>) -> Phase {
+        match self.plan.as_ref().and_then(|plan| plan.running_passes.first()) {
+            _ if unbuilt_shards.is_empty() => Phase::Attestation,
+            Some(None) => Phase::FirstPass,
+            Some(Some(_)) => Phase::FurtherPass,
+            None if self.passes.has_requests() => Phase::Requests,
+            None => Phase::Sums,
         }
     }
 
@@ -130,7 +151,7 @@ impl Aggregation {
         membership: &mut Membership,
         copy_count: usize,
     ) -> bool {
-        if self.passes.are_passes_due(now, unbuilt_shards)
+        if self.passes.are_passes_due(now, self.timeline.get_start_time().unwrap_or(now), unbuilt_shards)
             && let Some(partition) = self.partition_batches(round, chain, storage, membership)
         {
             membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(self.passes.start_passes(partition))));

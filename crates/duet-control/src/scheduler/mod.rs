@@ -17,6 +17,7 @@ mod progress;
 mod roles;
 mod states;
 mod storage;
+mod timeline;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use progress::{Progress, WorkerStatus};
 use roles::RoleBalancer;
 pub use states::Notice;
 use storage::Storage;
+pub use timeline::Timeline;
 
 use crate::aggregation::ReducePlan;
 use crate::{
@@ -277,6 +279,11 @@ impl Scheduler {
     /// Returns the status that was last sent to the workers.
     pub fn get_status(&self) -> Option<&Arc<RoundStatus>> {
         self.status.as_ref()
+    }
+
+    /// Returns the phases of the last publication, once.
+    pub fn take_timeline(&mut self) -> Option<Timeline> {
+        self.aggregation.finished_timeline.take()
     }
 
     /// Returns the reduce plan that was last sent to the workers.

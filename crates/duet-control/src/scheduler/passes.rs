@@ -20,6 +20,9 @@ use crate::{WorkerCommand, WorkerId};
 /// Requests wait for the other shards' until none has come for this long. Two operators whose shards have reached
 /// different passes would otherwise wait for each other.
 const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Before the first pass they wait as long as the round's sums had taken, up to this. A slow shard would otherwise cost
+/// every worker a second pass.
+const MAX_FIRST_GATHER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between two attempts at one part, once one has failed or two have disagreed.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -110,11 +113,17 @@ impl Passes {
         self.passes.iter().filter(is_running).map(|work| &*work.pass)
     }
 
-    /// Returns whether passes are due, given the shards that are not built yet.
-    pub(super) fn are_passes_due(&self, now: Duration, unbuilt_shards: &BTreeSet<u32>) -> bool {
-        let requested = || self.requests.iter().map(|query| query.shard_index).collect();
+    /// Returns whether a request waits for its pass to start.
+    pub(super) fn has_requests(&self) -> bool {
         !self.requests.is_empty()
-            && (now >= self.request_time + GATHER_TIMEOUT || unbuilt_shards.is_subset(&requested()))
+    }
+
+    /// Returns whether passes are due, given when the sums started and the shards that are not built yet.
+    pub(super) fn are_passes_due(&self, now: Duration, start_time: Duration, unbuilt_shards: &BTreeSet<u32>) -> bool {
+        let max_timeout = if self.passes.is_empty() { MAX_FIRST_GATHER_TIMEOUT } else { GATHER_TIMEOUT };
+        let timeout = self.request_time.saturating_sub(start_time).clamp(GATHER_TIMEOUT, max_timeout);
+        let requested = || self.requests.iter().map(|query| query.shard_index).collect();
+        self.has_requests() && (now >= self.request_time + timeout || unbuilt_shards.is_subset(&requested()))
     }
 
     /// Turns the requests into passes whose parts are `partition`, and returns all passes so far.

@@ -93,6 +93,15 @@ fn the_requests_of_all_shards_share_one_pass_and_a_repeated_request_adds_none() 
 }
 
 #[test]
+fn a_request_waits_for_a_slow_shard_as_long_as_the_sums_have_taken() {
+    let mut harness = start_builds(2);
+    harness.run_for(5000);
+    request_total(&mut harness, 0, PassKind::Widened);
+    assert_eq!(list_parts(&harness.run_for(5000)), []);
+    assert_eq!(list_parts(&harness.run_for(SETTLING_MS)).len(), 1);
+}
+
+#[test]
 fn a_request_does_not_wait_for_ever_and_a_lost_part_moves_to_another_worker() {
     let mut harness = start_builds(2);
     request_total(&mut harness, 0, PassKind::Widened);

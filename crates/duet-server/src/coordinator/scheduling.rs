@@ -24,7 +24,7 @@ const MAX_STEPS_PER_BATCH_INTERVAL: u32 = 8;
 
 impl PrimaryState {
     pub(super) async fn run_scheduler(&self) {
-        let (mut logged_position, mut logged_plan) = (None, None);
+        let mut logged_position = None;
         loop {
             let conditions = self.get_conditions();
             let is_available = conditions.unavailability.is_none();
@@ -46,14 +46,8 @@ impl PrimaryState {
                 self.proposer.lock().set_disks_full(scheduler.are_disks_full());
                 self.update_stored_version(stored);
                 self.update_endorsement(&scheduler);
-                if let Some(plan) = scheduler.get_plan().filter(|plan| logged_plan.as_ref() != Some(*plan)) {
-                    tracing::info!(
-                        round = plan.round.0,
-                        pass_count = plan.sources.len(),
-                        running_pass_count = plan.running_passes.len(),
-                        "planned a round's sums"
-                    );
-                    logged_plan = Some(plan.clone());
+                if let Some(timeline) = scheduler.take_timeline() {
+                    tracing::info!(start_ms = %timeline, "the phases of a publication");
                 }
                 scheduler.list_workers_with_commands(now).for_each(|id| self.get_command_signal(id).notify_waiters());
                 scheduler.get_batch_interval()

@@ -22,8 +22,10 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared};
 
-/// The shards whose predicted totals are in transit at once. With the fan-in of a sum, this bounds the memory of a reduce.
-const MAX_PREDICTED_EXCHANGES: usize = 8;
+/// The rows whose predicted totals are in transit at once, which bounds the memory of a reduce. In a large operator it covers
+/// all shards of one owner, so that no sum waits for another.
+const MAX_PREDICTED_ROWS: usize = 1 << 16;
+const MIN_CONCURRENT_SHARDS: usize = 4;
 /// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Exceeds the time in which the primary replaces a faulty worker in the plan.
@@ -38,7 +40,7 @@ pub(super) struct Exchange {
     network: Arc<Network>,
     plans: Arc<Plans>,
     totals: Arc<Totals>,
-    predicted_slots: Semaphore,
+    predicted_rows: Semaphore,
 }
 
 impl Exchange {
@@ -51,7 +53,7 @@ impl Exchange {
             network: shared.network.clone(),
             plans,
             totals,
-            predicted_slots: Semaphore::new(MAX_PREDICTED_EXCHANGES),
+            predicted_rows: Semaphore::new(MAX_PREDICTED_ROWS),
         }
     }
 
@@ -69,8 +71,13 @@ impl Exchange {
         while let Some((kind, widths)) = verifier.get_next_pass() {
             self.metrics.record_rows(kind, widths);
             let query = TotalQuery { round, shard_index, kind, widths: RowWidths::new(widths) };
-            // A further pass starts only when every shard has had its first, so a wait for one must not hold a slot.
-            let _slot = self.predicted_slots.acquire_many((kind == PassKind::Predicted).into()).await?;
+            // A further pass starts only when every shard has had its first, so a wait for one must hold no permit.
+            let row_count = if kind == PassKind::Predicted {
+                widths.len().min(MAX_PREDICTED_ROWS / MIN_CONCURRENT_SHARDS)
+            } else {
+                0
+            };
+            let _permit = self.predicted_rows.acquire_many(row_count as u32).await?;
             let (own, peer) = match tokio::try_join!(self.get_own_total(&query), self.request_peer_total(&query)) {
                 Err(SumError::OtherWidths) if kind == PassKind::Predicted => {
                     tracing::warn!(%round, shard_index, "an accumulator has other widths than the version records");
