@@ -144,7 +144,9 @@ struct StoredUpload {
 fn read_stored_upload(cluster: &LocalCluster) -> StoredUpload {
     // The sizes are those of `docs/protocol.md`: a segment's prefix, and an upload's sealed shares and signature.
     let bytes = fs::read(&list_segments(cluster)[0]).unwrap().split_off(25);
-    let message_id = hash_value(Domain::Message, &hash_bytes(&bytes[..bytes.len() - (7336 + 48) - (16 + 48) - 64]));
+    let leader_share_bytes = if bytes[0] == 1 { 7336 } else { 7352 };
+    let message_id =
+        hash_value(Domain::Message, &hash_bytes(&bytes[..bytes.len() - (leader_share_bytes + 48) - (16 + 48) - 64]));
     StoredUpload { id: UploadId(message_id.0[..16].try_into().unwrap()), bytes }
 }
 
