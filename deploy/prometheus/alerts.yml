@@ -76,6 +76,10 @@ groups:
         expr: increase(duet_corrupt_blobs_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found corrupt files."}
+      - alert: DuetImplausibleUpdates
+        expr: sum by (job) (increase(duet_guard_failed_rows_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Rows have failed the plausibility guard."}
       - alert: DuetWorkerBehind
         expr: duet_loaded_version + 1 < on (job) group_left () max by (job) (duet_published_version)
         for: 5m

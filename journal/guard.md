@@ -1,0 +1,67 @@
+# The plausibility guard
+
+## Problem
+
+In 0.2.2, one upload of large values to the 300 most popular rows of goodbooks took test RMSE from 0.829 to 1.465 for good. A proof of bounded values
+would add more bytes than the upload has, and would not stop forged counts within the bounds. So the operators test the public sums.
+Figures below are the excess of test RMSE over the clean run's, 5 rounds after the upload. `docs/guard.md` has the final ones.
+
+## Limits that fail at once must follow from the rule
+
+A reversal cancels honest contributions too. If an honest change failed a statistical limit at once, the phones would send the same change again, and the row would never learn.
+So only limits that follow from the rule's clipping and noise fail at once. Every statistical limit makes a suspect, which fails only if
+the round differs from both of its neighbors. Both rounds are reversed, because first contributions in the second one copy the poisoned row.
+
+The price is that two uploads in consecutive rounds pass as a hit: one persistent device costs 32%. Requiring a hit to last longer would
+not stop a persistent device either, and would reverse short real hits. It was not built.
+
+## Reversal needed two changes on the phone
+
+Both were found by reading the rule, before any run.
+
+- Phones measure a row's rate from its activity lane. With one round an epoch a reversal makes that rate zero, so nobody would contribute, and the rate would stay zero.
+  After a reversal the phones now restart from the rater count.
+- A phone counts itself once. A reversed first round would leave the count too low for good, and the weight decay too high. The mark now names the reversed
+  rounds, and the phone counts itself again. It does so only on a frequent row, or else an operator with one phone could make raters repeat a rare row.
+
+With both, random values cost MovieLens 0.26% in round 0 and at most 0.04% in rounds 1, 2, 4 and 10. With 5 rounds an epoch they cost 0.86% in round 3, because the two lost rounds are 40% of an epoch.
+
+## The embedding
+
+| Test of the embedding's step | Tuned upload on MovieLens, round 4 | Round 10 | False failures on generated ratings with 4 factors |
+|---|---|---|---|
+| Like the bias: the next round's target is less than half as far | 9.4% | 15.4% | 59 |
+| The next step continues less than half as far; young rows get a drift of 4 more | 0.24% | not run | 0 |
+| The same with 5 more | 0.46% | 0.48% | 0 |
+
+The first guess was wrong in both directions. The step of 1.7 makes honest rows overshoot and come back, while a row of large random values is pulled back only slowly.
+Honest drifts reached 0.8 with 8 factors, 1.7 with one, and 3.9 with one factor, no noise and nearly every track rated. They occur while each rater has contributed once or twice,
+so the allowance is divided by that number. With 4, the last of those sets had one false failure at 2 rounds an epoch, and with 5 it has none. In round 1 the allowance still admits
+a tuned upload that costs 3.8%. Testing only the part of the step that is orthogonal to the row would not help: it was 1.6 of the honest 1.7.
+
+## Clusters
+
+One row may not fail by chance in 10^11 trials, so its limits admit about 16 forged raters. But an upload matters only if it changes many rows, and dozens of
+mild outliers in one block of 1,024 rows are no chance. Blocks keep the result independent of the shard size.
+
+| Upload | Limits for single rows | With clusters |
+|---|---|---|
+| Amazon, rounds of 28, round 1,000, a hit with large values | 5.9% | 0.0% |
+| The same, tuned | 4.3% | 1.4% |
+| Amazon, round 40, a hit with large values | 17.0% | 9.8% |
+| goodbooks, round 0, tuned | 6.9% | 2.1% |
+
+Counting the row's earlier mean as 4 contributions against the suspect, and accepting blocks with little traffic as evidence, took the third line on to 2.1%. The last line includes both. On the public data sets the most outliers
+in an honest block were 6, where 21 make a cluster. The search for tuned uploads treats rows independently, so it does not find an upload that stays just below the cluster size in each block.
+
+## Honest spikes
+
+- A closed row can become frequent again for one round, so the expected count is at least a share of the raters.
+- In the first epoch a new phone sends up to 300 rows and a returning one sends one. The share of new phones is not public, so it is estimated from the block's other rows.
+- One kind remains. The churn model lets a tenth of the tracks lose 95% of their raters in one round. In runs of at most 8 epochs of one round, that can be round 2, right after
+  those raters have started, and those rows fail: 850 on goodbooks with 4 epochs. Exempting round 1 would admit any forged hit in it.
+
+## Where the state is stored
+
+A third file for each shard would add half as many synced writes to a publication. The state instead follows the rows of the serving shard, which makes that file 2.5% larger. The mark
+replaces the width scores in the row's annotations, so a marked row's width is predicted from its last change alone.
