@@ -63,7 +63,8 @@ pub(crate) fn count_bytes(body: &Body) -> usize {
     body.iter().map(Bytes::len).sum()
 }
 
-/// The messages that wait to be written. They take turns, one frame each, so a small one never waits for a large one.
+/// The messages that wait to be written. They take turns, one frame each, so a small one never waits for the end of a
+/// large one. Those of the connection itself go first, or a long queue would make pings time out.
 #[derive(Default)]
 pub(crate) struct SendQueue {
     messages: Mutex<VecDeque<QueuedMessage>>,
@@ -83,7 +84,8 @@ impl SendQueue {
             .serialize(&mut header)
             .expect("writing to a vector succeeds");
         header[0] = u8::try_from(header.len() - 1).expect("the client limits the length of a method's name");
-        self.messages.lock().push_back(QueuedMessage { call_id, header: header.into(), remainder: body });
+        let push = if call_id == 0 { VecDeque::push_front } else { VecDeque::push_back };
+        push(&mut self.messages.lock(), QueuedMessage { call_id, header: header.into(), remainder: body });
         self.signal.notify_one();
     }
 
@@ -274,6 +276,17 @@ mod tests {
             expected.sort_by_key(|(_, bytes)| bytes.len().div_ceil(FRAME_BYTES).max(1));
             assert!(read_stream(&take_stream(&queue)).await == (expected, 0), "seed {seed}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_ping_overtakes_the_queued_messages_and_is_answered() {
+        let (queue, answers) = (SendQueue::default(), SendQueue::default());
+        queue.push_message(1, Kind::Response, Body::new());
+        queue.push_message(0, Kind::Ping, Body::new());
+        let stream = take_stream(&queue);
+        let message = FrameReader::new(&stream[..], &answers, KEEP_ALIVE).read_frame(|_| true, || false).await;
+        assert_eq!(message.unwrap(), None);
+        assert_eq!(Header::try_from_slice(&take_stream(&answers)[1..]).unwrap().kind, Kind::Pong);
     }
 
     #[tokio::test]

@@ -140,3 +140,19 @@ fn a_snapshot_holds_the_pending_block_and_the_settings() {
     assert_eq!((settings.is_paused, settings.sealing_key_id), (true, SealingKeyId([3; 16])));
     assert_eq!(Vec::from_iter(&settings.draining_addresses), ["b"]);
 }
+
+#[test]
+fn a_validated_proposal_is_reused_only_for_the_same_body_and_chain() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let body = BlockBody { advances_epoch: true, ..pair.create_body() };
+    pair.leader.validate(&Command::Propose(pair.create_body())).unwrap();
+    pair.commit_block(body.clone());
+
+    // A clone shares the validated block.
+    let earlier_leader = pair.leader.clone();
+    pair.leader.validate(&Command::Propose(body.clone())).unwrap();
+    pair.commit_block(body.clone());
+    earlier_leader.validate(&Command::Propose(body.clone())).unwrap();
+    let expected = pair.helper.get_chain().execute(&body).header;
+    assert_eq!(pair.commit_block(body).header, expected);
+}
