@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
-    Digest, MutableParameters, OperatorChanges, OperatorUpdate, Parameters, Round, UpdateOrigin, Version,
+    Digest, MutableParameters, OperatorChanges, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, Version,
 };
 
-use super::Chain;
-use crate::{Approval, CosignedChange, LedgerError, Manifest};
+use super::summary::Summary;
+use super::{Chain, OPEN_EPOCH_COUNT};
+use crate::{Agreement, Approval, CosignedChange, LedgerError, Manifest};
 
 /// The part of the hashed state that co-signed changes produce.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -27,6 +28,28 @@ pub struct ScheduledChange {
     pub approval: Arc<Approval>,
     /// Its round, once that is sealed.
     pub round: Option<Round>,
+}
+
+impl Summary {
+    pub(super) fn schedule_change(&mut self, approval: Arc<Approval>) {
+        self.extension.changes.count += 1;
+        self.extension.changes.scheduled = Some(ScheduledChange { approval, round: None });
+    }
+
+    /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
+    pub(super) fn seal_change_round(&mut self) {
+        let Summary { counters, extension, .. } = self;
+        if let Some(ScheduledChange { approval, round: round @ None }) = &mut extension.changes.scheduled
+            && counters.open_upload_count == 0
+            && !counters.are_rounds_full()
+        {
+            *round = Some(counters.open_round);
+            counters.open_next_round();
+            if let CosignedChange::SetParameters(parameters) = approval.change {
+                extension.changes.parameters = Some(parameters);
+            }
+        }
+    }
 }
 
 impl Chain {
@@ -67,6 +90,17 @@ impl Chain {
         let input_version = self.get_version(self.get_open_round().get_input_version());
         self.get_open_upload_count() == 0
             && input_version.is_some_and(|version| version.record.changes.next_reversal.is_some())
+    }
+
+    /// Returns whether `agreement` schedules its change if it is in the next block.
+    pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement) -> bool {
+        let key = &self.deployment.get_profile(Party::Helper).keys.identity;
+        self.get_latest_version().is_some()
+            && self.get_scheduled_change().is_none()
+            && approval.sequence_number == self.get_change_count()
+            && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
+            && endorsement.value.approval_hash == approval.compute_hash()
+            && endorsement.verify(key, self.deployment.get_id()).is_ok()
     }
 
     /// Returns the error that an administrator gets for `approval`.

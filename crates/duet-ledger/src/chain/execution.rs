@@ -8,11 +8,11 @@ use duet_protocol::{BlockHeader, DeviceId, Digest, Party, Round, UploadId, Uploa
 use rayon::prelude::*;
 
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
-use super::{Chain, OPEN_EPOCH_COUNT, ScheduledChange};
+use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{
-    Agreement, Attestation, Batch, Block, BlockBody, CheckedUpload, CosignedChange, Decline, MAX_SEGMENT_UPLOADS,
-    Manifest, Publication, Rules, SegmentId, Submission, Verdict,
+    Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Manifest, Publication, Rules,
+    SegmentId, Submission, Verdict,
 };
 
 /// About 2 ms of work, so that a small block stays on the calling thread.
@@ -45,10 +45,13 @@ impl Chain {
         if let Some(publication) = &body.publication {
             execution.execute_publication(publication);
         }
-        if let Some(agreement) = &body.agreement {
-            execution.execute_agreement(agreement);
+        if let Some(agreement) = &body.agreement
+            && execution.has_rules(Rules::V2)
+            && self.accepts_agreement(agreement)
+        {
+            execution.delta.summary.schedule_change(agreement.approval.clone());
         }
-        execution.seal_change_round();
+        execution.delta.summary.seal_change_round();
         // Signatures take most of the time, and the helper starts on a block only when the leader has executed it.
         let submissions = body.submissions.par_iter().with_min_len(MIN_RECEIPTS_PER_THREAD);
         let validities: Vec<bool> = submissions.map(|submission| self.is_valid(submission)).collect();
@@ -74,17 +77,6 @@ impl Chain {
             record_hash: delta.summary.counters.record_hash,
         };
         Block { header, verdicts, ack_tree, delta }
-    }
-
-    /// Returns whether `agreement` schedules its change if it is in the next block.
-    pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement) -> bool {
-        let key = &self.deployment.get_profile(Party::Helper).keys.identity;
-        self.get_latest_version().is_some()
-            && self.get_scheduled_change().is_none()
-            && approval.sequence_number == self.get_change_count()
-            && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
-            && endorsement.value.approval_hash == approval.compute_hash()
-            && endorsement.verify(key, self.deployment.get_id()).is_ok()
     }
 
     /// Returns whether `block` is what [`Self::execute`] would now return for `body`.
@@ -166,14 +158,6 @@ impl Execution<'_> {
             let hash = &mut self.delta.summary.extension.hour_hash;
             *hash = extend_hour_hash(*hash, &mark);
             self.delta.hour_mark = Some(mark);
-        }
-    }
-
-    fn execute_agreement(&mut self, agreement: &Agreement) {
-        if self.has_rules(Rules::V2) && self.chain.accepts_agreement(agreement) {
-            let changes = &mut self.delta.summary.extension.changes;
-            changes.count += 1;
-            changes.scheduled = Some(ScheduledChange { approval: agreement.approval.clone(), round: None });
         }
     }
 
@@ -301,22 +285,7 @@ impl Execution<'_> {
             self.delta.summary.extension.round_sizes.record_round(upload_count);
         }
         self.delta.summary.counters.open_next_round();
-        self.seal_change_round();
-    }
-
-    /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
-    fn seal_change_round(&mut self) {
-        let Summary { counters, extension, .. } = &mut self.delta.summary;
-        if let Some(ScheduledChange { approval, round: round @ None }) = &mut extension.changes.scheduled
-            && counters.open_upload_count == 0
-            && !counters.are_rounds_full()
-        {
-            *round = Some(counters.open_round);
-            counters.open_next_round();
-            if let CosignedChange::SetParameters(parameters) = approval.change {
-                extension.changes.parameters = Some(parameters);
-            }
-        }
+        self.delta.summary.seal_change_round();
     }
 
     fn advance_epoch(&mut self) {
