@@ -49,7 +49,7 @@ statement that expires with the epoch and that the execution rules verify.
 ## Wrong guesses
 
 - The hashes of the updates first went to phones with the record, up to 76 bytes in a round with reversals, when a session had 150 bytes to spare. A fetch
-  response now folds them and the serving hash into the model hash, which is 32 bytes less than before in every round.
+  response now folds them and the serving hash into the model hash, which saves 32 bytes. Changed parameters add 41.
 - A record can be folded without changing its hash, so that old SDKs can verify it. That would have let the leader hide new parameters from a phone, although
   both signatures hold. The helper's mask now depends on them.
 - A restore first took a version's rows as they were published. A version with marks still holds the hostile values, so restoring it made them permanent and
