@@ -11,6 +11,7 @@ pub(crate) const MAX_WIDTH: usize = 4;
 /// [`WIDTH`](Self::WIDTH) blocks, each of four 32-bit lanes. No operation's timing depends on a secret operand.
 pub(crate) trait Vector: Pod {
     const WIDTH: usize = size_of::<Self>() / BLOCK_BYTES;
+    /// The vector registers that a kernel can use.
     const REGISTER_COUNT: usize = 16;
     /// How the fetch kernel multiplies.
     type Matrices: BitMatrices<Self>;
@@ -121,6 +122,7 @@ pub(crate) trait Vector: Pod {
         if Self::REGISTER_COUNT <= 16 { unsafe { std::ptr::read_volatile(source) } } else { *source }
     }
 
+    /// Writes block `index`. A wide back end overrides this, so that the block does not pass through scalar registers.
     #[inline(always)]
     fn store_block(self, index: usize, destination: &mut Block) {
         *destination = self.to_blocks()[index];

@@ -14,7 +14,8 @@ const _: () = assert!(FETCH_BATCH_SIZE == 64);
 const RECORDS_PER_WORD: usize = RECORDS_PER_BLOCK / 2;
 /// The words of one array of [`KeyBits`]. They end with a cache line of zeros, for the padding.
 const ARRAY_WORDS: usize = CHUNK_RECORDS / RECORDS_PER_WORD + 8;
-const TABLE_WORDS: usize = RECORDS_PER_WORD * ARRAY_WORDS;
+/// Exceeds the index that [`get_word_index`] returns for any offset, so that a bit flip in an offset causes no panic.
+const TABLE_WORDS: usize = RECORDS_PER_WORD * ARRAY_WORDS + (u16::MAX as usize + 1) / RECORDS_PER_WORD;
 const _: () = assert!(get_word_index(PADDING_OFFSET) as usize == CHUNK_RECORDS / RECORDS_PER_WORD);
 
 /// For each table and each record of one chunk, a word with the selection bit of every key.

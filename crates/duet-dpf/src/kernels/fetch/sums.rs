@@ -87,6 +87,7 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         }
     }
 
+    /// Slices `column` of the first `term_count` terms, and meanwhile prefetches the table from `next_bytes`.
     #[inline(always)]
     fn slice_column(
         &mut self,
