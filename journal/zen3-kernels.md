@@ -99,7 +99,7 @@ tried earlier. The proof grows by 16 bytes.
 **Skewed planes.** The keys in one vector now compute different blocks of a leaf. Summing a step's planes over the keys then takes 4
 exchanges and no blend on AVX2, and 6 shuffles instead of 12 on AVX-512.
 
-Each change by itself, on Zen 3. Those from the third row on were timing-only versions of one binary.
+Each change by itself, on Zen 3. The third to sixth rows were timing-only versions.
 
 | Change | Without | With |
 |---|---|---|
