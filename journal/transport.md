@@ -13,7 +13,7 @@ may be reported to a phone as refused.
 borsh encoding already, so protobuf would add a second schema and a build step. The pool drives hyper's HTTP/2
 connections itself, because `try_send_request` returns a request that never left the process, which is what separates
 `NotSent` from `NoAnswer`. The server reports "refused before the handler" and "the handler failed" with two status
-codes that tonic never produces.
+codes that tonic never produces. Frames of Duet's own have since replaced gRPC, for the reasons in [io-cost.md](io-cost.md).
 
 **Two connections for each peer.** HTTP/2 interleaves streams, but a small frame still waits behind the megabytes in the
 socket's buffer. Bulk methods therefore have their own TCP connection.
