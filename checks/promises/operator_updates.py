@@ -9,20 +9,23 @@ from record import Record
 
 
 def check_reversals_are_exact(record: Record) -> Iterator[str]:
-    """A reversal follows a hostile upload, and cancels exactly what the latest rounds added to its rows."""
+    """A reversal follows a hostile upload, and returns each of its rows to the base of an earlier round."""
     has_hostile_upload = False
     for round_index, updates in record.listed_updates.items():
         for update in list_reversals(record, round_index):
             description = f"reversal {update.upload_id} in round {round_index}"
             if not (has_guard(record) and has_hostile_upload):
                 yield f"{description} follows no hostile upload to a guarded deployment"
-            remainders = update.values.copy()
-            is_cancelled = np.zeros(len(remainders), dtype=bool)
-            for earlier_round in reversed(range(min(record.listed_updates), round_index)):
-                remainders += compute_phone_sums(record, earlier_round, update.row_indices)
-                is_cancelled |= ~remainders.any(axis=1)
-            if (wrong_rows := update.row_indices[~is_cancelled]).size:
-                yield f"{description} cancels no sum of phones in {wrong_rows.size} rows, first {wrong_rows[:5]}"
+            *earlier_bases, base = (
+                compute_base_rows(record, index, update.row_indices)
+                for index in record.listed_updates
+                if index <= round_index
+            )
+            is_restored = np.zeros(len(base), dtype=bool)
+            for earlier_base in earlier_bases:
+                is_restored |= (base == earlier_base).all(axis=1)
+            if (wrong_rows := update.row_indices[~is_restored]).size:
+                yield f"{description} gives {wrong_rows.size} rows a value that they never had, first {wrong_rows[:5]}"
         has_hostile_upload |= any(update.is_hostile for update in updates)
 
 
@@ -56,9 +59,9 @@ def list_reversals(record: Record, round_index: int) -> list[Update]:
     return [update for update in record.listed_updates[round_index] if update.phone is None and not update.is_restore]
 
 
-def compute_phone_sums(record: Record, round_index: int, row_indices: RowIndices) -> Rows:
-    """Returns what the round added to the rows at `row_indices`, apart from its reversals."""
-    sums = record.leader.models[round_index + 1] - record.leader.models[round_index]
+def compute_base_rows(record: Record, round_index: int, row_indices: RowIndices) -> Rows:
+    """Returns the rows to which the round adds its uploads: those of its input version, plus its reversals."""
+    rows = record.leader.models[round_index].copy()
     for update in list_reversals(record, round_index):
-        sums[update.row_indices] -= update.values
-    return sums[row_indices]
+        rows[update.row_indices] += update.values
+    return rows[row_indices]
