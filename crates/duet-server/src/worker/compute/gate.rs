@@ -46,6 +46,11 @@ impl PublicationGate {
         self.idle_signal.notify_all();
     }
 
+    /// Returns whether a publication goes ahead of passes and scans.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.load.lock().advance(Instant::now()).is_urgent()
+    }
+
     /// Blocks the thread for at most [`SATURATION_THRESHOLD`] of uninterrupted busy time.
     pub(super) fn wait_until_open(&self) {
         let mut load = self.load.lock();
@@ -69,10 +74,13 @@ impl Load {
         self
     }
 
+    fn is_urgent(&self) -> bool {
+        !self.is_gate_enabled || self.excess >= SATURATION_THRESHOLD
+    }
+
     /// Returns how long the gate stays closed if no job ends, or `None` if it is open.
     fn find_delay(&self) -> Option<Duration> {
-        let is_closed = self.is_gate_enabled && self.job_count > 0 && self.excess < SATURATION_THRESHOLD;
-        is_closed.then(|| SATURATION_THRESHOLD - self.excess)
+        (self.job_count > 0 && !self.is_urgent()).then(|| SATURATION_THRESHOLD - self.excess)
     }
 }
 

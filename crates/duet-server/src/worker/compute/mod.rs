@@ -16,9 +16,11 @@ use tokio::time::sleep;
 
 use self::gate::PublicationGate;
 
-/// The name and the niceness of each [`Priority`]'s threads. A pass gets a fifth of a core that a publication wants too.
+/// The name and the niceness of each [`Priority`]'s threads. A pass gets a fifth of a core beside an urgent publication.
 /// A thread cannot raise its priority again without privileges, so each level has its own.
 const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 0), ("evaluate", 6), ("fetch", 7)];
+/// Runs the publication jobs that start in a gap, so that they do not delay the pass which ends it.
+const BACKGROUND_POOL: (&str, i32) = ("background", 14);
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
@@ -40,7 +42,10 @@ pub(crate) struct Compute {
 }
 
 enum Executor {
-    Pools(Vec<ThreadPool>),
+    Pools {
+        pools: Vec<Arc<ThreadPool>>,
+        background: Arc<ThreadPool>,
+    },
     /// Runs each job on its caller's thread, between two of these delays.
     Inline(fn() -> Duration),
 }
@@ -53,9 +58,11 @@ impl Compute {
                 .thread_name(move |_| name.into())
                 .start_handler(move |_| lower_thread_priority(niceness))
                 .build()
+                .map(Arc::new)
         };
         let pools = POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?;
-        Ok(Self { executor: Executor::Pools(pools), gate: Arc::new(PublicationGate::new()), thread_count })
+        let executor = Executor::Pools { pools, background: create_pool(BACKGROUND_POOL)? };
+        Ok(Self { executor, gate: Arc::new(PublicationGate::new()), thread_count })
     }
 
     /// Returns the executor of a simulation, in which other tasks run during the delays before and after a job.
@@ -75,8 +82,8 @@ impl Compute {
         priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let pool = match &self.executor {
-            Executor::Pools(pools) => &pools[priority as usize],
+        let (pool, background) = match &self.executor {
+            Executor::Pools { pools, background } => (pools[priority as usize].clone(), background),
             Executor::Inline(get_delay) => {
                 sleep(get_delay()).await;
                 let output = job();
@@ -85,21 +92,26 @@ impl Compute {
             }
         };
         let (sender, receiver) = oneshot::channel();
-        let (gate, is_for_phones) = (self.gate.clone(), matches!(priority, Priority::Evaluation | Priority::Fetch));
-        if is_for_phones {
-            gate.start_phone_job();
-        }
-        pool.spawn_fifo(move || {
-            if matches!(priority, Priority::Publication) {
-                gate.wait_until_open();
-            }
+        let run_job = move || {
             if !sender.is_closed() {
                 let _ = sender.send(job());
             }
-            if is_for_phones {
-                gate.end_phone_job();
+        };
+        let gate = self.gate.clone();
+        match priority {
+            Priority::Evaluation | Priority::Fetch => {
+                gate.start_phone_job();
+                pool.spawn_fifo(move || {
+                    run_job();
+                    gate.end_phone_job();
+                });
             }
-        });
+            Priority::Publication if !gate.is_urgent() => background.spawn_fifo(move || {
+                gate.wait_until_open();
+                if gate.is_urgent() { pool.spawn_fifo(run_job) } else { run_job() }
+            }),
+            Priority::Publication | Priority::Check => pool.spawn_fifo(run_job),
+        }
         receiver.await.expect("a job that panics aborts the process")
     }
 
