@@ -132,6 +132,12 @@ fn neither_a_failure_nor_an_empty_round_clears_a_suspect() {
 }
 
 #[test]
+fn stale_uploads_to_a_marked_row_confirm_its_surge() {
+    let sums = [create_sum(300, 0, 0), [-1; LANE_COUNT], create_sum(300, 0, 0), ZERO];
+    assert_eq!(Model::create_steady().list_failures(&sums), [false, true, false, false]);
+}
+
+#[test]
 fn a_restored_row_is_no_longer_a_suspect() {
     let mut model = Model::create_steady();
     model.run_round(ROUND_SIZE, &[create_sum(300, 0, 0)]);

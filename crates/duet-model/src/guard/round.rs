@@ -93,6 +93,12 @@ impl<'a> RoundCheck<'a> {
                 Some(suspect) => return self.due_suspects.push((index, suspect, change.copy_rows())),
                 None => block.former_count += min_count,
             }
+        } else if let Some(surge) = self.state.suspects.get(&index).and_then(|suspect| suspect.surge)
+            && self.has_surge_lasted(surge, change)
+        {
+            // Phones that fetched the row before its mark can still confirm a surge.
+            self.state.suspects.remove(&index);
+            self.state.histories[index as usize] = surge.volume;
         }
         self.accept_change(index, change, verdict, is_withheld);
     }
@@ -169,9 +175,9 @@ impl<'a> RoundCheck<'a> {
     fn is_refuted(&self, index: u32, suspect: &Suspect, change: Change<&Row>, has_narrow_limits: bool) -> bool {
         let (bounds, divisor) =
             if has_narrow_limits { (&self.narrow_bounds, NARROW_DIVISOR) } else { (self.bounds, 1) };
-        if let Some(Surge { volume, reference, margin }) = suspect.surge {
-            let [min_volume, max_volume] =
-                self.bound_contribution_count(change).map(|count| self.round_size.measure_volume(count));
+        if let Some(surge @ Surge { volume, reference, margin }) = suspect.surge {
+            let [_, max_count] = self.bound_contribution_count(change);
+            let max_volume = self.round_size.measure_volume(max_count);
             // The smaller round has the larger sampling error.
             let has_ended = |next| self.round_size.min(suspect.round_size).is_surge(volume, next, margin / divisor);
             if suspect.round_size.is_surge(volume, reference, margin / divisor)
@@ -180,13 +186,17 @@ impl<'a> RoundCheck<'a> {
                 return true;
             }
             // The raters of a real hit can differ from the row's earlier ones in any way.
-            if self.state.round_count > MIN_HISTORY_ROUND_COUNT
-                && self.round_size.is_surge(min_volume, reference, SURGE_MARGIN / NARROW_DIVISOR)
-            {
+            if self.state.round_count > MIN_HISTORY_ROUND_COUNT && self.has_surge_lasted(surge, change) {
                 return false;
             }
         }
         suspect.change.as_ref().is_contradicted_by(change, bounds)
+    }
+
+    fn has_surge_lasted(&self, surge: Surge, change: Change<&Row>) -> bool {
+        let [min_count, _] = self.bound_contribution_count(change);
+        let volume = self.round_size.measure_volume(min_count);
+        self.round_size.is_surge(volume, surge.reference, SURGE_MARGIN / NARROW_DIVISOR)
     }
 
     /// Returns the most that `volume` would be if this round had as many new phones as the suspect's, or `None` if that
