@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use duet_ledger::{CheckShare, CheckedUpload, Receipt, SegmentId, Submission, Verdict};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Ack, OutcomeQuery, Request, Signed};
+use duet_protocol::{Ack, DeviceId, OutcomeQuery, Request, Signed};
 use duet_transport::Side;
 
 use super::Ingest;
@@ -24,15 +24,13 @@ const HELPER_SHARE: CheckShare = [1; 8];
 impl Ingest {
     /// Leader: returns the ack of the upload, or [`ErrorCode::Expired`] if it is in no round.
     pub(crate) async fn handle_outcome_query(&self, query: OutcomeQuery, token: Token) -> Result<Ack, Failure> {
-        token.claims.authorize_key(&query.device_key)?;
+        let device = token.claims.authorize_key(&query.device_key)?;
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
         let request = SignQueryReceipt { query: query.clone(), token: token.get_helper_token() };
         let (_, receipt) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
-        let expected_upload = Some((query.upload_id, query.base_version));
-        let named_upload =
-            receipt.value.uploads.first().and_then(Option::as_ref).map(|upload| (upload.id, upload.base_version));
-        if named_upload != expected_upload {
-            return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another upload"));
+        // With an open segment and the leader's share, a receipt would list an upload that the leader has not checked.
+        if receipt.value != create_query_receipt(&query, device) {
+            return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt does not match the query"));
         }
         let result = self.submit_segment(Submission { receipt, leader_shares: vec![LEADER_SHARE] }).await?;
         let verdict = match result.verdicts[..] {
@@ -68,19 +66,15 @@ impl Ingest {
     ) -> Result<Result<Signed<Receipt>, Failure>> {
         Ok(self.keyring.verify_token(token).and_then(|token| {
             let device = token.claims.authorize_key(&query.device_key)?;
-            let upload = CheckedUpload {
-                id: query.upload_id,
-                device,
-                base_version: query.base_version,
-                helper_share: HELPER_SHARE,
-            };
-            let segment = SegmentId { epoch: UNOPENED_EPOCH, hash: Default::default() };
             let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
-            Ok(Signed::new(
-                &receipt_key,
-                self.identity.deployment.get_id(),
-                Receipt { segment, uploads: vec![Some(upload)] },
-            ))
+            Ok(Signed::new(&receipt_key, self.identity.deployment.get_id(), create_query_receipt(&query, device)))
         }))
     }
+}
+
+/// Returns the only receipt that the helper signs, and the leader submits, for a `query` of `device`.
+fn create_query_receipt(query: &OutcomeQuery, device: DeviceId) -> Receipt {
+    let upload =
+        CheckedUpload { id: query.upload_id, device, base_version: query.base_version, helper_share: HELPER_SHARE };
+    Receipt { segment: SegmentId { epoch: UNOPENED_EPOCH, hash: Default::default() }, uploads: vec![Some(upload)] }
 }

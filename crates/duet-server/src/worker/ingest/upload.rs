@@ -165,6 +165,12 @@ impl Ingest {
         if !jobs.iter().zip(&receipt.value.uploads).all(is_truthful) {
             return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt names another upload or device"));
         }
+        if openings.iter().zip(&receipt.value.uploads).any(|(opening, upload)| opening.is_err() && upload.is_some()) {
+            return Err(Failure::new(
+                ErrorCode::Unavailable,
+                "the helper's receipt names an upload that it has not checked",
+            ));
+        }
         let get_failed_check = |index: usize| {
             let has_failed = receipt.value.uploads[index].as_ref()?.helper_share != leader_shares[index];
             has_failed.then_some((&jobs[index].request, &checks[index], *openings[index].as_ref().ok()?))
