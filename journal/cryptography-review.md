@@ -1,5 +1,7 @@
 # Review of the version 2 cryptography, 2027-01-08
 
+A [second review](#second-review) below covers the later changes.
+
 This is a review by a language model that wrote none of the code. **No outside human review has taken place.** It read the
 source and the specifications at commit 90166f7, and ran three small Python models. It ran none of the Rust code, and no attack
 against a deployment. [verification.md](verification.md) has the reviews of version 1.
@@ -82,3 +84,70 @@ exceed the width, and that a false checksum reveals its upload's rows.
 - The loading and repair of serving tables, Raft, checkpoints and recovery, TLS, tokens, admission, and the bindings.
 - Denial of service. An operator can request any number of further passes from the other.
 - Formal proofs. The arguments in the docs were checked by reading.
+
+## Second review
+
+Another language model, which also wrote none of the code, read the changes from commit 882b4a1 to faa7f23. They are the shared tree, the payload slots, the check's
+sibling products, the [defenses against one operator](deviating-operator.md), operator updates, the guard, worker roles and the RPC framing. It recomputed one bound,
+and ran five deviations against real processes: `deviating_helper.rs` and `false_responses.rs` in `crates/duet/tests/promises/`. It found no fault in the keys.
+
+| | Severity | Finding | State |
+|---|---|---|---|
+| 7 | High | The helper can list uploads under invented devices, through an outcome query. | Fixed |
+| 8 | Medium | Forged counts still make phones omit their noise. | Open; in the threat model |
+| 9 | Low | The helper can have an honest leader reject an upload and list it too. | Fixed |
+| 10 | Low | Anyone can read restored rows and reversed sums, without a token. | Open; in the threat model |
+| 11 | Low | A phone sets no upper limit on an HPKE key's expiry. | Open; in the threat model |
+
+**7. The receipt of an outcome query.** The first review considered only a deviating leader here. The leader compared the receipt's upload ID and base version,
+but not its segment, its device or its share of the check. The helper could name an open segment, any device and the leader's constant share, and the ledger then listed the upload.
+It needed no device of its own, because it can cause a query by answering any upload with `key_expired`. That defeated the separate token issuers. In the test, the upload was acked
+under a random device. By reading, the segment could also be one that the helper wrote, which would fill a round with updates that it knows. Both operators now build the
+receipt with one function, and the leader compares all of it.
+
+**8. Forged counts.** The guard serves a suspect without a mark, because the next round's honest contributions are its evidence. One upload can claim 200,000 contributions in a round of that size.
+A phone that last fetched the row 200 rounds earlier then measures a rate of 1,000, and it adds no noise from a rate of 207. Marking suspects would reverse every real hit. Requiring
+a high rate in two consecutive sessions would stop a single forgery, but not a repeated one. A complete fix needs a proof that each count in an upload is 0 or 1, and authenticated totals.
+
+**9. A rejected upload in a receipt.** The leader used the share zero for an upload that the helper had refused to check, and accepted a receipt that named it with that share. In the test, the
+upload was listed and the phone was told that it was rejected. The phone's record at sealing kept this from revealing anything. The leader now refuses such a receipt.
+
+**10. Public operator updates.** `duet audit` needs no credential, so these routes have none. A restore of all rows publishes the model, and a device can have any of its rows reversed to read that round's
+exact sum. A device could already fetch rounded rows of every version. The routes name no device.
+
+**11. A distant expiry.** An operator whose clocks jump ahead signs a key that phones accept until that later day. An upper limit would also refuse current keys on a phone whose clock is behind.
+
+### The failure bound of the payloads
+
+A separate program counted the dependent sets with associated Stirling numbers. It allowed up to three further components of parallel edges in each graph, and enumerated the small
+sets of up to 4 by 5 distinct edges. The results support the documented 2^-40.7.
+
+| Sets | Documented | Recomputed |
+|---|---|---|
+| Small | 2^-43.4 | 2^-43.7 |
+| Large and connected | 2^-42.2 | 2^-42.2 |
+| Large, with further components | 2^-45.0 | 2^-45.0 |
+| Of 20 to 99 leaves | | 2^-109 |
+| All large ones, if the last table had 90 slots | | 2^-39.8 |
+
+Adjacent rows are no special case, because every catalog permutes its rows before this hash, including one below 65,536 rows. That rests on the same assumption about the Feistel network as above.
+
+### What the second review examined without a finding
+
+| Part | What holds |
+|---|---|
+| Shared tree | The code keeps all six [conditions](../docs/keys.md#one-tree-for-a-session). A fetch key is sent again only if no answer to it failed verification. |
+| Sizes and timing | The omitted length is a constant of the catalog, and a cache miss does not depend on rows. The send times are drawn before the slots are assigned and the payloads solved. |
+| Payloads | The two zero payloads are in different graphs, so both can be roots. A forest keeps the map from expansions to payloads one to one. |
+| Soundness of the check | The sibling products are fixed before the challenge, so a false one adds a constant and removes no pole. Both siblings keep their own weight, also at an odd row count. |
+| Privacy of the check | The new elements are masked by the helper's share, and enter the transcript only under `a`. |
+| Server kernels | In the source, control bits only form masks for AND and byte selection. Every address and prefetch follows from public slots. |
+| Tokens | The issuer's key type fixes the algorithm. The helper gets only its own token. |
+| HPKE keys | A key is retired only after the epochs that could use it are closed and their rounds published. |
+| Release records | Checkpoints, single blocks and plans are all checked, and every total waits for its record. |
+| Revocation | The own list precedes the peer's, so the peer cannot replace it. Both ends of a connection check it. |
+| RPC framing | The caller's side and role come from its certificate, and are checked before a body is buffered. |
+| Co-signed changes | An endorsement names the contents and the sequence number. New limits apply only after a round without uploads, and such a round needs no total. |
+| Roles | `EvaluateSegment`, `ForwardFetch` and `ReadWidths` refuse the other operator. `GetBacklog` gives it a count of requests. |
+
+It did not cover the compiled kernels, any measurement of timing, the guard's statistical limits, `duet audit`, or denial of service.

@@ -11,11 +11,12 @@ cannot run against the 0.2.2 program. The old behavior came from a setting, or f
 | Deviation | Test | How the old behavior was run | Result then |
 |---|---|---|---|
 | The leader invents a device | `forged_devices.rs` | A shared issuer, which stays as a test | Acked |
-| The helper's receipt gives one device many names | Temporary only, with a helper patched to draw device IDs | The leader's comparison disabled | Two uploads of one device in a round. With the comparison, none. |
-| A false rejection | SDK `attempts.rs` | The same test expected the old result | 4 contributions to a rare row in 4 sessions. Now 1. |
+| The helper's receipt gives one device many names | `deviating_helper.rs` | A helper patched to draw device IDs, and the leader's comparison disabled | Two uploads of one device in a round. With the comparison, none. |
+| The helper's receipt for an outcome query lists an upload | `deviating_helper.rs` | The same test before the [fix](cryptography-review.md#second-review) | Acked under an invented device |
+| A false rejection | `false_responses.rs`, SDK `attempts.rs` | The SDK's test expected the old result | 4 contributions to a rare row in 4 sessions. Now 1. |
 | An old checkpoint for the helper | `old_checkpoint.rs` | Records neither reported nor enforced | The leader got the exact totals of two lists that differ in one upload |
 | An old checkpoint for the leader | `old_checkpoint.rs` | The same | No refusal |
-| The leader relays an old HPKE key | SDK `discovery.rs` | The expiry check disabled | The phone sealed its fetch to it |
+| The leader relays an old HPKE key | `false_responses.rs`, SDK `discovery.rs` | The expiry check disabled | The phone sealed its fetch to it |
 | A stolen `root.key` | `stolen_keys.rs` | The test's first half, before the deletion | A published round's upload opened |
 | An old `admin.pem` | `stolen_keys.rs` | `duet status` of 0.2.2 after its rotation | Accepted |
 

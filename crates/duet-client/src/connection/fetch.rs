@@ -25,7 +25,7 @@ pub struct FetchedRows {
     pub changed_parameters: Option<MutableParameters>,
     /// The rows in the order requested. A row is `None` if it had no slot in the key, about once in 2^39 fetches.
     ///
-    /// Lanes 0 to 63 are within 1% of the largest of them, lanes 64 to 66 are exact, and lane 67 is zero.
+    /// Lanes 0 to 63 are within 1% of the largest of them, lanes 64 to 66 are exact, and lane 67 is the mark or zero.
     pub rows: Vec<Option<Row>>,
 }
 
