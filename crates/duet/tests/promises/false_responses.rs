@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use duet_client::{Connection, ConnectionOptions, ErrorCode, MemoryStorage, Phone, Rating};
+use duet_model::ACTIVITY_LANE;
 use duet_protocol::http::{Endpoint, FETCH_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
 use duet_protocol::{Day, Deployment, Party, Request, RequestKind, SealingKeyId, Version};
 use duet_server::Failure;
@@ -20,8 +21,6 @@ use crate::raw_http::RawRequest;
 use crate::support::{TestCluster, wait_until_ok};
 
 const MAX_CONNECTIONS: usize = 16;
-/// Counts the contributions to a row.
-const ACTIVITY_LANE: usize = 66;
 
 struct DeviatingWorker {
     cluster: TestCluster,
