@@ -1,4 +1,4 @@
-//! A worker. All workers of an operator are interchangeable.
+//! A worker. All workers of an operator are interchangeable, and the primary gives each its role.
 //!
 //! A worker is a set of components, each of which owns its state and holds the components that it uses:
 //!
