@@ -26,10 +26,11 @@ impl Scheduler {
             }
             None => None,
         };
+        let storing_count = self.membership.list_active().map(|worker| worker.load.storing_upload_count).sum();
         let status = Arc::new(RoundStatus {
             epoch: chain.get_epoch(),
             open_round: chain.get_open_round(),
-            arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size),
+            arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),
             first_unassigned_round: self.aggregation.evaluation.find_first_unassigned_round(chain),
             next_version: chain.get_next_version(),
             serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),

@@ -44,9 +44,10 @@ impl Claims {
     }
 
     /// Returns the round that will very likely list an upload that arrives now, if rounds are sealed at `round_size`.
-    pub(super) fn predict_round(&mut self, chain: &Chain, round_size: u32) -> Option<Round> {
+    /// `unclaimed_count` uploads are still being stored and evaluated.
+    pub(super) fn predict_round(&mut self, chain: &Chain, round_size: u32, unclaimed_count: u32) -> Option<Round> {
         let round = chain.get_open_round();
-        let in_flight_count: u32 = self.claims.values().map(|claim| claim.upload_count).sum();
+        let in_flight_count = unclaimed_count + self.claims.values().map(|claim| claim.upload_count).sum::<u32>();
         if chain.get_open_upload_count() + CLOSING_FACTOR * in_flight_count >= round_size {
             self.closing_round = Some(round);
         }

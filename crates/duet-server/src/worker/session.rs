@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::admission::AdmissionControl;
 use super::aggregation::Aggregator;
 use super::compute::Compute;
 use super::events::EventQueue;
@@ -42,6 +43,7 @@ pub(crate) struct PrimarySession {
     view: Arc<View>,
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
+    admission: Arc<AdmissionControl>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     storage: Arc<Storage>,
@@ -69,6 +71,7 @@ impl PrimarySession {
             view: shared.view.clone(),
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
+            admission: shared.admission.clone(),
             uplink: shared.uplink.clone(),
             network,
             storage,
@@ -255,6 +258,7 @@ impl PrimarySession {
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
             uploads_per_second: self.aggregator.first_pass.get_rate(),
+            storing_upload_count: self.admission.upload_window.count_uploads() as u32,
             utilization_percent: (self.utilization_meter)(),
             loaded_version: self.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),

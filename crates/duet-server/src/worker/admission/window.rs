@@ -28,9 +28,13 @@ impl UploadWindow {
         scopeguard::guard(&self.0, move |count| _ = count.fetch_sub(upload_count, Ordering::Relaxed))
     }
 
+    pub(crate) fn count_uploads(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+
     pub(crate) async fn wait_for_capacity(&self, core_count: usize) {
         let poll = async {
-            while self.0.load(Ordering::Relaxed) >= (UPLOADS_PER_CORE * core_count).min(MAX_WINDOW_UPLOADS) {
+            while self.count_uploads() >= (UPLOADS_PER_CORE * core_count).min(MAX_WINDOW_UPLOADS) {
                 sleep(MAX_POLL_DELAY.mul_f64(rand::random())).await;
             }
         };

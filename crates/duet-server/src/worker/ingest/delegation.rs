@@ -31,7 +31,7 @@ impl Ingest {
         let (blob, evaluators) = (BlobId::Segment(segment.id), self.list_evaluators());
         if evaluators.is_empty() {
             let keys = SegmentKeys::new(keys.into_iter().map(Some).collect(), &self.faults);
-            let evaluate = self.claim_and_check(segment, keys, &base_versions, round);
+            let evaluate = self.check_and_claim(segment, keys, &base_versions, round);
             let (checks, ()) = tokio::try_join!(evaluate, self.storage.store_copies(blob, segment.bytes.clone()))?;
             return Ok((self.identity.id, checks));
         }
@@ -58,22 +58,21 @@ impl Ingest {
         let blob = BlobId::Segment(id);
         let segment = Segment { id, bytes: self.compute.run(Priority::Check, move || check_hash(blob, bytes)).await? };
         let keys = self.first_pass.open_segment(segment.clone(), base_versions.len()).await?;
-        let evaluate = self.claim_and_check(&segment, keys, &base_versions, round);
+        let evaluate = self.check_and_claim(&segment, keys, &base_versions, round);
         Ok(tokio::try_join!(evaluate, self.storage.store_locally(blob, segment.bytes.clone()))
             .map(|(checks, ())| checks))
     }
 
-    async fn claim_and_check(
+    async fn check_and_claim(
         self: &Arc<Self>,
         segment: &Segment,
         keys: SegmentKeys,
         base_versions: &[Version],
         round: Option<Round>,
     ) -> Result<Vec<CheckState>, Failure> {
-        self.first_pass.claim_segment(segment.id, keys.clone());
         let base_versions: Vec<_> = base_versions.iter().copied().map(Some).collect();
         let checks = self.start_checks((segment.id, &keys), &base_versions, round).await?;
-        // The last claim counts, and a hedged call may meanwhile have made one for a worker that will not finish.
+        // An earlier claim would also come from the worker of a hedged call that is then cancelled.
         self.first_pass.claim_segment(segment.id, keys);
         Ok(checks.into_iter().flatten().collect())
     }

@@ -25,10 +25,12 @@ use crate::worker::keyring::Token;
 use crate::worker::storage::create_disk_full_failure;
 use crate::{Failure, Segment};
 
-/// Segments of about 6 MB keep the latency of one stage to tens of milliseconds.
-const MAX_BATCH_UPLOADS: usize = 32;
-/// Enough batches to keep the checks, the disks and the link to the helper busy at once.
-const BATCH_SLOTS: usize = 6;
+/// A segment has as many uploads as one core evaluates over this many rows in all, which takes about 200 ms.
+const SEGMENT_ROWS_PER_CORE: usize = 32_000_000;
+/// A smaller segment wastes calls and syncs, and a larger one takes too long to send.
+const SEGMENT_UPLOADS: (usize, usize) = (16, 32);
+/// Enough uploads to keep the checks, the disks and the link to the helper busy at once.
+const MAX_STORING_UPLOADS: usize = 192;
 /// The helper answers at once, unless it has a failed check confirmed.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -65,10 +67,12 @@ impl Ingest {
 
     pub(crate) async fn run_uploads(self: Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
-        let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
+        let upload_count =
+            SEGMENT_ROWS_PER_CORE * self.compute.thread_count / self.evaluator.catalog().row_count() as usize;
+        let upload_count = upload_count.clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
+        let slots = Arc::new(Semaphore::new(MAX_STORING_UPLOADS / upload_count));
         loop {
-            let (jobs, slot) =
-                batches.gather_batch(MAX_BATCH_UPLOADS, || self.view.get_batch_interval(), &slots).await?;
+            let (jobs, slot) = batches.gather_batch(upload_count, || self.view.get_batch_interval(), &slots).await?;
             tokio::spawn(self.clone().process_uploads(jobs, slot));
         }
     }
