@@ -26,7 +26,8 @@ impl Scheduler {
             }
             None => None,
         };
-        let storing_count = self.membership.list_active().map(|worker| worker.load.storing_upload_count).sum();
+        let storing_count =
+            self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
         let status = Arc::new(RoundStatus {
             epoch: chain.get_epoch(),
             open_round: chain.get_open_round(),

@@ -12,7 +12,7 @@ use crate::aggregation::CLAIM_LIFETIME;
 /// An upload that is evaluated into one round and listed in the next costs three evaluations, and one that is checked
 /// first and evaluated later about 1.2. So evaluation on arrival stops when the round has room for only this many times
 /// the uploads in flight, which leaves room for the later ones that overtake them.
-const CLOSING_FACTOR: u32 = 2;
+const CLOSING_FACTOR: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Claims {
@@ -45,10 +45,12 @@ impl Claims {
 
     /// Returns the round that will very likely list an upload that arrives now, if rounds are sealed at `round_size`.
     /// `unclaimed_count` uploads are still being stored and evaluated.
-    pub(super) fn predict_round(&mut self, chain: &Chain, round_size: u32, unclaimed_count: u32) -> Option<Round> {
+    pub(super) fn predict_round(&mut self, chain: &Chain, round_size: u32, unclaimed_count: u64) -> Option<Round> {
         let round = chain.get_open_round();
-        let in_flight_count = unclaimed_count + self.claims.values().map(|claim| claim.upload_count).sum::<u32>();
-        if chain.get_open_upload_count() + CLOSING_FACTOR * in_flight_count >= round_size {
+        let in_flight_count =
+            unclaimed_count + self.claims.values().map(|claim| u64::from(claim.upload_count)).sum::<u64>();
+        let remaining_count = chain.clamp_round_size(round_size).saturating_sub(chain.get_open_upload_count());
+        if CLOSING_FACTOR * in_flight_count >= remaining_count.into() {
             self.closing_round = Some(round);
         }
         (self.closing_round != Some(round) && !chain.holds_legacy_uploads(round)).then_some(round)

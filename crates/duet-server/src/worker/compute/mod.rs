@@ -16,9 +16,9 @@ use tokio::time::sleep;
 
 use self::gate::PublicationGate;
 
-/// The name and the niceness of each [`Priority`]'s threads. A pass gets a fifth of a core beside an urgent publication.
+/// The name and the niceness of each [`Priority`]'s threads. A pass gets a third of a core beside an urgent publication.
 /// A thread cannot raise its priority again without privileges, so each level has its own.
-const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 0), ("evaluate", 6), ("fetch", 7)];
+const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 0), ("evaluate", 3), ("fetch", 4)];
 /// Runs the publication jobs that start in a gap, so that they do not delay the pass which ends it.
 const BACKGROUND_POOL: (&str, i32) = ("background", 14);
 
