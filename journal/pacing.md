@@ -47,6 +47,26 @@ The first guess was that the queues show the backlog. They did not: uploads pass
 after their body, while fetches went on starting sessions. Uploads that are still arriving after a second are not counted, or slow links alone
 would close the gate on an idle worker.
 
-The short deadlines remain bad. Small rounds take both slots for sealed rounds, and only 3 or 4 uploads a second got through. Not sealing by the
-deadline while another round awaits publication cures that: with a deadline of 5 s, all 2,000 phones were then acked within 100 s and
-268,000 bytes each, in one run. It changes when rounds are sealed, and is not part of the code.
+With a short deadline, small rounds took both slots for sealed rounds, and only 3 or 4 uploads a second got through. The leader therefore seals a
+round by its deadline only once all earlier rounds are published. That is a choice of the proposer, and changes no rule of execution. By itself, with a
+deadline of 5 s, it got all 2,000 phones acked within 100 s and 268,000 bytes each, in one run.
+
+The last 24 phones had sent an upload twice, after it had been held for 20 s. A longer hold would run into the phone's timeout, so the worker now
+keeps the refused upload, and the retry names it. This was measured only together with `shared-tree.md`. When the servers got only 1.1 of their two
+cores, no phone of 4,000 sent more than 261,000 bytes. Fourteen calls of those runs ended with `unknown_version`, because a table took up to 10 s
+to load, so such fetches are now held too.
+
+## Far more sessions than the capacity
+
+Each row compares two loads that ran at the same time, on two cores each.
+
+| Build | Cores that the servers got | Offered a second | Acks a second |
+|---|---|---|---|
+| Development | 0.9 | 45 and 200 | 19.5 and 16.1 |
+| Development | 0.9 to 1.0 | 45 and 200 | 19.7 and 17.4 |
+| Development | 1.5 to 1.6 | 55 and 250 | 25.2 and 26.6 |
+| Development | 1.9 | 55 and 250 | 38.3 and 34.1 |
+| Release | 1.3 to 1.6 | 65 and 280 | 30.9 and 30.5 |
+| Release | 1.7 | 65 and 280 | 46.2 and 46.2 |
+
+In the first two rows other processes competed for the same cores, and the higher load was ten times the capacity.

@@ -15,6 +15,8 @@ A session sent 253,000 bytes at 2,000,000 rows, and the target was 205,000. [doc
 | Envelopes, nonces and roots | 662 | 678 |
 | Both bodies | 252,254 | 202,030 |
 
+A later change to the payload slots and the proof added 296 bytes.
+
 ## Options
 
 These were judged by counting bytes. Only the last was built.
