@@ -6,7 +6,7 @@ use crate::Resources;
 
 const MIB: u64 = 1 << 20;
 /// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit.
-const BASE_MEMORY_BYTES: u64 = 256 * MIB;
+const BASE_MEMORY_BYTES: u64 = 448 * MIB;
 /// Two serving tables of 117 bytes a row, two accumulators of mostly 80, and the widths and sums that go with them.
 const MEMORY_BYTES_PER_ROW: u64 = 500;
 const MIN_BODY_BYTES: u64 = 64 * MIB;
