@@ -1,7 +1,7 @@
 # The load machines
 
 The problem: 171 one-core machines must offer 35,000 sessions a second, each on a new TLS connection. That allows 4.9 ms a session, including
-the machine's network overlay, and a session took 4.9 ms without it. The records of one run, 2,000,000 sessions, would also have taken several hundred MB.
+the machine's network overlay, and a session took 4.9 ms without it. The records of one run, 2,000,000 sessions, would also have taken over 200 MB.
 
 All times here are the user and system time of `duet load` on one hyperthread of an AMD EPYC with AVX-512, over loopback, with Gaussian updates and 10% one-sided uploads.
 The machine's load average was 100 to 250, so the runs differ widely.
@@ -49,4 +49,4 @@ A run of 2,000,000 sessions then takes about 35 MiB.
 ## The check
 
 At 2,000,000 rows a model is 544 MB, and the check downloaded each version from both operators. Both operators' records hold the model's hash, and are compared,
-so the helper's rows prove only that it still has them. The check now takes only the last model from the helper, which leaves 13 downloads of 24 for nine rounds.
+so the helper's rows prove only that it still has them. The check now takes only the last model from the helper, which nearly halves its downloads.

@@ -9,13 +9,13 @@ from record import Record
 
 
 def check_reversals_are_exact(record: Record) -> Iterator[str]:
-    """A reversal follows a hostile upload, and returns each of its rows to the base of an earlier round."""
-    has_hostile_upload = False
+    """A reversal has only rows of hostile uploads, and returns each to the base of an earlier round."""
+    hostile_rows: set[int] = set()
     for round_index, updates in record.listed_updates.items():
         for update in list_reversals(record, round_index):
             description = f"reversal {update.upload_id} in round {round_index}"
-            if not (has_guard(record) and has_hostile_upload):
-                yield f"{description} follows no hostile upload to a guarded deployment"
+            if not (has_guard(record) and hostile_rows.issuperset(update.row_indices.tolist())):
+                yield f"{description} has a row that no hostile upload to a guarded deployment had"
             *earlier_bases, base = (
                 compute_base_rows(record, index, update.row_indices)
                 for index in record.listed_updates
@@ -26,7 +26,7 @@ def check_reversals_are_exact(record: Record) -> Iterator[str]:
                 is_restored |= (base == earlier_base).all(axis=1)
             if (wrong_rows := update.row_indices[~is_restored]).size:
                 yield f"{description} gives {wrong_rows.size} rows a value that they never had, first {wrong_rows[:5]}"
-        has_hostile_upload |= any(update.is_hostile for update in updates)
+        hostile_rows |= list_hostile_rows(updates)
 
 
 def check_hostile_values_are_reversed(record: Record) -> Iterator[str]:
@@ -34,7 +34,7 @@ def check_hostile_values_are_reversed(record: Record) -> Iterator[str]:
     for round_index, updates in record.listed_updates.items():
         if not has_guard(record) or round_index + 1 not in record.listed_updates:
             continue
-        rows = {row for update in updates if update.is_hostile for row in update.row_indices.tolist()}
+        rows = list_hostile_rows(updates)
         for update in list_reversals(record, round_index + 1):
             rows.difference_update(update.row_indices.tolist())
         if rows:
@@ -53,6 +53,10 @@ def check_restores_are_exact(record: Record) -> Iterator[str]:
 
 def has_guard(record: Record) -> bool:
     return bool(record.report["update_source"] == "rule")
+
+
+def list_hostile_rows(updates: list[Update]) -> set[int]:
+    return {row for update in updates if update.is_hostile for row in update.row_indices.tolist()}
 
 
 def list_reversals(record: Record, round_index: int) -> list[Update]:
