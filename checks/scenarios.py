@@ -111,6 +111,20 @@ def create_mixed_scenarios() -> dict[str, Table]:
     no_cordons = {"expect": {"never_cordoned": ["leader", "helper"]}}
     return {
         "saturated-false-checksums": FALSE_CHECKSUMS | no_cordons | {"catalog_rows": 50000, "rounds": 4},
+        # Enough sessions to fill the workers' queues, so that they refuse some.
+        "overload-and-crashes": GAUSSIAN
+        | {
+            "catalog_rows": 200000,
+            "phones_per_round": 2500,
+            "rounds": 6,
+            "arrival": {"concurrency": 3000},
+            "faults": [
+                create_fault(0.15, "power_loss", "leader.worker.0", other_targets=["helper.worker.1"]),
+                create_fault(0.3, "pause", "leader.coordinator.primary", at_phase="seal"),
+                create_fault(0.5, "hang_disk", "helper.worker.2", 10),
+                create_fault(0.7, "power_loss", "helper"),
+            ],
+        },
         "single-links": FALSE_CHECKSUMS
         | {
             "faults": [
@@ -227,12 +241,18 @@ def create_large_scenarios() -> dict[str, Table]:
                 faults.append(create_fault(progress, action, target, seconds, other_targets=others, at_phase="seal"))
             settings = {"catalog_rows": ROLE_CATALOG_ROWS, "cluster": cluster, "faults": faults}
             scenarios[f"{name}-six-workers-{action}"] = GAUSSIAN | settings
+    # Each flip is set on enough workers that one of them has the role with that memory.
+    for memory, operator, count in [("key", "helper", 6), ("accumulator", "helper", 6), ("serving_table", "leader", 4)]:
+        target, *others = (f"{operator}.worker.{index}" for index in range(count))
+        faults = [create_fault(0.3, "flip_bit", target, 1, memory=memory, other_targets=others)]
+        scenarios[f"roles-flip-{memory}"] = add_roles(GAUSSIAN) | {"faults": faults}
     return scenarios
 
 
 def add_roles(settings: Table) -> Table:
     """A flip targets a fixed worker, whose role may lack that memory, so `settings` must have none."""
-    return settings | {"catalog_rows": ROLE_CATALOG_ROWS, "cluster": settings.get("cluster", {}) | ROLE_CLUSTER}
+    catalog_rows = max(settings.get("catalog_rows", 0), ROLE_CATALOG_ROWS)
+    return settings | {"catalog_rows": catalog_rows, "cluster": settings.get("cluster", {}) | ROLE_CLUSTER}
 
 
 def format_entries(table: Table) -> str:
