@@ -34,7 +34,7 @@ pub(super) struct RoleBalancer {
 /// Returns the share of an operator's processor time that serving takes, as measured on one-core machines.
 pub(super) fn estimate_serving_share(party: Party, row_count: u32) -> f64 {
     let million_rows = f64::from(row_count) / 1e6;
-    let (serving_ms, evaluating_ms) = if party == Party::Leader { (5.0, 1.0) } else { (2.0, 3.0) };
+    let (serving_ms, evaluating_ms) = if party == Party::Leader { (8.0, 1.0) } else { (2.0, 3.0) };
     let (serving_ms, evaluating_ms) = (serving_ms + 1.5 * million_rows, evaluating_ms + 6.5 * million_rows);
     serving_ms / (serving_ms + evaluating_ms)
 }
