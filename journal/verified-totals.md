@@ -51,7 +51,7 @@ With the fetch prefetching and the new allocator, 1,024 sessions in progress gav
 upload p99 rose from 2.4 to 4.5 s and the largest worker from 1,547 to 1,720 MiB, so larger batches are not worth their queue. In the second run, the workers' threads took these
 shares of the CPU time: first pass 54%, I/O 18%, scans 14%, publication 8%, and opening requests 5%.
 
-The slowest requests are those that overlap a publication. The niceness of the four thread pools is the suspected cause, and no other values were measured.
+The slowest requests are those that overlap a publication. [publication.md](publication.md) has the causes.
 
 ## A needless cordon
 
