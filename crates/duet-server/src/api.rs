@@ -137,7 +137,7 @@ define_methods! {
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
         -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
-    /// Returns the number of requests of phones that this worker is processing for other workers.
+    /// Returns the number of requests of phones that this worker is processing for other workers, or has yet to evaluate.
     Worker GetBacklog {} -> u32, callers: [WORKER, PEER_WORKER];
     /// Leader: durably stores a segment for a serving worker, evaluates it into `round` and starts each upload's check.
     Worker EvaluateSegment { id: SegmentId, bytes: Payload, base_versions: Vec<Version>, round: Option<Round> }

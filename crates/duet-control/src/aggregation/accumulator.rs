@@ -12,6 +12,9 @@ use duet_ledger::SegmentId;
 
 use super::UploadSet;
 
+/// A pass of this many keys is nearly as efficient as a full one, and leaves less work for the seal.
+const MIN_PASS_KEYS: usize = 16;
+
 /// Uploads to add to an accumulator or to subtract from it. `K` holds the keys of a segment.
 pub struct Change<K> {
     /// Whether the uploads are added.
@@ -75,13 +78,13 @@ impl<K> AccumulatorState<K> {
     /// Returns the changes of the next pass, which all have one sign, and which the caller then passes to
     /// [`Self::handle_completion`]. A round is closed once it is sealed and all its batches are assigned.
     ///
-    /// A pass reads and writes the whole accumulator, so it waits until it is full or the round is sealed.
+    /// A pass reads and writes the whole accumulator, so it waits until it has enough keys or the round is sealed.
     pub fn poll_pass(&mut self, now: Duration, is_sealed: bool, is_closed: bool) -> Vec<Change<K>> {
         let overdue = self.unconfirmed.extract_if(.., |_, (deadline, _)| is_closed || now >= *deadline);
         self.changes.extend(overdue.map(|(_, (_, subtraction))| subtraction));
         let is_due = |sign: &Sign| {
             let key_count = self.count_queued_keys(*sign);
-            key_count >= UPDATE_BATCH_SIZE || is_sealed && key_count > 0
+            key_count >= MIN_PASS_KEYS || is_sealed && key_count > 0
         };
         let Some(sign) = [Sign::Plus, Sign::Minus].into_iter().find(is_due) else { return Vec::new() };
         let mut key_count = 0;

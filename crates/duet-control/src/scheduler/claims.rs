@@ -12,7 +12,7 @@ use crate::aggregation::CLAIM_LIFETIME;
 /// An upload that is evaluated into one round and listed in the next costs three evaluations, and one that is checked
 /// first and evaluated later about 1.2. So evaluation on arrival stops when the round has room for only this many times
 /// the uploads in flight, which leaves room for the later ones that overtake them.
-const CLOSING_FACTOR: u64 = 2;
+const CLOSING_FACTOR: f64 = 1.5;
 
 #[derive(Default)]
 pub(super) struct Claims {
@@ -50,7 +50,7 @@ impl Claims {
         let in_flight_count =
             unclaimed_count + self.claims.values().map(|claim| u64::from(claim.upload_count)).sum::<u64>();
         let remaining_count = chain.clamp_round_size(round_size).saturating_sub(chain.get_open_upload_count());
-        if CLOSING_FACTOR * in_flight_count >= remaining_count.into() {
+        if CLOSING_FACTOR * in_flight_count as f64 >= remaining_count.into() {
             self.closing_round = Some(round);
         }
         (self.closing_round != Some(round) && !chain.holds_legacy_uploads(round)).then_some(round)

@@ -448,7 +448,7 @@ fn evaluation_on_arrival_stops_before_a_round_of_the_maximum_size_is_full() {
     let mut harness = Harness::new(0);
     harness.scheduler = Scheduler::new(Party::Leader, Policy::new(u32::MAX), Duration::ZERO);
     let round_size = harness.pair.get_chain().clamp_round_size(u32::MAX);
-    for (storing_upload_count, expected) in [(round_size / 4, Some(Round(0))), (round_size.div_ceil(2), None)] {
+    for (storing_upload_count, expected) in [(round_size / 4, Some(Round(0))), (round_size * 3 / 4, None)] {
         let load = WorkerLoad { storing_upload_count, ..WorkerLoad::default() };
         harness.add_worker(0, Registration { load, ..create_registration(0) });
         harness.run_for(STEP_MS);

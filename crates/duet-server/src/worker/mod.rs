@@ -68,7 +68,7 @@ use self::storage::disk::{Disk, FileSystemDisk};
 use self::storage::store::{BlobStore, DiskLimits};
 use self::utilization::{UtilizationMeter, create_meter};
 use self::view::View;
-use crate::api::{CountBitFlips, Forward, GetBacklog, SetMemoryFault};
+use crate::api::{CountBitFlips, Forward, SetMemoryFault};
 use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
@@ -249,9 +249,6 @@ impl Worker {
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
-                .merge(route(&shared.admission, |admission, GetBacklog {}| {
-                    std::future::ready(Ok(admission.count_relayed_requests()))
-                }))
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(loader.create_router())

@@ -19,6 +19,7 @@ use tokio::sync::Mutex;
 pub(super) use self::ack::create_device_busy_failure;
 use self::relay::PendingRelays;
 use self::sparsity::ChallengeCache;
+use crate::api::GetBacklog;
 use crate::gateway::Uplink;
 use crate::worker::admission::AdmissionControl;
 use crate::worker::aggregation::FirstPass;
@@ -81,8 +82,14 @@ impl Ingest {
         }
     }
 
+    async fn handle_get_backlog(self: Arc<Self>, GetBacklog {}: GetBacklog) -> anyhow::Result<u32> {
+        Ok(self.admission.count_relayed_requests() + self.first_pass.count_queued_keys() as u32)
+    }
+
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        let router = route(self, Self::handle_search_list).merge(route(self, Self::handle_repeat_check));
+        let router = route(self, Self::handle_search_list)
+            .merge(route(self, Self::handle_repeat_check))
+            .merge(route(self, Self::handle_get_backlog));
         match self.identity.party {
             Party::Leader => router.merge(route(self, Self::handle_evaluate_segment)),
             Party::Helper => router

@@ -15,7 +15,7 @@ use duet_control::aggregation::{
     AccumulatorReport, AccumulatorState, AggregationEvent, Assignment, CLAIM_LIFETIME, MultisetHash, UploadSet,
     VersionWidths,
 };
-use duet_dpf::{Challenge, CheckState, Evaluator, Layout};
+use duet_dpf::{Challenge, CheckState, Evaluator, Layout, Sign};
 use duet_ledger::SegmentId;
 use duet_protocol::{Round, Version};
 use parking_lot::{Mutex, RwLock};
@@ -120,6 +120,13 @@ impl FirstPass {
     pub(crate) fn claim_segment(&self, segment: SegmentId, keys: SegmentKeys) {
         self.push_event(AggregationEvent::Claimed(segment, keys.get_mask().count_ones()), false);
         self.state.lock().claimed_keys.insert(segment, (Instant::now() + CLAIM_LIFETIME, keys));
+    }
+
+    /// Returns the number of keys that wait to be added to an accumulator or subtracted from one.
+    pub(crate) fn count_queued_keys(&self) -> usize {
+        let state = self.state.lock();
+        let count_keys = |sign| state.rounds.values().map(|round| round.state.count_queued_keys(sign)).sum::<usize>();
+        count_keys(Sign::Plus) + count_keys(Sign::Minus)
     }
 
     /// See [`Throughput::get_rate`].

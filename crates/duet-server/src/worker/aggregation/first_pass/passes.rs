@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::aggregation::{AggregationEvent, CLAIM_LIFETIME, Change, UploadSet};
-use duet_dpf::{Accumulator, Layout, Sign, UPDATE_BATCH_SIZE, UpdateKey};
+use duet_dpf::{Accumulator, Layout, Sign, UpdateKey};
 use duet_protocol::Round;
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +18,8 @@ use crate::worker::aggregation::sum::Sum;
 use crate::worker::compute::Priority;
 use crate::worker::memory_faults::MemoryRegion;
 
+/// A larger pass is no more efficient, and delays its first acks and the next correction.
+const MAX_ARRIVAL_KEYS: usize = 32;
 /// How often an idle worker drops the keys that have expired.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -160,7 +162,7 @@ impl State {
         let mut arrivals = Vec::from_iter(self.arrivals.pop_front());
         let can_join = |arrivals: &[Arrival], next: &Arrival| {
             let key_count: usize = arrivals.iter().chain([next]).map(|arrival| arrival.uploads.count_uploads()).sum();
-            key_count <= UPDATE_BATCH_SIZE
+            key_count <= MAX_ARRIVAL_KEYS
                 && next.round == arrivals[0].round
                 && Arc::ptr_eq(&next.challenge, &arrivals[0].challenge)
         };
