@@ -62,6 +62,8 @@ pub struct WorkerLoad {
     pub uploads_per_second: u32,
     /// Leader: the uploads that both operators are storing and evaluating for this worker.
     pub storing_upload_count: u32,
+    /// Leader: see [`Pacer::get_refusal_delay`](crate::Pacer::get_refusal_delay).
+    pub refusal_delay_ms: u32,
     /// The share of the processor time available to the worker that it has used in the last second.
     pub utilization_percent: u8,
     /// The newest version of which the worker has in memory what its role needs.

@@ -67,6 +67,11 @@ impl Pacer {
         self.refused_fetches.add_phone(now, self.get_upload_interval(now))
     }
 
+    /// Returns the time that this worker needs for the phones whose fetches it has refused.
+    pub fn get_refusal_delay(&self, now: Duration) -> Duration {
+        self.refused_fetches.drained_at.saturating_sub(now)
+    }
+
     /// Returns the recent mean time between two acks.
     pub fn get_upload_interval(&self, now: Duration) -> Duration {
         let upload_rate = MIN_UPLOAD_RATE.max(self.count_recent_uploads(now) / RATE_PERIOD.as_secs_f64());

@@ -19,6 +19,8 @@ const MIN_ROLE_SHARE: f64 = 0.2;
 const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
 /// A smaller difference between two utilizations is noise.
 const UTILIZATION_TOLERANCE: f64 = 0.04;
+/// A worker whose refused phones wait this long counts as fully loaded even if it is idle.
+const FULL_LOAD_REFUSAL_DELAY_MS: f64 = 20_000.0;
 /// One worker in this many may leave or join before another changes its role to make up for it.
 const WORKERS_PER_TOLERATED_CHANGE: usize = 16;
 
@@ -118,13 +120,19 @@ fn adjust_share(
         .then(|| share.midpoint(share * serving / (share * serving + (1.0 - share) * evaluating)))
 }
 
-/// Sends more phones to the serving workers that are less busy than their mean, and fewer to the others.
+/// Sends more phones to the serving workers that are less loaded than their mean, and fewer to the others.
+///
+/// A worker whose neighbors are slow refuses phones while its own processor is idle, so refusals count as load too.
 fn adjust_weights(workers: &mut BTreeMap<WorkerId, Worker>, utilizations: &BTreeMap<WorkerId, f64>) {
-    let Some(mean) = average_utilization(workers, utilizations, WorkerRole::Serving) else { return };
+    let add_refusals = |(id, utilization): (&WorkerId, &f64)| {
+        (*id, utilization + (f64::from(workers[id].load.refusal_delay_ms) / FULL_LOAD_REFUSAL_DELAY_MS).min(1.0))
+    };
+    let loads = utilizations.iter().map(add_refusals).collect();
+    let Some(mean) = average_utilization(workers, &loads, WorkerRole::Serving) else { return };
     for (id, worker) in workers.iter_mut().filter(|(_, worker)| worker.role == WorkerRole::Serving) {
-        let deficit = utilizations.get(id).map_or(0.0, |utilization| mean - utilization);
+        let deficit = loads.get(id).map_or(0.0, |load| mean - load);
         if mean >= MIN_ADJUSTED_UTILIZATION && deficit.abs() > UTILIZATION_TOLERANCE {
-            let weight = f64::from(worker.serving_weight) * (1.0 + deficit);
+            let weight = f64::from(worker.serving_weight) * deficit.exp();
             worker.serving_weight = Member::clamp_weight(weight.round() as u32);
         }
     }

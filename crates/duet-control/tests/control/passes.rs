@@ -72,7 +72,7 @@ fn evaluation_on_arrival_stops_for_the_rest_of_a_round_that_is_nearly_full() {
     assert_eq!(get_arrival_round(&mut harness, SETTLING_MS), Some(Round(1)));
     harness.pair.submit_uploads(&Vec::from_iter((100..120).map(|number| create_upload(number, 0))));
     let segment = |number| SegmentId { epoch: 0, hash: create_digest(number) };
-    harness.report_event(0, AggregationEvent::Claimed(segment(1), 5));
+    harness.report_event(0, AggregationEvent::Claimed(segment(1), 7));
     assert_eq!(get_arrival_round(&mut harness, STEP_MS), Some(Round(1)));
     harness.report_event(0, AggregationEvent::Claimed(segment(2), 1));
     assert_eq!(get_arrival_round(&mut harness, STEP_MS), None);

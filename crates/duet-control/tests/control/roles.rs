@@ -77,13 +77,16 @@ fn the_roles_converge_to_equal_utilization() {
 }
 
 #[test]
-fn a_serving_worker_that_is_busier_than_the_others_gets_fewer_phones() {
+fn a_serving_worker_that_is_busier_or_refuses_more_than_the_others_gets_fewer_phones() {
     let mut harness = start_workers(0, 40, |_, registration| registration.load.utilization_percent = 70);
     harness.run_for(SETTLING_MS);
-    let [busy, other, ..] = Vec::from_iter(list_workers(&harness, WorkerRole::Serving))[..] else { panic!() };
+    let [busy, refusing, other, ..] = Vec::from_iter(list_workers(&harness, WorkerRole::Serving))[..] else { panic!() };
     harness.workers.get_mut(&busy).unwrap().load.utilization_percent = 100;
+    harness.workers.get_mut(&refusing).unwrap().load.refusal_delay_ms = 6000;
     harness.run_for(ADJUSTMENT_MS);
-    assert!(find_member(&harness, busy).weight < Member::MEDIAN_WEIGHT * 7 / 8);
+    assert!(
+        [busy, refusing].iter().all(|number| find_member(&harness, *number).weight < Member::MEDIAN_WEIGHT * 7 / 8)
+    );
     assert_eq!(find_member(&harness, other).weight, Member::MEDIAN_WEIGHT);
 }
 

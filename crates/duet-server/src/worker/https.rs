@@ -66,7 +66,7 @@ pub(crate) struct PhoneApi {
     tables: Arc<ServingTables>,
     ingest: Arc<Ingest>,
     fetcher: Arc<Fetcher>,
-    pacer: PhonePacer,
+    pacer: Arc<PhonePacer>,
     operator_updates: Arc<OperatorUpdateApi>,
 }
 
@@ -77,6 +77,7 @@ impl PhoneApi {
         tables: Arc<ServingTables>,
         ingest: Arc<Ingest>,
         fetcher: Arc<Fetcher>,
+        pacer: Arc<PhonePacer>,
     ) -> Self {
         Self {
             identity: shared.identity.clone(),
@@ -89,7 +90,7 @@ impl PhoneApi {
             tables,
             ingest,
             fetcher,
-            pacer: PhonePacer::new(shared),
+            pacer,
         }
     }
 

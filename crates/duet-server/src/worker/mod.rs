@@ -61,6 +61,7 @@ use self::keyring::Keyring;
 use self::limits::Limits;
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
+use self::pacing::PhonePacer;
 use self::release_log::ReleaseLog;
 use self::session::PrimarySession;
 use self::storage::Storage;
@@ -244,8 +245,16 @@ impl Worker {
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), aggregator.first_pass.clone()));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
-        let session = PrimarySession::new(shared, network.clone(), storage.clone(), tables.clone(), aggregator.clone());
-        let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone());
+        let pacer = Arc::new(PhonePacer::new(shared));
+        let session = PrimarySession::new(
+            shared,
+            network.clone(),
+            storage.clone(),
+            tables.clone(),
+            aggregator.clone(),
+            pacer.clone(),
+        );
+        let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone(), pacer);
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::view::View;
 use super::{Identity, Shared};
 
-pub(super) struct PhonePacer {
+pub(crate) struct PhonePacer {
     identity: Arc<Identity>,
     view: Arc<View>,
     start_time: Instant,
@@ -64,6 +64,10 @@ impl PhonePacer {
 
     pub(super) fn refuse_fetch(&self) -> Window {
         self.pacer.lock().refuse_fetch(self.start_time.elapsed())
+    }
+
+    pub(super) fn get_refusal_delay(&self) -> Duration {
+        self.pacer.lock().get_refusal_delay(self.start_time.elapsed())
     }
 
     /// The workers divide the target rate as phones choose among them: by weight.

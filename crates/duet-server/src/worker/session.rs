@@ -23,6 +23,7 @@ use super::events::EventQueue;
 use super::fetch::ServingTables;
 use super::keyring::Keyring;
 use super::network::Network;
+use super::pacing::PhonePacer;
 use super::release_log::ReleaseLog;
 use super::storage::Storage;
 use super::utilization::UtilizationMeter;
@@ -49,6 +50,7 @@ pub(crate) struct PrimarySession {
     storage: Arc<Storage>,
     tables: Arc<ServingTables>,
     aggregator: Arc<Aggregator>,
+    pacer: Arc<PhonePacer>,
     monitor: Monitor,
     stall_monitor: StallMonitor,
     utilization_meter: UtilizationMeter,
@@ -62,6 +64,7 @@ impl PrimarySession {
         storage: Arc<Storage>,
         tables: Arc<ServingTables>,
         aggregator: Arc<Aggregator>,
+        pacer: Arc<PhonePacer>,
     ) -> Self {
         Self {
             identity: shared.identity.clone(),
@@ -77,6 +80,7 @@ impl PrimarySession {
             storage,
             tables,
             aggregator,
+            pacer,
             monitor: shared.monitor.clone(),
             stall_monitor: shared.stall_monitor.clone(),
             utilization_meter: shared.utilization_meter.clone(),
@@ -259,6 +263,7 @@ impl PrimarySession {
             has_space: self.storage.store.has_space(),
             uploads_per_second: self.aggregator.first_pass.get_rate(),
             storing_upload_count: self.admission.upload_window.count_uploads() as u32,
+            refusal_delay_ms: self.pacer.get_refusal_delay().as_millis() as u32,
             utilization_percent: (self.utilization_meter)(),
             loaded_version: self.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
