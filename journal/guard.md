@@ -65,3 +65,27 @@ in an honest block were 6, where 21 make a cluster. The search for tuned uploads
 
 A third file for each shard would add half as many synced writes to a publication. The state instead follows the rows of the serving shard, which makes that file 2.5% larger. The mark
 replaces the width scores in the row's annotations, so a marked row's width is predicted from its last change alone.
+
+## Narrower limits and marks for unconfirmed counts
+
+This variant was measured, and is not in the product, because it makes rounds 0 and 1 worse. It has four parts.
+
+- A suspect's mark holds the contributions above the expected number, and phones subtract them before they choose their noise. In a unit test, 5,000 forged raters then no longer remove the noise.
+- A restored row gets a mark, and phones estimate its rate from the rater count once. Without it, a phone stops repeating after a restore by one epoch, at 1 and at 200 rounds an epoch.
+- A surge's reference grows with the median confirmed surge of its block. That takes the false failures under churn on goodbooks from 850 to 17. Requiring a cluster in rounds 0 and 1 takes them to 0.
+- Clusters get narrower limits. In the differential-privacy mode, a shortfall of an eighth refutes a bias step, because clipped residuals undo a forgery only slowly.
+
+| Data set | Round | Faulty, before | After | Forged, before | After | Tuned, before | After |
+|---|---|---|---|---|---|---|---|
+| goodbooks | 0 | 0.47% | 0.82% | 0.87% | 0.86% | 2.11% | 1.57% |
+| goodbooks | 10 | 0.14% | 0.17% | 0.12% | 0.12% | 0.52% | 0.42% |
+| MovieLens | 0 | 0.45% | 1.77% | 0.89% | 1.89% | 0.40% | 0.46% |
+| MovieLens | 1 | 0.33% | 0.09% | 0.11% | 1.79% | 3.83% | 1.75% |
+| MovieLens | 10 | 0.01% | 0.00% | 0.00% | 0.00% | 0.64% | 0.09% |
+| Amazon | 40 | 0.05% | 0.06% | 3.29% | 1.89% | 7.79% | 5.19% |
+| Amazon | 1,000 | 0.00% | 0.00% | 0.06% | 0.00% | 1.41% | 0.84% |
+| MovieLens with noise | 4 | 0.83% | 0.57% | 8.92% | 0.91% | 37.10% | 3.06% |
+
+The causes of the regressions were not isolated. Probably a row that starts late after a reversal is marked and loses one more round of learning, and the growth correction admits a forged hit in round 1.
+
+Still narrower limits reverse honest rows. A bias limit of `0.125 n + 2.8 sqrt(n)` with a surge margin of 1 took the tuned upload on Amazon to 2.5%, but 24 honest MovieLens rows failed at 3 rounds an epoch.
