@@ -1,0 +1,67 @@
+# Roles, and balancing load between workers
+
+## The problem
+
+On 1,000 one-core machines a worker has about 480 sessions in a round. It still sent and received a 160 MB accumulator and a 160 MB serving
+table, which is 640 MB against 450 MB for its sessions. A megabyte costs 7 to 8 ms of such a machine's core. Its batches were also small: 5.5 keys
+in a first pass and 12 in a scan, whose fixed cost was 100 to 170 ms.
+
+## Options
+
+| Design | Table bytes | Added bytes a session | Decision |
+|---|---|---|---|
+| Phones reach any worker, which forwards fetches to a serving one | Half | 116,000 | Kept only for load balancers |
+| Phones fetch from one worker and upload to another | Half | 48,000 | Needs a second connection, and loses the shared tree |
+| Both holders of a segment evaluate half of the rows | Three quarters | 0 | Estimated at 6%, less a second decoding. Not built |
+| Phones reach serving workers, and the second copy's holder evaluates | Half | 0 | Built |
+
+The serving worker still opens each upload, so that an invalid one enters no segment. The evaluating worker opens it again, without the signature.
+
+The split cannot be fixed: on the leader about 45% of the workers serve at 2,000,000 rows and 80% at 200,000, and it depends on what the
+network costs. Process time alone would understate a serving worker, whose overlay takes a fifth of the core. Utilization is therefore process time over
+process time plus idle time.
+
+## Runs
+
+Each row is one run on one-core machines with 20 ms between the operators, 470 uploads for each leader worker in a round, and 10% one-sided uploads.
+Only the first was checked with `duet check`. Rows with the same letter shared their machines. The times are those of the last rounds.
+
+| Run | Processor | Rows | Workers | Change | Round, s | Seal to publication, s | Idle on the leader |
+|---|---|---|---|---|---|---|---|
+| A1 | Zen 4 | 2,000,000 | 66 | No roles | 34.9 | 11.7 to 12.6 | 0% |
+| A2 | Zen 4 | 2,000,000 | 66 | Roles | 34.8 to 37.9 | 14.1 to 19.5 | 9% |
+| B1 | Zen 5 | 2,000,000 | 66 | The upload window, a longer linger and half steps | 24 | 9.0 to 9.2 | 27% |
+| B2 | Zen 5 | 2,000,000 | 66 | The load machines generate keys ahead | 20.8 | 9.7 to 15.8 | 18% |
+| C1 | Zen 5 | 2,000,000 | 82 | Faster kernels, publication and packets | 18.9 to 19.5 | 7.9 to 8.3 | 22% |
+| C2 | Zen 5 | 2,000,000 | 82 | Segments of 16 uploads | 18.4 to 19.0 | 8.6 to 12.4 | 23% |
+| C3 | Zen 5 | 2,000,000 | 82 | C2 without roles | 20.1 to 20.4 | 15.6 to 17.8 | 1% |
+| C4 | Zen 5 | 200,000 | 82 | The code of C1 | 7.4 to 8.1 | 1.5 to 2.3 | 21% |
+| C5 | Zen 5 | 200,000 | 82 | C4 without roles | 7.2 to 7.8 | 2.8 to 4.4 | 12% |
+| C6 | Zen 5 | 200,000 | 82 | 0.2.2, with shared connections, checked | 8.8 to 9.3 | 2.4 to 3.7 | 19% |
+
+So roles by themselves gain 7% of throughput at 2,000,000 rows and nothing at 200,000, where we had estimated 22% and 4%. They nearly halve the time to
+publish, and take a worker from 1,150 MiB to between 660 and 930. The rest of the estimate shows as idle time: a publication loads only the evaluating
+workers, and the distribution only the serving ones, so each role waits for the other in turn. The 3,400 sessions in progress may also have been too few.
+
+## What failed
+
+**A2 gained nothing.** A scan's fixed cost kept every serving worker busy whatever its load, so the primary gave that role too many workers. A saturated serving
+worker now gathers fetches for up to 1 s. Also, 9% of the uploads were subtracted and added elsewhere: a hedged call claimed its segment and was then cancelled.
+Claiming again at the end did not fix that, because the ledger could be faster than the report. A segment is now claimed only once it is evaluated.
+
+**In B1 to C5, 5% of the uploads were evaluated three times.** The default round size had become "the limit in force", and the prediction of a seal still read the
+policy's placeholder. We first blamed hedging. After the fix, 1.3% of the leader's uploads were subtracted on 500 machines.
+
+**Tuning moved little.** These settings were changed one after the other during C2, for 38 s each. Each row keeps the changes above it.
+
+| Change | Acked uploads | Within 1 s | Within 2 s |
+|---|---|---|---|
+| None | 40,030 | 52% | 84% |
+| Evaluation at niceness 2 instead of 6 | 41,280 | 56% | 87% |
+| Answers leave in groups of 16, 120 ms apart | 40,458 | 66% | 89% |
+| A window of 96 uploads instead of 64 | 40,955 | 65% | 87% |
+| A window of 40 | 38,068 | 78% | 95% |
+| A window of 64, a linger of 500 ms, and 5 choices instead of 3 | 40,082 | 73% | 92% |
+
+Niceness 3 was kept, and none of the others. The window trades throughput for latency. Asking three workers for their backlog was never measured
+by itself.
