@@ -16,7 +16,7 @@ pub type BodyStream = BoxStream<'static, io::Result<Bytes>>;
 
 /// Takes part in every fetch and upload attempt of a [`Connection`](super::Connection). The defaults do nothing.
 pub trait Interceptor: Send + Sync + 'static {
-    /// Returns the stream to send in place of `body`, which is the encoding of `request` in one chunk.
+    /// Returns the stream to send in place of `body`, which is the encoding of `request` less any bytes that the worker has.
     fn wrap_body(&self, request: &Request, body: BodyStream) -> BodyStream {
         let _ = request;
         body

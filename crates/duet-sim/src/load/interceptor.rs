@@ -4,9 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use duet_client::{BodyStream, Interceptor, Outcome};
 use duet_protocol::{Request, RequestKind};
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -55,18 +56,16 @@ impl Interceptor for SessionInterceptor {
         if !is_truncated && self.uplink_bytes_per_second.is_none() {
             return body;
         }
-        let mut bytes = request.as_bytes().clone();
-        if is_truncated {
-            bytes.truncate(((bytes.len() - 1) as f64 * self.plan.sent_fraction) as usize);
-        }
-        let rate = self.uplink_bytes_per_second.unwrap_or(f64::INFINITY);
-        let chunks =
-            stream::unfold((bytes, None), move |(mut bytes, sent_at): (bytes::Bytes, Option<Instant>)| async move {
-                let chunk = bytes.split_to(bytes.len().min((rate * CHUNK_SECONDS).ceil() as usize));
-                let sent_at = sent_at.unwrap_or_else(Instant::now) + Duration::from_secs_f64(chunk.len() as f64 / rate);
-                sleep_until(sent_at).await;
-                (!chunk.is_empty()).then_some((Ok(chunk), (bytes, Some(sent_at))))
-            });
+        let (rate, sent_fraction) = (self.uplink_bytes_per_second.unwrap_or(f64::INFINITY), self.plan.sent_fraction);
+        // An upload's body can omit bytes of `request`.
+        let throttle_parts = move |parts: Vec<Bytes>| {
+            let mut bytes = Bytes::from(parts.concat());
+            if is_truncated {
+                bytes.truncate(((bytes.len() - 1) as f64 * sent_fraction) as usize);
+            }
+            throttle_bytes(bytes, rate)
+        };
+        let chunks = body.try_collect().map_ok(throttle_parts).try_flatten_stream();
         let disconnection = stream::once(async {
             sleep(TRUNCATION_DELAY).await;
             Err(io::Error::other("the phone went offline"))
@@ -116,4 +115,14 @@ impl Interceptor for SessionInterceptor {
             self.recorder.record_first_ack(round);
         }
     }
+}
+
+fn throttle_bytes(bytes: Bytes, bytes_per_second: f64) -> impl Stream<Item = io::Result<Bytes>> {
+    stream::unfold((bytes, None), move |(mut bytes, sent_at): (Bytes, Option<Instant>)| async move {
+        let chunk = bytes.split_to(bytes.len().min((bytes_per_second * CHUNK_SECONDS).ceil() as usize));
+        let sent_at =
+            sent_at.unwrap_or_else(Instant::now) + Duration::from_secs_f64(chunk.len() as f64 / bytes_per_second);
+        sleep_until(sent_at).await;
+        (!chunk.is_empty()).then_some((Ok(chunk), (bytes, Some(sent_at))))
+    })
 }
