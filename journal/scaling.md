@@ -162,3 +162,42 @@ gateway, and its call to itself had timed out. The cause was not traced.
 The backlog of 0.2.2 is gone: the first pass ends 1.5 s after the seal, where it took 20 to 33 s. What remains is the reduce through the overlay. Two designs
 would shorten it and were not built. The widened pass could start from the rows that are already known to be near their limit, beside the reduce. And a
 worker could send its accumulator in slices before the seal, with only corrections afterwards, which doubles the bytes.
+
+## 500 machines
+
+Only 500 machines could be had, so the round was halved to keep each worker's load. All 411 workers were Zen 4. `docs/scaling.md` has the method, and `roles.md` the
+rehearsals on 80 to 105 machines. The runs are in order, on the same machines. Release 0.2.2 shared its connections, and ran the built-in rule.
+
+| Run | Commit | Rows | Round, s | Seal to publication, s | Upload p99, s | Fetch p99, s |
+|---|---|---|---|---|---|---|
+| P | `4019576` | 2,000,000 | 29.4 | 14.2 to 21.6 | 14.4 | 36.5 |
+| Q | 0.2.2 | 2,000,000 | No steady state | 91 for the first | | |
+| R | `ec5e2c3` | 2,000,000 | 29.0 | 11.4 to 21.2 | 7.0 | 19.0 |
+| S | `ec5e2c3` | 200,000 | 11.0 | 2.9 to 4.0 | 16.0 | 22.3 |
+| T | 0.2.2 | 200,000 | 12.1 | 4.4 to 8.1 | 2.2 | 4.8 |
+| U | `ec5e2c3`, with faults | 200,000 | 10.7 | 2.4 to 5.7 | 59.9 | 62.3 |
+
+The targets were 20 s and 8 s at 2,000,000 rows, and 6 s, 3 s and an upload p99 of 1.5 s at 200,000. All were missed.
+
+**Run Q gives no ratio.** It sealed rounds after 36, 95 and 247 s, and had published one when it was stopped after about 330 s. Workers had lost their sessions, and their
+batches were being evaluated again. It was not checked.
+
+**Two faults showed only at this size.** In run P the first pass ended 4 to 13 s after the seal. Shortly before a seal, uploads are only checked, which is quick, so a slow worker
+showed no backlog and collected uploads that it then had to add. The backlog now counts them, and in run R that step took 2.4 to 6.5 s. Also, a serving worker with slow neighbors refused
+phones while its processor was idle, and idleness raised its weight. Refusals now lower it, and the fetch p99 halved. The two changes ran together.
+
+**Run R published no sooner**, because the wait moved to the sums. In four of six rounds, the widened pass started 3 to 12 s after the first shard had asked for it. A slow adder is
+the probable cause, which was not traced. A late part of a pass is repeated elsewhere, but a late sum is not.
+
+**At 200,000 rows the gain is 1.1 times.** The kernels had been 45% of 0.2.2's time here, the bytes have hardly changed, and each session now has a handshake. In the rehearsal a serving worker spent 3% in
+scans, and 58% in its I/O threads, the overlay and the hypervisor. The last two rounds of S and U were slower, probably because the load machines had used up their keys.
+
+**The first two rounds are worse than in 0.2.2.** In run S they took 35 and 45 s to publish, against 8.5 and 5.8 s in run T. Over half of the rows wrap at 8 bits, and both further passes run only on the
+evaluating workers, which are a fifth of the leader. The upload p99 of S and U is that of phones that were refused then. From the fifth round on it was at most 3.1 s. The faults of run U fell into
+that phase, so it does not show their cost in the steady state.
+
+These were not built:
+
+- Starting a large round of a small catalog at 16 bits, or spreading a further pass over both holders of each segment.
+- Repeating a late sum through other adders.
+- Sending an upload to the helper without the 48 KB that its fetch has already sent. They reach different workers there.
