@@ -161,7 +161,7 @@ their roofline.
 
 ## Narrow evaluation
 
-From here on the baseline is 0.2.2, and the method is today's. The machine is the Zen 3, and every check passed. Cells list the runs
+From here on the baseline is 0.2.2, and the new builds ran rounds of 10,000 phones where 0.2.2 ran 3,000. The machine is the Zen 3, and every check passed. Cells list the runs
 in order.
 
 | Updates/s/server core | 0.2.2 | `4194eee` | `9a6753e` |
@@ -182,3 +182,93 @@ in order.
   Only the round that overlaps no publication is fast. The cause was not isolated.
 - The largest worker at 2,000,000 rows took 1,827 MiB with `4194eee` and 1,554 MiB with `9a6753e`. The allocator's configuration
   changed between them, among other things.
+
+Single runs of that time were not repeated later. `uniform-2m.toml` gave 7.9 updates/s/core against 4.46 for 0.2.2. With false checksums from none, 0.1% and 1% of
+the phones, two rounds of 2,000 gave 9.5, 10.0 and 9.7. `benchmarks/measure-commands` gave 3.2 s for a start at 2,000,000 rows, 3.8 s for a restart and 1.1 s for an export.
+
+## After the work on the kernels, I/O and publication
+
+Commit `502af36` alternated with 0.2.2 (`0af3a38`) on the Zen 3, with the method of `docs/performance.md`, and every check passed. The virtual CPUs waited for under 0.1% of the
+time, but the host's speed still rose by a quarter. Version 0.2.2 ran under `benchmarks/measure-baseline`, with rounds of about the same duration: 7,000 phones
+against 20,000 at 2,000,000 rows, and 8,000 against 15,000 at 200,000.
+
+| Target | Result | Verdict |
+|---|---|---|
+| 3 times 0.2.2 at 2,000,000 rows with AVX2 | 2.8 times, over whole runs | Missed |
+| The same with AVX-512 | 2.0 times, with small rounds on a busy machine | Not shown |
+| 2 times at 200,000 rows | 1.6 times | Missed |
+| 0.9 times when every row needs 32 bits | 1.05 times, over whole runs | Met |
+| An upload p99 of 0.5 s at 70% of capacity | 0.78 s | Missed |
+| A fetch p99 of 1 s in that run | 0.65 s | Met |
+| A worker's memory of 1,536 MiB | 1,525 MiB | Met, except with wide rows |
+| 8,192 MiB at 20,000,000 rows | 8,461 MiB, with `318cd10` | Missed |
+| A phone sends 255,000 bytes | 252,275 at most | Met |
+| A phone takes 10 ms of CPU | 9.0 ms, with `318cd10` | Met by the median session in five of six runs |
+| The noise takes 50 core-seconds a round | 13 | Met |
+
+### All runs
+
+**The steady-state figures of 0.2.2 at 2,000,000 rows were lost**, because an error in a summary script displaced them from the saved output. What remains is the
+duration of each whole command, with its start, its first three rounds and its checks, so the ratio is taken from those. It includes the phones' CPU time and
+idle time. The steady 16.9 is 3.4 times the 4.99 of the previous section, but that compares different hosts, and 0.2.2 at 200,000 rows was a quarter faster on this one.
+
+| 2,000,000 rows | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| 0.2.2, seconds for 35,000 updates | 252 | 222 | 202 |
+| `502af36`, seconds for 100,000 updates | 235 | 246 | 208 |
+| Ratio of those rates | 3.06 | 2.58 | 2.77 |
+| `502af36`: updates/s/core, steady state | 16.93 | 15.66 | 19.62 |
+| From the start of the servers | 16.23 | 15.41 | 18.50 |
+| Updates/s, steady state | 480 | 447 | 557 |
+| Upload p99, s | 3.49 | 3.49 | 2.90 |
+| Fetch p99, s | 1.75 | 1.89 | 1.59 |
+| Seal to publication, s | 7.5 | 7.6 | 5.8 |
+
+| 200,000 rows | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| Updates/s/core, steady state, 0.2.2 | 42.3 | 44.3 | 46.0 |
+| The same, `502af36` | 62.8 | 72.9 | 79.5 |
+| Ratio | 1.48 | 1.64 | 1.73 |
+| Ratio from the start of the servers | 1.58 | 1.66 | 1.74 |
+| Upload p99 of the run, s, 0.2.2 | 0.41 | 0.39 | 0.35 |
+| The same, `502af36` | 1.34 | 2.62 | 2.67 |
+| Fetch p99 of the run, s, 0.2.2 | 2.27 | 1.85 | 1.95 |
+| The same, `502af36` | 0.99 | 0.86 | 0.77 |
+| Slowest seal to publication, s, 0.2.2 | 2.8 | 2.4 | 2.0 |
+| The same, `502af36` | 16.4 | 14.6 | 15.5 |
+
+Two figures are worse than with 0.2.2 at 200,000 rows. Saturated uploads wait longer, and the first two rounds, which have no predicted widths, publish much later.
+
+- A fourth pair, meant to replace the lost figures, had a contended host. Version 0.2.2 did not finish within 330 s, while its CPUs waited for 8% of the time. Commit `987b02a`
+  then gave 19.10 updates/s/core in the steady state and 14.22 from the start, since the contention apparently ended during its run. That pair gives no ratio.
+- The AVX-512 pairs ran on 8 CPUs of a Zen 5 that compilers shared, with 2 workers for each operator and a slightly earlier build. They gave 25.8, 22.2 and 28.5 against 14.4, 11.0 and 11.7.
+  Their rounds had 3,000, 950 and 1,300 phones against 1,000, 350 and 400, so the fixed cost of a round weighs far more than it should.
+- `uniform-2m.toml` gave 9.38 updates/s/core in the steady state. Its whole command took 82 s for 15,000 updates, which the table compares with the fastest run of 0.2.2.
+- The rounds of `latency-2m.toml` had an upload p99 of 0.37, 0.53, 0.69, 0.78 and 0.62 s. Its rate was 60% of the saturated run just before it, and 71% of `awkward-2m.toml` just after it.
+
+### Why the targets are missed
+
+These are profiles of all CPUs during the fourth round, with commit `318cd10` on a slower host. The runs gave 11.85 updates/s/core with rounds of 10,000 at 2,000,000 rows, and 75.2 with rounds of
+20,000 at 200,000. Cells are milliseconds for a session at both operators. The kernels' floors are those of [zen3-kernels.md](zen3-kernels.md) with a busy sibling. At 200,000 rows, where rows have
+16 bits, the AES floor is scaled by the number of blocks. The floor of I/O is the Zen 5 figure of [io-cost.md](io-cost.md).
+
+| Threads | 2,000,000 rows | Floor | 200,000 rows | Floor |
+|---|---|---|---|---|
+| First pass | 56.4 | 44 | 7.0 | 6.2 |
+| Scans | 14.4 | 9.6 | 1.4 | 1.0 |
+| I/O, and opening and verifying requests | 9.1 | 1.7 | 4.8 | 1.7 |
+| Publication | 4.5 | | 0.2 | |
+| All | 84.4 | 55 | 13.3 | 8.9 |
+
+- **At 2,000,000 rows** the kernels take 85% of the servers' time, and the first pass is within 1.3 times of its floor. No other function exceeds 1.2%. A ratio of 3 needs 8% less
+  in all, which is half of everything outside the kernels. Rounds of 200,000 would spread the fixed cost of a publication further, and were not run on one machine.
+- **At 200,000 rows** a ratio of 2 allows 11.3 ms, of which the kernels take 8.4. The rest would have to fall from 5.0 to 2.9 ms, and its profile is flat: the largest entry, `memmove`, is 0.3 ms.
+- **The upload p99** met its target only in the round that overlapped no publication. Rounds of 8,000 last 24 s, and a publication ran for 14 to 20 s of them. The median is already 0.32 s.
+  That run was not profiled, and [publication.md](publication.md) has the designs that were tried.
+- **Memory at 20,000,000 rows** is 3% over. `publication.md` found 7,392 MiB before the first publication, which leaves 800 MiB for it.
+
+### The cost of the defenses
+
+The guard, the second token and expiring keys may slow a round by 3%. No round was timed with and without them, because runs differ by far more than that. `time_guard` took 0.15 to 0.21 s alone, and 0.18 to 0.25 s in three of 32 concurrent
+copies. For both operators that is 0.04% of a round of 20,000. The [second token](deviating-operator.md) adds no verification, and changes the time of one by under 1 µs. Key expiry was not timed. No function of either is
+among the 47 largest of the profile at 2,000,000 rows, which go down to 0.1%.
