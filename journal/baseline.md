@@ -195,7 +195,7 @@ against 20,000 at 2,000,000 rows, and 8,000 against 15,000 at 200,000.
 | Target | Result | Verdict |
 |---|---|---|
 | 3 times 0.2.2 at 2,000,000 rows with AVX2 | 2.8 times, over whole runs | Missed |
-| The same with AVX-512 | 2.0 times, with small rounds on a busy machine | Not shown |
+| The same with AVX-512 | 1.9 times, with small rounds | Missed |
 | 2 times at 200,000 rows | 1.6 times | Missed |
 | 0.9 times when every row needs 32 bits | 1.05 times, over whole runs | Met |
 | An upload p99 of 0.5 s at 70% of capacity | 0.78 s | Missed |
@@ -241,7 +241,8 @@ Two figures are worse than with 0.2.2 at 200,000 rows. Saturated uploads wait lo
 
 - A fourth pair, meant to replace the lost figures, had a contended host. Version 0.2.2 did not finish within 330 s, while its CPUs waited for 8% of the time. Commit `987b02a`
   then gave 19.10 updates/s/core in the steady state and 14.22 from the start, since the contention apparently ended during its run. That pair gives no ratio.
-- The AVX-512 pairs ran on 8 CPUs of a Zen 5 that compilers shared, with 2 workers for each operator and a slightly earlier build. They gave 25.8, 22.2 and 28.5 against 14.4, 11.0 and 11.7.
+- On an idle Zen 5 with 8 CPUs, three alternating AVX-512 runs gave 22.3, 23.0 and 23.0 against 11.9, 12.6 and 11.5. The rounds had 2,550 to 3,500 phones, and 1,150 to 1,500 with 0.2.2.
+- Earlier AVX-512 pairs ran on 8 CPUs of a Zen 5 that compilers shared, with 2 workers for each operator and a slightly earlier build. They gave 25.8, 22.2 and 28.5 against 14.4, 11.0 and 11.7.
   Their rounds had 3,000, 950 and 1,300 phones against 1,000, 350 and 400, so the fixed cost of a round weighs far more than it should.
 - `uniform-2m.toml` gave 9.38 updates/s/core in the steady state. Its whole command took 82 s for 15,000 updates, which the table compares with the fastest run of 0.2.2.
 - The rounds of `latency-2m.toml` had an upload p99 of 0.37, 0.53, 0.69, 0.78 and 0.62 s. Its rate was 60% of the saturated run just before it, and 71% of `awkward-2m.toml` just after it.

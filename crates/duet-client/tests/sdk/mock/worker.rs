@@ -108,7 +108,9 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
         return (StatusCode::UNPROCESSABLE_ENTITY, Json(problem)).into_response();
     }
     let tree_id = headers.get(TREE_HEADER).map(|value| value.to_str().unwrap().parse().unwrap());
-    let mut body = match operators.lock().answer_request(kind, tree_id, body, fault) {
+    // A real worker also answers pings while it evaluates keys.
+    let answer = tokio::task::spawn_blocking(move || operators.lock().answer_request(kind, tree_id, body, fault));
+    let mut body = match answer.await.unwrap() {
         Ok(body) => body,
         Err(code) => return create_problem(code),
     };
