@@ -67,3 +67,9 @@ hashed twice. The same cache keeps a whole upload that was refused after its bod
 overload below 300 KB.
 
 A caller's own rows get a new tree even if the last fetch happened to request all of them. Otherwise the size of an upload would show whether it had.
+
+## A fault in the simulator
+
+The simulator's throttled uplink sent the whole request under the length of the shorter body. So the first attempt of all 360 uploads in `slow-workers.toml` failed, and the
+median upload took 1.29 s instead of 0.60 s. Phones then avoided the healthy workers, and the slowest upload took 2.8 to 13.8 s in five runs, against 2.3 to 2.8 s before the shared tree.
+We first blamed a busy machine, and then the rarer pings. The uplink now throttles the body that it is given.
