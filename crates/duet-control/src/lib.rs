@@ -27,7 +27,8 @@ pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{
-    Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerLoad,
+    Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand,
+    WorkerLoad,
 };
 pub use pacing::Pacer;
 pub use release::Release;

@@ -177,6 +177,8 @@ pub struct BaseShard {
     pub hash: Digest,
     /// The hash of the serving rows, if the version has them.
     pub serving_hash: Option<Digest>,
+    /// The hash of the round's list.
+    pub list_hash: Digest,
     /// The number of uploads in the round. Without any, there are no totals.
     pub upload_count: u32,
     /// The training rule in force, which decides the guard's bounds.
@@ -187,6 +189,19 @@ pub struct BaseShard {
     pub reversal_hash: Option<Digest>,
     /// The sequence number of the round's restore, and the hash of the shard's part of it.
     pub restore: Option<(u64, Digest)>,
+}
+
+/// The result of one [`Task::Build`]. A version takes all of its blobs or none, and only if it has the same inputs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ShardBuild {
+    /// The version that was built.
+    pub version: Version,
+    /// The shard's index.
+    pub index: u32,
+    /// The inputs, or `None` for version 0.
+    pub base: Option<BaseShard>,
+    /// The shard, and its serving shard and its part of the reversal if it has them.
+    pub blobs: Vec<BlobId>,
 }
 
 /// Work whose result is a blob on the worker's disk.

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{BlobId, SegmentId};
+use duet_ledger::SegmentId;
 use duet_protocol::{Digest, Round, encode, hash_bytes};
 
 use super::{MultisetHash, PassKind, RowWidths, TotalQuery, UploadSet};
-use crate::WorkerId;
+use crate::{ShardBuild, WorkerId};
 
 /// A change in a worker's accumulators or builds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,8 +25,8 @@ pub enum AggregationEvent {
     TotalRequested(TotalQuery),
     /// The worker holds the part in an accumulator with this digest or, with `None`, has failed to evaluate it or lost it.
     PartEnded(PartId, Option<Digest>),
-    /// The worker has computed this shard or serving shard.
-    Built(BlobId),
+    /// The worker has computed these blobs. It repeats its latest version's builds after each registration.
+    Built(Box<ShardBuild>),
 }
 
 impl AggregationEvent {

@@ -148,7 +148,7 @@ impl Cosigner {
             key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
-            peer_blobs: last_status.map(|status| status.next_blobs.clone()).unwrap_or_default(),
+            peer_builds: last_status.map(|status| status.next_builds.clone()).unwrap_or_default(),
             approval: ledger.get_approval().cloned(),
             draining_addresses: settings.draining_addresses.clone(),
         }
@@ -181,7 +181,7 @@ impl Cosigner {
             change_count: ledger.get_chain().get_change_count(),
             approval,
             endorsement: self.endorsement.clone().filter(|signed| Some(signed.value.approval_hash) == approval_hash),
-            next_blobs: Arc::new(if is_disputed { scheduler.list_next_blobs() } else { Vec::new() }),
+            next_builds: Arc::new(if is_disputed { scheduler.list_next_builds() } else { Vec::new() }),
             // A new primary's directory is empty until its workers have registered.
             directory: (!is_known && !directory.members.is_empty()).then(|| directory.clone()),
             known_directory_hash: self.peer_directory.as_ref().map(|(hash, _)| *hash).unwrap_or_default(),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Attestation, BlobId, Endorsement};
+use duet_ledger::{Attestation, Endorsement};
 use duet_protocol::{Digest, SealingKey, Signed, Version};
 use serde::Serialize;
 
-use crate::{ApprovalSummary, WorkerDirectory, WorkerStatus};
+use crate::{ApprovalSummary, ShardBuild, WorkerDirectory, WorkerStatus};
 
 /// What one primary tells the other several times a second.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -34,8 +34,8 @@ pub struct PeerStatus {
     pub approval: Option<ApprovalSummary>,
     /// Set once the rows of that change are stored durably.
     pub endorsement: Option<Signed<Endorsement>>,
-    /// See [`Scheduler::list_next_blobs`](crate::Scheduler::list_next_blobs). Empty unless the operators disagree.
-    pub next_blobs: Arc<Vec<BlobId>>,
+    /// See [`Scheduler::list_next_builds`](crate::Scheduler::list_next_builds). Empty unless the operators disagree.
+    pub next_builds: Arc<Vec<ShardBuild>>,
     /// The workers, unless the receiver already has this directory.
     pub directory: Option<Arc<WorkerDirectory>>,
     /// The hash of the receiver's directory as the sender has it.

@@ -56,12 +56,15 @@ impl Aggregation {
         self.evaluation.synchronize_rounds(now, chain, membership);
         let version = chain.get_next_version();
         if self.build.get_version() == version {
+            self.build.update_bases(chain);
             return Vec::new();
         }
         (self.passes, self.plan) = (Passes::new(version.get_source_round().unwrap_or_default()), None);
         self.incident_times.clear();
         self.finished_timeline = self.timeline.get_start_time().map(|_| std::mem::take(&mut self.timeline));
-        Vec::from_iter(std::mem::replace(&mut self.build, Build::new(version)).list_wrong_builders(chain))
+        let previous_build = std::mem::replace(&mut self.build, Build::new(version));
+        self.build.update_bases(chain);
+        Vec::from_iter(previous_build.list_wrong_builders(chain))
     }
 
     /// Records an event of `worker`, and returns the workers that it proves to have erred.
@@ -87,7 +90,7 @@ impl Aggregation {
             }
             AggregationEvent::TotalRequested(query) => self.passes.handle_request(now, query),
             AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
-            AggregationEvent::Built(blob) => self.build.record_builder(blob, worker),
+            AggregationEvent::Built(build) => self.build.record_build(*build, worker),
         }
         Vec::new()
     }

@@ -2,17 +2,20 @@
 //!
 //! Both operators build each shard from the same verified totals, so their results differ only after a hardware error in a
 //! builder. Both then build that shard again on other workers, until they have a result in common.
+//!
+//! A stored shard does not show what it was computed from. It counts only as part of a [`ShardBuild`] that its builder has
+//! reported, and whose inputs are those of this chain. Any other shard is built again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain, Manifest};
-use duet_protocol::{Digest, UpdateOrigin, Version};
+use duet_protocol::{UpdateOrigin, Version};
 
 use super::deadline::PeerDeadline;
 use super::membership::Membership;
 use super::storage::Storage;
-use crate::{BaseShard, Task, WorkerId};
+use crate::{BaseShard, ShardBuild, Task, WorkerId};
 
 /// The least time between two attempts at one shard.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -27,9 +30,11 @@ pub(super) struct Build {
     /// When each unbuilt shard's last attempt started, or last waited for a pass.
     start_times: BTreeMap<u32, Duration>,
     deadline: PeerDeadline,
-    builders: BTreeSet<(BlobId, WorkerId)>,
-    /// The other operator's blobs of this version. It sends them only after it has attested to another result.
-    peer_blobs: BTreeSet<BlobId>,
+    /// The inputs of each shard, once the round is sealed. Version 0 has none.
+    bases: Vec<BaseShard>,
+    builders: BTreeMap<ShardBuild, BTreeSet<WorkerId>>,
+    /// The other operator's builds of this version. It sends them only after it has attested to another result.
+    peer_builds: BTreeSet<ShardBuild>,
 }
 
 impl Build {
@@ -39,8 +44,9 @@ impl Build {
             attempts: BTreeMap::new(),
             start_times: BTreeMap::new(),
             deadline: PeerDeadline::default(),
-            builders: BTreeSet::new(),
-            peer_blobs: BTreeSet::new(),
+            bases: Vec::new(),
+            builders: BTreeMap::new(),
+            peer_builds: BTreeSet::new(),
         }
     }
 
@@ -48,37 +54,59 @@ impl Build {
         self.version
     }
 
-    pub(super) fn record_builder(&mut self, blob: BlobId, worker: WorkerId) {
-        self.builders.insert((blob, worker));
+    /// Takes the inputs of the shards from `chain`, whose next version this is.
+    pub(super) fn update_bases(&mut self, chain: &Chain) {
+        let sealed_round = self.version.get_source_round().and_then(|round| chain.get_sealed_round(round));
+        let manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
+        let Some((sealed_round, manifest)) = sealed_round.zip(manifest) else { return self.bases.clear() };
+        let (updates, learning) = (chain.list_next_updates(), chain.get_published_parameters().learning);
+        let create_base = |(index, &hash): (u32, _)| BaseShard {
+            hash,
+            serving_hash: manifest.serving_shards.get(index as usize).copied(),
+            list_hash: sealed_round.summary.hash,
+            upload_count: sealed_round.summary.upload_count,
+            rule: learning.rule,
+            rounds_per_epoch: learning.rounds_per_epoch,
+            reversal_hash: manifest.reversal_parts.get(&index).copied(),
+            restore: updates.iter().find_map(|update| match update.origin {
+                UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),
+                UpdateOrigin::Reversal(_) => None,
+            }),
+        };
+        self.bases = (0..).zip(&manifest.shards).map(create_base).collect();
     }
 
-    pub(super) fn set_peer_blobs(&mut self, blobs: &[BlobId]) {
-        if blobs.iter().any(|blob| get_position(blob).is_some_and(|(version, _)| version == self.version)) {
-            self.peer_blobs = blobs.iter().copied().collect();
+    pub(super) fn record_build(&mut self, build: ShardBuild, worker: WorkerId) {
+        if build.version == self.version {
+            self.builders.entry(build).or_default().insert(worker);
+        }
+    }
+
+    pub(super) fn set_peer_builds(&mut self, builds: &[ShardBuild]) {
+        if builds.iter().any(|build| build.version == self.version) {
+            self.peer_builds = builds.iter().cloned().collect();
         }
     }
 
     /// Returns whether the other operator has computed another result.
     pub(super) fn is_disputed(&self) -> bool {
-        !self.peer_blobs.is_empty()
+        !self.peer_builds.is_empty()
     }
 
     /// Returns the workers that built a blob which the version, now published, does not have.
     pub(super) fn list_wrong_builders(&self, chain: &Chain) -> BTreeSet<WorkerId> {
-        let is_wrong = |blob: &BlobId| {
-            get_position(blob).is_some_and(|(version, _)| version == self.version) && chain.is_garbage(blob)
-        };
         let is_retained = chain.get_latest_version().is_some_and(|latest| latest.record.version == self.version);
-        self.builders.iter().filter(|(blob, _)| is_retained && is_wrong(blob)).map(|(_, worker)| *worker).collect()
+        let is_wrong = |build: &ShardBuild| {
+            is_retained && self.has_current_inputs(build) && build.blobs.iter().any(|blob| chain.is_garbage(blob))
+        };
+        self.builders.iter().filter(|(build, _)| is_wrong(build)).flat_map(|(_, workers)| workers).copied().collect()
     }
 
-    /// Returns the shards that lack a blob which could be published.
+    /// Returns the shards that lack a build which could be published.
     pub(super) fn list_unbuilt_shards(&self, chain: &Chain, storage: &Storage) -> BTreeSet<u32> {
-        let [shards, serving_shards, _] = self.choose_blobs(storage, |_| true);
-        let is_built = |index: &u32| {
-            shards.contains_key(index) && (serving_shards.contains_key(index) || self.version == Version(0))
-        };
-        (0..chain.get_deployment().get_parameters().get_shard_count()).filter(|index| !is_built(index)).collect()
+        let builds = self.choose_builds(storage, |_| true);
+        let shard_count = chain.get_deployment().get_parameters().get_shard_count();
+        (0..shard_count).filter(|index| !builds.contains_key(index)).collect()
     }
 
     /// Starts each of `unbuilt_shards` unless it is in progress and not late. `waiting_shards` wait for a pass, so they are
@@ -98,22 +126,8 @@ impl Build {
         let time_limit = self.deadline.get_time_limit(shard_count as usize);
         let retry_delay = if self.is_disputed() { DISAGREEMENT_RETRY_DELAY } else { RETRY_DELAY };
         let in_progress = membership.list_tasks();
-        let base_manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
-        let sealed_round = self.version.get_source_round().and_then(|round| chain.get_sealed_round(round));
-        let (updates, learning) = (chain.list_next_updates(), chain.get_published_parameters().learning);
         for &index in unbuilt_shards {
-            let base = base_manifest.map(|manifest| BaseShard {
-                hash: manifest.shards[index as usize],
-                serving_hash: manifest.serving_shards.get(index as usize).copied(),
-                upload_count: sealed_round.map_or(0, |sealed| sealed.summary.upload_count),
-                rule: learning.rule,
-                rounds_per_epoch: learning.rounds_per_epoch,
-                reversal_hash: manifest.reversal_parts.get(&index).copied(),
-                restore: updates.iter().find_map(|update| match update.origin {
-                    UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),
-                    UpdateOrigin::Reversal(_) => None,
-                }),
-            });
+            let base = self.bases.get(index as usize).copied();
             let task = Task::Build { version: self.version, index, base };
             let (attempt, previous_time) =
                 self.attempts.get(&index).map_or((0, None), |&(count, time)| (count, Some(time)));
@@ -145,47 +159,51 @@ impl Build {
             return None;
         }
         let shard_count = chain.get_deployment().get_parameters().get_shard_count() as usize;
-        let mut serving_shard_count = 0;
         if let Some(round) = self.version.get_source_round() {
             is_stored(&BlobId::List { round, hash: chain.get_sealed_round(round)?.summary.hash }).then_some(())?;
-            serving_shard_count = shard_count;
         }
-        let [shards, serving_shards, reversal_parts] = self.choose_blobs(storage, is_stored);
-        let [shards, serving_shards] = [shards, serving_shards].map(|hashes| Vec::from_iter(hashes.into_values()));
-        ((shards.len(), serving_shards.len()) == (shard_count, serving_shard_count)).then_some(Manifest {
-            shards,
-            serving_shards,
-            reversal_parts,
-        })
-    }
-
-    /// Returns a hash for each index of a shard, of a serving shard and of a part of the reversal. Of several blobs that
-    /// satisfy `filter` it takes the last that the other operator may have too, so both choose the same. A serving shard
-    /// that has a reversal counts only together with its part.
-    fn choose_blobs(&self, storage: &Storage, filter: impl Fn(&BlobId) -> bool) -> [BTreeMap<u32, Digest>; 3] {
-        let (mut shards, mut serving_shards, mut parts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let is_common = |blob: &BlobId| !self.is_disputed() || self.peer_blobs.contains(blob);
-        for blob in storage.list_version_blobs(self.version).filter(|blob| is_common(blob) && filter(blob)) {
+        let builds = self.choose_builds(storage, is_stored);
+        builds.keys().copied().eq(0..shard_count as u32).then_some(())?;
+        let mut manifest = Manifest::default();
+        for blob in builds.into_values().flat_map(|build| build.blobs) {
             match blob {
-                BlobId::Shard { index, hash, .. } => _ = shards.insert(index, hash),
-                BlobId::ServingShard { index, hash, has_reversal, .. } => {
-                    _ = serving_shards.insert(index, (hash, has_reversal))
-                }
-                BlobId::UpdatePart { index, hash, .. } => _ = parts.insert(index, hash),
+                BlobId::Shard { hash, .. } => manifest.shards.push(hash),
+                BlobId::ServingShard { hash, .. } => manifest.serving_shards.push(hash),
+                BlobId::UpdatePart { index, hash, .. } => _ = manifest.reversal_parts.insert(index, hash),
                 BlobId::Segment(_) | BlobId::List { .. } => {}
             }
         }
-        parts.retain(|index, _| matches!(serving_shards.get(index), Some((_, true))));
-        serving_shards.retain(|index, (_, has_reversal)| *has_reversal == parts.contains_key(index));
-        [shards, serving_shards.into_iter().map(|(index, (hash, _))| (index, hash)).collect(), parts]
+        Some(manifest)
     }
-}
 
-/// Returns the version and the shard index of a blob that a build produces.
-fn get_position(blob: &BlobId) -> Option<(Version, u32)> {
-    match *blob {
-        BlobId::Shard { version, index, .. } | BlobId::ServingShard { version, index, .. } => Some((version, index)),
-        BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index, .. } => Some((version, index)),
-        BlobId::Segment(_) | BlobId::List { .. } | BlobId::UpdatePart { .. } => None,
+    /// Returns the builds from the chain's inputs of which every blob has a copy, in ascending order.
+    pub(super) fn list_stored_builds(&self, storage: &Storage) -> Vec<ShardBuild> {
+        // A shard of version 0 has no inputs and no other blobs, and an imported one has no builder.
+        if self.version == Version(0) {
+            let create_build = |blob| match blob {
+                BlobId::Shard { version, index, .. } => {
+                    Some(ShardBuild { version, index, base: None, blobs: vec![blob] })
+                }
+                _ => None,
+            };
+            return storage.list_shards(self.version).filter_map(create_build).collect();
+        }
+        let is_stored = |build: &ShardBuild| build.blobs.iter().all(|blob| !storage.get_holders(blob).is_empty());
+        self.builders.keys().filter(|build| self.has_current_inputs(build) && is_stored(build)).cloned().collect()
+    }
+
+    fn has_current_inputs(&self, build: &ShardBuild) -> bool {
+        build.base.as_ref() == self.bases.get(build.index as usize)
+    }
+
+    /// Returns a stored build for each index. Of several whose blobs all satisfy `filter` it takes the last that the other
+    /// operator may have too, so both choose the same.
+    fn choose_builds(&self, storage: &Storage, filter: impl Fn(&BlobId) -> bool) -> BTreeMap<u32, ShardBuild> {
+        let is_common = |build: &ShardBuild| !self.is_disputed() || self.peer_builds.contains(build);
+        let builds = self.list_stored_builds(storage).into_iter();
+        builds
+            .filter(|build| is_common(build) && build.blobs.iter().all(&filter))
+            .map(|build| (build.index, build))
+            .collect()
     }
 }

@@ -35,8 +35,8 @@ pub use timeline::Timeline;
 
 use crate::aggregation::ReducePlan;
 use crate::{
-    Admission, Event, FailureDetector, KeyWindow, Registration, Release, RoundStatus, Session, TIMING, WorkerCommand,
-    WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
+    Admission, Event, FailureDetector, KeyWindow, Registration, Release, RoundStatus, Session, ShardBuild, TIMING,
+    WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
 };
 
 /// The least time between two scans of all blobs.
@@ -57,8 +57,8 @@ pub struct Conditions {
     pub peer_directory: Option<Arc<WorkerDirectory>>,
     /// The newest version that nearly all of the other operator's workers have in memory.
     pub peer_loaded_version: Option<Version>,
-    /// The other operator's [`Scheduler::list_next_blobs`], if it has sent them.
-    pub peer_blobs: Arc<Vec<BlobId>>,
+    /// The other operator's [`Scheduler::list_next_builds`], if it has sent them.
+    pub peer_builds: Arc<Vec<ShardBuild>>,
     /// This operator's pending approval, whose blobs need their copies.
     pub approval: Option<Arc<Approval>>,
     /// The addresses of the workers to drain.
@@ -216,7 +216,7 @@ impl Scheduler {
         if is_registration_complete {
             self.distribute_model(chain);
             self.scan_blobs(now, chain, conditions.approval.as_deref());
-            self.aggregation.build.set_peer_blobs(&conditions.peer_blobs);
+            self.aggregation.build.set_peer_builds(&conditions.peer_builds);
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
                 && self.membership.directory.list_active().len() >= self.policy.copy_count;
@@ -250,13 +250,13 @@ impl Scheduler {
         self.aggregation.build.find_stored_manifest(chain, &self.storage, &self.membership, self.policy.copy_count)
     }
 
-    /// Returns the stored shards and serving shards of the next version. Once the operators have computed different
+    /// Returns the stored builds of the next version. Once the operators have computed different
     /// versions, each sends these to the other until that version is published.
-    pub fn list_next_blobs(&self) -> Vec<BlobId> {
-        self.storage.list_version_blobs(self.aggregation.build.get_version()).collect()
+    pub fn list_next_builds(&self) -> Vec<ShardBuild> {
+        self.aggregation.build.list_stored_builds(&self.storage)
     }
 
-    /// Returns whether the other operator has sent its [`Scheduler::list_next_blobs`].
+    /// Returns whether the other operator has sent its [`Scheduler::list_next_builds`].
     pub fn is_version_disputed(&self) -> bool {
         self.aggregation.build.is_disputed()
     }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use duet_control::aggregation::{AccumulatorReport, AggregationEvent, PassKind, RowWidths, TotalQuery};
-use duet_control::{Conditions, Event, Registration, Scheduler, Task, WorkerCommand};
+use duet_control::{Conditions, Event, Registration, Scheduler, ShardBuild, Task, WorkerCommand};
 use duet_ledger::BlobId;
-use duet_protocol::Round;
+use duet_protocol::{Round, Version};
 
 use crate::fixture::create_populated_pair;
 use crate::fuzzer::fuzz_decoder;
@@ -20,11 +20,12 @@ fn the_scheduler_accepts_every_report_that_decodes() {
     let blobs: Vec<BlobId> = chain.list_required_blobs().collect();
     let query =
         TotalQuery { round: Round(3), shard_index: 1, kind: PassKind::Widened, widths: RowWidths::new(&[None]) };
+    let build = ShardBuild { version: Version(4), index: 1, base: None, blobs: vec![blobs[1]] };
     let events = vec![
         Event::Aggregation(AggregationEvent::Evaluated(Round(3), 1)),
         Event::Aggregation(AggregationEvent::EvaluationFailed(Round(4), 0)),
         Event::Aggregation(AggregationEvent::TotalRequested(query)),
-        Event::Aggregation(AggregationEvent::Built(blobs[1])),
+        Event::Aggregation(AggregationEvent::Built(Box::new(build))),
         Event::Lost(blobs[1]),
         Event::Stored(blobs[0]),
         Event::TaskEnded(Task::Restore(blobs[0])),

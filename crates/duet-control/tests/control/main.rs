@@ -1,5 +1,6 @@
 //! Tests of the control logic through its public interface.
 
+mod builds;
 mod cosigning;
 mod decoding;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]

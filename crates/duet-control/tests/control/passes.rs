@@ -1,21 +1,17 @@
-//! The scheduler's claims, further passes and disagreements between the operators.
+//! The scheduler's claims and further passes.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
+use duet_control::WorkerCommand;
 use duet_control::aggregation::{
     AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, Source, TotalQuery,
 };
-use duet_control::{Event, Registration, Task, WorkerCommand};
 use duet_dpf::Width;
-use duet_ledger::{BlobId, BlockBody, SegmentId};
-use duet_protocol::{Round, Version};
+use duet_ledger::SegmentId;
+use duet_protocol::Round;
 
 use crate::fixture::{create_digest, create_upload};
-use crate::scheduler::{
-    Commands, Harness, SETTLING_MS, STEP_MS, create_next_manifest, create_registration, list_assignments, list_builds,
-    list_manifest_blobs,
-};
+use crate::scheduler::{Commands, Harness, SETTLING_MS, STEP_MS, create_registration, list_assignments, list_builds};
 
 /// Returns a harness whose sealed round is in the accumulator of worker 0, and whose two shards are being built.
 fn start_builds(worker_count: u64) -> Harness {
@@ -160,44 +156,4 @@ fn a_third_worker_decides_a_replicated_part_and_the_wrong_one_is_named() {
     end_part(&mut harness, third, Some(2));
     assert_eq!((count_finished_passes(&harness), has_disagreement(&harness)), (1, false));
     assert_eq!(harness.wrong_workers, [format!("worker-{}", first.0)]);
-}
-
-#[test]
-fn a_shard_that_the_other_operator_lacks_is_built_again_and_its_builder_is_named() {
-    let mut harness = start_builds(2);
-    let manifest = create_next_manifest();
-    let right_blobs = list_manifest_blobs(&manifest);
-    let wrong_blob = BlobId::Shard { version: Version(1), index: 0, hash: create_digest(999) };
-    let list = harness.pair.get_chain().list_required_blobs().next().unwrap();
-    let own_blobs = [&[wrong_blob, list][..], &right_blobs[1..]].concat();
-    for number in 0..2 {
-        let Registration { blobs, accumulators, .. } = harness.workers[&number].clone();
-        let blobs = [blobs, own_blobs.clone()].concat();
-        harness.add_worker(number, Registration { blobs, accumulators, ..create_registration(number) });
-    }
-    harness.report_event(1, AggregationEvent::Built(wrong_blob));
-    assert_eq!(list_builds(&harness.run_for(SETTLING_MS)), []);
-
-    harness.conditions.peer_blobs = Arc::new(right_blobs.clone());
-    let builds = list_builds(&harness.run_for(STEP_MS));
-    assert!(matches!(builds[..], [(_, Task::Build { index: 0, .. })]), "{builds:?}");
-    assert_eq!(harness.scheduler.find_stored_manifest(harness.pair.get_chain()), None);
-    harness.report_event(0, AggregationEvent::Built(right_blobs[0]));
-    (0..2).for_each(|number| harness.report_events(number, vec![Event::Stored(right_blobs[0])]));
-    assert_eq!(harness.scheduler.find_stored_manifest(harness.pair.get_chain()), Some(manifest.clone()));
-    let publication = harness.pair.keys.sign_publication(harness.pair.get_chain(), manifest);
-    harness.pair.commit_block(BlockBody { publication, ..harness.pair.create_body() });
-    harness.run_for(STEP_MS);
-    assert_eq!(harness.wrong_workers, ["worker-1"]);
-}
-
-#[test]
-fn a_build_that_is_late_against_its_peers_also_runs_elsewhere() {
-    let mut harness = start_builds(2);
-    assert_eq!(list_builds(&harness.run_for(2 * SETTLING_MS)), [], "no build has ended that could set a deadline");
-    let blobs = list_manifest_blobs(&create_next_manifest());
-    harness.report_events(0, vec![Event::Stored(blobs[0]), Event::Stored(blobs[2])]);
-    assert_eq!(list_builds(&harness.run_for(5 * SETTLING_MS)), []);
-    let builds = list_builds(&harness.run_for(SETTLING_MS));
-    assert!(matches!(builds[..], [(_, Task::Build { index: 1, .. })]), "{builds:?}");
 }

@@ -7,11 +7,11 @@ use duet_control::aggregation::{AccumulatorReport, AggregationCommand, Aggregati
 use duet_control::{
     Conditions, Event, Notice, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad,
 };
-use duet_ledger::{BlobId, BlockBody, Manifest, Policy};
+use duet_ledger::{BlobId, BlockBody, Policy};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Party, Round, Version};
 
-use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
+use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 
 pub const STEP_MS: u64 = 100;
 /// Longer than every delay of the scheduler, and shorter than `worker_timeout`.
@@ -137,16 +137,6 @@ pub fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
     })?;
     let sources = plan.sources.get(&None).filter(|_| !plan.running_passes.contains(&None))?;
     Some(sources.iter().map(|source| source.worker).collect())
-}
-
-pub fn create_next_manifest() -> Manifest {
-    Manifest { serving_shards: vec![create_digest(1), create_digest(2)], ..create_manifest(Version(1)) }
-}
-
-/// Returns the shards of version 1, and then its serving shards.
-pub fn list_manifest_blobs(manifest: &Manifest) -> Vec<BlobId> {
-    let serving_shards = manifest.list_serving_shards(Version(1));
-    BlobId::list_shards(Version(1), &manifest.shards).chain(serving_shards).collect()
 }
 
 pub fn get_ids(numbers: &[u64]) -> Option<BTreeSet<WorkerId>> {
@@ -301,25 +291,6 @@ fn a_failed_build_moves_to_another_worker() {
     assert_eq!(list_builds(&harness.run_for(SETTLING_MS)), []);
     harness.report_events(owner, vec![Event::TaskEnded(task)]);
     assert_eq!(list_builds(&harness.run_for(STEP_MS)), [(1 - owner, task)]);
-}
-
-#[test]
-fn a_manifest_needs_two_copies_of_the_list_and_of_each_shard_and_serving_shard() {
-    let mut harness = Harness::new(1);
-    let manifest = create_next_manifest();
-    let list = harness.pair.get_chain().list_required_blobs().next().unwrap();
-    let blobs = [list_manifest_blobs(&manifest), vec![list]].concat();
-    for number in 0..2 {
-        harness.add_worker(number, Registration { blobs: blobs.clone(), ..create_registration(number) });
-    }
-    let mut find_manifest_after = |event| {
-        harness.report_events(1, vec![event]);
-        harness.scheduler.find_stored_manifest(harness.pair.get_chain())
-    };
-    for blob in blobs {
-        assert_eq!(find_manifest_after(Event::Lost(blob)), None);
-        assert_eq!(find_manifest_after(Event::Stored(blob)), Some(manifest.clone()));
-    }
 }
 
 #[test]

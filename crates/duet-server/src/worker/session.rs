@@ -137,6 +137,7 @@ impl PrimarySession {
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         self.storage.store.report_damaged_copies();
+        self.aggregator.report_builds();
         if let Some(release) = self.releases.get_latest() {
             self.events.push(Event::Released(release), true);
         }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
-use duet_control::{BaseShard, Event};
+use duet_control::{BaseShard, Event, ShardBuild};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
 use duet_model::{Guard, GuardState, Settings};
 use duet_protocol::{Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::exchange::Exchange;
@@ -50,6 +51,8 @@ pub(super) struct Builder {
     storage: Arc<Storage>,
     exchange: Exchange,
     bulk_slots: Semaphore,
+    /// This worker's builds of the version that it last built.
+    builds: Mutex<Vec<ShardBuild>>,
 }
 
 /// Lends rows to a [`Payload`], which cannot take over an allocation with their alignment.
@@ -72,6 +75,7 @@ impl Builder {
             storage,
             exchange,
             bulk_slots: Semaphore::new(MAX_BULK_BUILDS),
+            builds: Mutex::default(),
         }
     }
 
@@ -85,7 +89,8 @@ impl Builder {
         let Some((round, base)) = version.get_source_round().zip(base) else {
             let _slot = self.bulk_slots.acquire().await?;
             let generate = move |builder: &Self| builder.generate_shard(index);
-            return self.store_blob(self.compute.run_with(self, Priority::Publication, generate).await).await;
+            let blob = self.compute.run_with(self, Priority::Publication, generate).await;
+            return self.store_build((version, index, None), vec![blob]).await;
         };
         let history = self.load_history(round, index, base).await?;
         let predicted_widths = history.widths.iter().map(|row| row.widths[0]).collect();
@@ -98,7 +103,12 @@ impl Builder {
         let inputs = self.load_inputs(round, index, base).await?;
         let apply = move |builder: &Self| builder.apply_changes(index, inputs, history, verifier.as_ref());
         let blobs = self.compute.run_with(self, Priority::Publication, apply).await;
-        try_join_all(blobs.into_iter().map(|blob| self.store_blob(blob))).await.map(drop)
+        self.store_build((version, index, Some(base)), blobs).await
+    }
+
+    /// Queues an event for each build of the latest version, so that a new primary need not repeat them.
+    pub(super) fn report_builds(&self) {
+        self.builds.lock().iter().for_each(|build| self.report_build(build.clone()));
     }
 
     fn generate_shard(&self, index: u32) -> (BlobId, Payload) {
@@ -206,8 +216,23 @@ impl Builder {
         blobs
     }
 
-    async fn store_blob(&self, (id, bytes): (BlobId, Payload)) -> Result<()> {
-        self.events.push(Event::Aggregation(AggregationEvent::Built(id)), false);
-        Ok(self.storage.store_copies(id, bytes).await?)
+    async fn store_build(
+        &self,
+        (version, index, base): (Version, u32, Option<BaseShard>),
+        blobs: Vec<(BlobId, Payload)>,
+    ) -> Result<()> {
+        let build = ShardBuild { version, index, base, blobs: blobs.iter().map(|(id, _)| *id).collect() };
+        {
+            let mut builds = self.builds.lock();
+            builds.retain(|other| other.version == version && *other != build);
+            builds.push(build.clone());
+        }
+        self.report_build(build);
+        try_join_all(blobs.into_iter().map(|(id, bytes)| self.storage.store_copies(id, bytes))).await?;
+        Ok(())
+    }
+
+    fn report_build(&self, build: ShardBuild) {
+        self.events.push(Event::Aggregation(AggregationEvent::Built(Box::new(build))), false);
     }
 }

@@ -122,6 +122,11 @@ impl Aggregator {
         self.further_passes.discard_parts(|_| true);
     }
 
+    /// See [`Builder::report_builds`].
+    pub(crate) fn report_builds(&self) {
+        self.builder.report_builds();
+    }
+
     /// Builds the shard `index` of `version`, unless that version is published first.
     pub(crate) async fn run_build(&self, version: Version, index: u32, base: Option<BaseShard>) -> Result<()> {
         tokio::select! {

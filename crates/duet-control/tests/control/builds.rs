@@ -1,0 +1,138 @@
+//! Which stored blobs the scheduler takes for the next version.
+
+use std::sync::Arc;
+
+use duet_control::aggregation::AggregationEvent;
+use duet_control::{Event, ShardBuild, Task};
+use duet_ledger::{BlobId, BlockBody, Manifest};
+use duet_protocol::{Round, UpdateOrigin, Version};
+
+use crate::fixture::create_digest;
+use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, list_builds};
+
+/// Returns a harness with two workers that are building two shards, and a result of each build.
+fn start_builds() -> (Harness, [ShardBuild; 2]) {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[0]);
+    harness.add_holder(1, &[]);
+    let mut builds = Vec::new();
+    for (_, task) in list_builds(&harness.run_for(SETTLING_MS)) {
+        let Task::Build { version, index, base } = task else { unreachable!() };
+        builds.push(ShardBuild { version, index, base, blobs: create_blobs(index, index.into(), 10) });
+    }
+    builds.sort();
+    (harness, builds.try_into().unwrap())
+}
+
+fn create_blobs(index: u32, shard_seed: u64, serving_seed: u64) -> Vec<BlobId> {
+    let version = Version(1);
+    vec![
+        BlobId::Shard { version, index, hash: create_digest(shard_seed) },
+        BlobId::ServingShard { version, index, hash: create_digest(serving_seed), has_reversal: false },
+    ]
+}
+
+fn store_blobs(harness: &mut Harness, blobs: &[BlobId]) {
+    (0..2).for_each(|number| harness.report_events(number, blobs.iter().copied().map(Event::Stored).collect()));
+}
+
+fn store_build(harness: &mut Harness, builder: u64, build: &ShardBuild) {
+    harness.report_event(builder, AggregationEvent::Built(Box::new(build.clone())));
+    store_blobs(harness, &build.blobs);
+}
+
+fn create_manifest(builds: &[ShardBuild]) -> Manifest {
+    let list_hashes = |position: usize| builds.iter().map(|build| build.blobs[position].get_hash()).collect();
+    let get_part = |build: &ShardBuild| Some((build.index, build.blobs.get(2)?.get_hash()));
+    Manifest {
+        shards: list_hashes(0),
+        serving_shards: list_hashes(1),
+        reversal_parts: builds.iter().filter_map(get_part).collect(),
+    }
+}
+
+fn find_manifest(harness: &Harness) -> Option<Manifest> {
+    harness.scheduler.find_stored_manifest(harness.pair.get_chain())
+}
+
+fn publish_manifest(harness: &mut Harness, manifest: Manifest) {
+    let publication = harness.pair.keys.sign_publication(harness.pair.get_chain(), manifest);
+    harness.pair.commit_block(BlockBody { publication, ..harness.pair.create_body() });
+    harness.run_for(STEP_MS);
+}
+
+#[test]
+fn a_manifest_needs_two_copies_of_the_list_and_of_each_blob_of_each_build() {
+    let (mut harness, mut builds) = start_builds();
+    let origin = UpdateOrigin::Reversal(Version(1));
+    builds[1].blobs.push(BlobId::UpdatePart { origin, index: 1, hash: create_digest(20) });
+    builds.iter().for_each(|build| store_build(&mut harness, 0, build));
+    let hash = harness.pair.get_chain().get_sealed_round(Round(0)).unwrap().summary.hash;
+    for blob in builds.iter().flat_map(|build| build.blobs.clone()).chain([BlobId::List { round: Round(0), hash }]) {
+        harness.report_events(1, vec![Event::Lost(blob)]);
+        assert_eq!(find_manifest(&harness), None);
+        harness.report_events(1, vec![Event::Stored(blob)]);
+        assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+    }
+}
+
+#[test]
+fn a_shard_counts_only_for_the_list_that_it_was_built_from() {
+    let (mut harness, builds) = start_builds();
+    store_build(&mut harness, 0, &builds[1]);
+    let mut foreign = ShardBuild { blobs: create_blobs(0, 98, 99), ..builds[0].clone() };
+    foreign.base.as_mut().unwrap().list_hash = create_digest(97);
+    store_blobs(&mut harness, &foreign.blobs);
+    assert_eq!(find_manifest(&harness), None, "no worker has reported the build");
+    store_build(&mut harness, 1, &foreign);
+    assert_eq!(find_manifest(&harness), None, "the build had another list");
+    store_build(&mut harness, 0, &builds[0]);
+    assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+    publish_manifest(&mut harness, create_manifest(&builds));
+    assert!(harness.wrong_workers.is_empty());
+}
+
+#[test]
+fn a_shard_and_its_serving_shard_come_from_one_build() {
+    // In one of the two cases, the greatest shard hash and the greatest serving hash belong to different builds.
+    for [first_seed, second_seed] in [[30, 31], [31, 30]] {
+        let (mut harness, builds) = start_builds();
+        store_build(&mut harness, 0, &builds[1]);
+        let alternatives = [create_blobs(0, 20, first_seed), create_blobs(0, 21, second_seed)]
+            .map(|blobs| ShardBuild { blobs, ..builds[0].clone() });
+        alternatives.iter().for_each(|build| store_build(&mut harness, 0, build));
+        let expected = alternatives.map(|build| Some(create_manifest(&[build, builds[1].clone()])));
+        assert!(expected.contains(&find_manifest(&harness)));
+    }
+}
+
+#[test]
+fn a_shard_that_the_other_operator_lacks_is_built_again_and_its_builder_is_named() {
+    let (mut harness, builds) = start_builds();
+    store_build(&mut harness, 1, &ShardBuild { blobs: create_blobs(0, 999, 10), ..builds[0].clone() });
+    store_build(&mut harness, 0, &builds[1]);
+    for ShardBuild { version, index, base, .. } in builds.clone() {
+        let task = Task::Build { version, index, base };
+        (0..2).for_each(|number| harness.report_events(number, vec![Event::TaskEnded(task)]));
+    }
+    assert_eq!(list_builds(&harness.run_for(SETTLING_MS)), []);
+
+    harness.conditions.peer_builds = Arc::new(builds.to_vec());
+    let tasks = list_builds(&harness.run_for(STEP_MS));
+    assert!(matches!(tasks[..], [(_, Task::Build { index: 0, .. })]), "{tasks:?}");
+    assert_eq!(find_manifest(&harness), None);
+    store_build(&mut harness, 0, &builds[0]);
+    assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+    publish_manifest(&mut harness, create_manifest(&builds));
+    assert_eq!(harness.wrong_workers, ["worker-1"]);
+}
+
+#[test]
+fn a_build_that_is_late_against_its_peers_also_runs_elsewhere() {
+    let (mut harness, builds) = start_builds();
+    assert_eq!(list_builds(&harness.run_for(2 * SETTLING_MS)), [], "no build has ended that could set a deadline");
+    store_build(&mut harness, 0, &builds[0]);
+    assert_eq!(list_builds(&harness.run_for(5 * SETTLING_MS)), []);
+    let tasks = list_builds(&harness.run_for(SETTLING_MS));
+    assert!(matches!(tasks[..], [(_, Task::Build { index: 1, .. })]), "{tasks:?}");
+}
