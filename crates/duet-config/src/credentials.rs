@@ -1,90 +1,131 @@
 //! The renewal and the revocation of an operator's TLS credentials.
 //!
-//! Each credential file ends with the authority's revocation list, so a node gets both in one step.
+//! Each credential file ends with the authority's revocations, so a node gets both in one step. Nodes refuse a
+//! certificate that lacks a required rotation, whether or not it is recorded here. The revocation list names the
+//! recorded ones, for phones and other standard TLS clients.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_transport::{Authority, Role};
+use duet_protocol::{Deployment, Profile};
+use duet_transport::{Authority, RequiredRotations, Role, RotationIds, read_rotation_ids};
 use pem::{EncodeConfig, LineEnding, Pem};
 
 use crate::operator::{AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE};
 use crate::{Operator, files};
 
-/// The certificates that renewals have replaced.
+/// The certificates that were issued. None is ever removed, because only a clock could tell that one has expired.
+const ISSUED_FILE: &str = "authority.issued.pem";
+/// The certificates that release 0.3.0 replaced.
 const REPLACED_FILE: &str = "authority.replaced.pem";
-/// The revoked certificates, followed by their revocation list.
+/// The revoked certificates, followed by their revocation list and the required rotations.
 const REVOKED_FILE: &str = "authority.revoked.pem";
 const CERTIFICATE_TAG: &str = "CERTIFICATE";
 const REVOCATION_LIST_TAG: &str = "X509 CRL";
 const CREDENTIAL_ROLES: [Role; 3] = [Role::Worker, Role::Coordinator, Role::Admin];
-/// An expired certificate stays listed for this long, because a node's clock may be behind.
-const EXPIRY_MARGIN: Duration = Duration::from_hours(48);
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Certificate {
     serial_number: Vec<u8>,
-    expiry_seconds: i64,
+    rotation_ids: RotationIds,
     pem: String,
 }
 
 impl Operator {
-    /// Replaces the TLS key and certificate of every role, and revokes the administrator's earlier one. The others stay
+    /// Replaces the TLS key and certificate of every role, and revokes the administrator's earlier ones. The others stay
     /// valid until [`Self::revoke_credentials`], because nodes use them until they get their new files.
     pub fn renew_credentials(&self, validity_days: u32) -> Result<()> {
-        let (authority, replaced_path) = (self.load_authority()?, self.get_key_path(REPLACED_FILE));
-        let paths = CREDENTIAL_ROLES.map(|role| self.get_credential_path(role));
-        let replaced = read_unexpired_certificates(paths.iter().chain([&replaced_path]))?;
-        files::write_private(&replaced_path, &concatenate_certificates(&replaced))?;
-        self.extend_revocation_list(&authority, &[self.get_credential_path(Role::Admin)])?;
-        for (role, path) in CREDENTIAL_ROLES.into_iter().zip(paths) {
+        let (authority, mut required) = (self.load_authority()?, self.collect_required_rotations()?);
+        required.admin.insert(rand::random());
+        let issue = |role| {
             let hosts = if role == Role::Worker { self.get_config().list_endpoint_hosts()? } else { Vec::new() };
             let validity = Duration::from_hours(24) * validity_days;
-            let credential = duet_transport::issue_credential(&authority, role, &hosts, validity)?;
-            files::write_private(&path, &(credential + &self.read_revocation_list()?))?;
+            duet_transport::issue_rotated_credential(&authority, role, &hosts, validity, &required.admin)
+        };
+        let credentials = CREDENTIAL_ROLES.into_iter().map(issue).collect::<Result<Vec<_>>>()?;
+        self.record_issued_certificates()?;
+        let revoked = read_all_certificates(&[self.get_credential_path(Role::Admin)])?;
+        self.extend_revocations(&authority, revoked, &required)?;
+        for (role, credential) in CREDENTIAL_ROLES.into_iter().zip(credentials) {
+            files::write_private(&self.get_credential_path(role), &(credential + &self.read_revocations()?))?;
         }
-        Ok(())
+        self.record_issued_certificates().map(drop)
     }
 
-    /// Revokes every replaced credential and those in `other_paths`. Returns the length of the new revocation list.
+    /// Revokes every credential that was issued before the current ones, and adds those in `other_paths` to the
+    /// revocation list. Returns the length of that list.
     pub fn revoke_credentials(&self, other_paths: &[PathBuf]) -> Result<usize> {
         other_paths.iter().try_for_each(|path| read_first_certificate(path).map(drop))?;
-        let revoked_paths = [other_paths, &[self.get_key_path(REPLACED_FILE)]].concat();
-        let revoked = read_unexpired_certificates(&revoked_paths)?;
+        let (authority, mut required) = (self.load_authority()?, self.collect_required_rotations()?);
+        let (mut revoked, mut issued) = (read_all_certificates(other_paths)?, self.record_issued_certificates()?);
         let paths = CREDENTIAL_ROLES.map(|role| self.get_credential_path(role));
         for path in &paths {
-            let is_revoked = revoked.contains(&read_first_certificate(path)?);
-            ensure!(!is_revoked, "{} is in use; run `duet rotate credentials` first", path.display());
+            let (certificate, path) = (read_first_certificate(path)?, path.display());
+            ensure!(!revoked.contains(&certificate), "{path} is in use; run `duet rotate credentials` first");
+            ensure!(
+                !required.admin.is_empty() && certificate.rotation_ids == required.admin,
+                "{path} is not from the latest rotation, or is from an earlier release; run `duet rotate credentials` first"
+            );
+            issued.remove(&certificate);
         }
-        let revoked_count = self.extend_revocation_list(&self.load_authority()?, &revoked_paths)?;
+        revoked.append(&mut issued);
+        required.node.clone_from(&required.admin);
+        let revoked_count = self.extend_revocations(&authority, revoked, &required)?;
         for path in paths {
-            let credential = encode_blocks(&read_blocks(&path, |tag| tag != REVOCATION_LIST_TAG)?);
-            files::write_private(&path, &(credential + &self.read_revocation_list()?))?;
+            let credential = encode_blocks(&read_blocks(&path, |tag| !is_revocation_tag(tag))?);
+            files::write_private(&path, &(credential + &self.read_revocations()?))?;
         }
         Ok(revoked_count)
     }
 
-    /// Returns the Unix time in seconds at which the certificate of `role` expires.
-    pub fn read_credential_expiry(&self, role: Role) -> Result<i64> {
-        Ok(read_first_certificate(&self.get_credential_path(role))?.expiry_seconds)
+    /// Returns the revocation list and the required rotations in PEM form, as far as they exist.
+    pub(crate) fn read_revocations(&self) -> Result<String> {
+        Ok(encode_blocks(&read_blocks(&self.get_key_path(REVOKED_FILE), is_revocation_tag)?))
     }
 
-    /// Returns the revocation list in PEM form, or an empty string if nothing was ever revoked.
-    pub(crate) fn read_revocation_list(&self) -> Result<String> {
-        Ok(encode_blocks(&read_blocks(&self.get_key_path(REVOKED_FILE), |tag| tag == REVOCATION_LIST_TAG)?))
+    /// Returns the rotations that any file on this machine requires. The key directory may be an old backup, and new
+    /// credentials must still satisfy the other operator, which follows the profile.
+    fn collect_required_rotations(&self) -> Result<RequiredRotations> {
+        let mut text = self.read_revocations()?;
+        for role in CREDENTIAL_ROLES {
+            text += &encode_blocks(&read_blocks(&self.get_credential_path(role), is_revocation_tag)?);
+        }
+        if self.get_profile_path().try_exists()? {
+            text += &files::read_json::<Profile>(&self.get_profile_path())?.authority_pem;
+        }
+        if self.get_deployment_path().try_exists()? {
+            let deployment: Deployment = files::read_json(&self.get_deployment_path())?;
+            text += &deployment.get_profile(self.get_config().party).authority_pem;
+        }
+        RequiredRotations::parse_pem(text.as_bytes())
     }
 
-    /// Adds the certificates in `paths` to the list, and returns its length.
-    fn extend_revocation_list(&self, authority: &Authority, paths: &[PathBuf]) -> Result<usize> {
+    /// Adds the current certificates to [`ISSUED_FILE`], and returns all that it holds.
+    fn record_issued_certificates(&self) -> Result<BTreeSet<Certificate>> {
+        let record_paths = [ISSUED_FILE, REPLACED_FILE].map(|name| self.get_key_path(name));
+        let credential_paths = CREDENTIAL_ROLES.map(|role| self.get_credential_path(role));
+        let issued = read_all_certificates(&[&record_paths[..], &credential_paths].concat())?;
+        files::write_private(&self.get_key_path(ISSUED_FILE), &concatenate_certificates(&issued))?;
+        Ok(issued)
+    }
+
+    /// Stores `required`, adds `revoked` to the revocation list, and returns the length of the list.
+    fn extend_revocations(
+        &self,
+        authority: &Authority,
+        mut revoked: BTreeSet<Certificate>,
+        required: &RequiredRotations,
+    ) -> Result<usize> {
         let path = self.get_key_path(REVOKED_FILE);
-        let revoked = read_unexpired_certificates(paths.iter().chain([&path]))?;
+        revoked.extend(read_certificates(&path)?);
+        let mut text = concatenate_certificates(&revoked);
         if !revoked.is_empty() {
             let serial_numbers: Vec<_> = revoked.iter().map(|certificate| &certificate.serial_number[..]).collect();
-            let list = duet_transport::issue_revocation_list(authority, &serial_numbers)?;
-            files::write_private(&path, &(concatenate_certificates(&revoked) + &list))?;
+            text += &duet_transport::issue_revocation_list(authority, &serial_numbers)?;
         }
+        files::write_private(&path, &(text + &required.encode_pem()))?;
         Ok(revoked.len())
     }
 
@@ -101,14 +142,13 @@ fn read_first_certificate(path: &Path) -> Result<Certificate> {
     certificate.with_context(|| format!("{} is missing or holds no certificate", path.display()))
 }
 
-fn read_unexpired_certificates<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> Result<BTreeSet<Certificate>> {
-    let min_expiry_seconds = SystemTime::UNIX_EPOCH.elapsed()?.saturating_sub(EXPIRY_MARGIN).as_secs() as i64;
-    let certificates = paths.into_iter().map(|path| read_certificates(path)).collect::<Result<Vec<_>>>()?;
-    Ok(certificates
-        .into_iter()
-        .flatten()
-        .filter(|certificate| certificate.expiry_seconds >= min_expiry_seconds)
-        .collect())
+fn is_revocation_tag(tag: &str) -> bool {
+    [REVOCATION_LIST_TAG, RequiredRotations::PEM_TAG].contains(&tag)
+}
+
+fn read_all_certificates(paths: &[PathBuf]) -> Result<BTreeSet<Certificate>> {
+    let certificates = paths.iter().map(|path| read_certificates(path)).collect::<Result<Vec<_>>>()?;
+    Ok(certificates.into_iter().flatten().collect())
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
@@ -116,7 +156,7 @@ fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
         let (_, certificate) = x509_parser::parse_x509_certificate(block.contents()).ok()?;
         Some(Certificate {
             serial_number: certificate.raw_serial().to_vec(),
-            expiry_seconds: certificate.validity().not_after.timestamp(),
+            rotation_ids: read_rotation_ids(block.contents()).ok()?,
             pem: encode_blocks(std::slice::from_ref(block)),
         })
     };

@@ -55,7 +55,7 @@ pub(crate) fn read_private(path: &Path) -> Result<String> {
 ///
 /// Kubernetes and systemd pass a secret to an unprivileged service as a root-owned file that the group can read, so
 /// that one case is accepted.
-pub(crate) fn check_private(path: &Path) -> Result<()> {
+fn check_private(path: &Path) -> Result<()> {
     let metadata = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
     let is_provided_by_root = metadata.uid() == 0 && !rustix::process::geteuid().is_root();
     let forbidden_bits = if is_provided_by_root { 0o037 } else { 0o077 };

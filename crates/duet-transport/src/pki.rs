@@ -5,12 +5,14 @@ use std::{fmt, time::Duration};
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SerialNumber,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SanType,
+    SerialNumber,
 };
 use rustls::pki_types::ServerName;
 use time::OffsetDateTime;
 
-use crate::Role;
+use crate::rotations::encode_rotation_uri;
+use crate::{Role, RotationIds};
 
 /// Certificates are valid from this long before their creation, because clocks may be hours apart.
 const BACKDATING: Duration = Duration::from_hours(48);
@@ -53,6 +55,17 @@ pub fn issue_credential(
     extra_hosts: &[String],
     validity: Duration,
 ) -> Result<String> {
+    issue_rotated_credential(authority, role, extra_hosts, validity, &RotationIds::new())
+}
+
+/// Issues a credential like [`issue_credential`], whose certificate also names `rotation_ids`.
+pub fn issue_rotated_credential(
+    authority: &Authority,
+    role: Role,
+    extra_hosts: &[String],
+    validity: Duration,
+    rotation_ids: &RotationIds,
+) -> Result<String> {
     let mut names = vec![role.get_dns_name().to_owned()];
     for host in extra_hosts {
         ensure!(ServerName::try_from(host.as_str()).is_ok(), "host {host:?} is not a DNS name or an IP address");
@@ -63,6 +76,9 @@ pub fn issue_credential(
         names.push(host.clone());
     }
     let mut parameters = build_parameters(role.get_dns_name(), names, validity)?;
+    if !rotation_ids.is_empty() {
+        parameters.subject_alt_names.push(SanType::URI(encode_rotation_uri(rotation_ids).try_into()?));
+    }
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
     parameters.use_authority_key_identifier_extension = true;

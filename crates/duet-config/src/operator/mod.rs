@@ -114,10 +114,10 @@ impl Operator {
     /// Loads the credential of `role`.
     pub fn load_tls(&self, deployment: &Deployment, role: Role) -> Result<Tls> {
         let (path, party) = (self.get_credential_path(role), self.config.party);
-        files::check_private(&path)?;
         let (own, peer) = (deployment.get_profile(party), deployment.get_peer_profile(party));
         let affiliation = Affiliation::new(&deployment.get_id().to_string(), crate::get_party_name(party));
-        let tls = Tls::load(&path, &own.authority_pem, &peer.authority_pem, affiliation)?;
+        let read_file = |path: &Path| files::read_private(path).map(String::into_bytes);
+        let tls = Tls::load_with_reader(&path, read_file, &own.authority_pem, &peer.authority_pem, affiliation)?;
         ensure!(tls.get_role() == role, "{} has the role {:?}, expected {role:?}", path.display(), tls.get_role());
         Ok(tls)
     }
@@ -167,7 +167,7 @@ impl Operator {
             endpoints: self.config.endpoints.clone(),
             token_issuers: self.config.token_issuers.clone(),
             authority_pem: files::read_text(&self.get_key_path(AUTHORITY_CERTIFICATE_FILE))?
-                + &self.read_revocation_list()?,
+                + &self.read_revocations()?,
             keys: files::read_operator_secret(&self.get_key_path(ROOT_SECRET_FILE))?.derive_public_keys(),
             parameters: self.config.parameters.clone(),
         })

@@ -70,10 +70,77 @@ fn key_files_are_private_and_refused_otherwise() {
 #[test]
 fn renewal_sets_the_expiry() {
     let (_directory, leader, _, deployment) = join_operators();
-    let old_expiry = leader.read_credential_expiry(Role::Admin).unwrap();
+    let load_expiry = || leader.load_tls(&deployment, Role::Admin).unwrap().get_expiry_seconds().unwrap();
+    let old_expiry = load_expiry();
     leader.renew_credentials(DEFAULT_CREDENTIAL_DAYS + 10).unwrap();
-    assert_eq!((leader.read_credential_expiry(Role::Admin).unwrap() - old_expiry) / (24 * 3600), 10);
-    leader.load_tls(&deployment, Role::Admin).unwrap();
+    assert_eq!((load_expiry() - old_expiry) / (24 * 3600), 10);
+}
+
+#[test]
+fn a_running_node_refuses_a_public_or_foreign_replacement_and_reports_no_expiry() {
+    let (_directory, leader, _, deployment) = join_operators();
+    let (tls, path) = (leader.load_tls(&deployment, Role::Worker).unwrap(), leader.get_credential_path(Role::Worker));
+    let old_expiry = tls.get_expiry_seconds();
+    let wait_for_change = |previous| {
+        while tls.get_expiry_seconds() == previous {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        tls.get_expiry_seconds()
+    };
+    leader.renew_credentials(DEFAULT_CREDENTIAL_DAYS + 10).unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+    assert_eq!(wait_for_change(old_expiry), None);
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+    let new_expiry = wait_for_change(None);
+    assert!(new_expiry > old_expiry);
+    fs::copy(leader.get_credential_path(Role::Coordinator), &path).unwrap();
+    assert_eq!(wait_for_change(new_expiry), None);
+}
+
+/// Returns whether a node that has the current file of `role` accepts the key and certificate in `credential`.
+fn is_accepted(operator: &Operator, deployment: &Deployment, role: Role, credential: &str) -> bool {
+    let path = operator.get_credential_path(role);
+    let current = files::read_text(&path).unwrap();
+    let find_end = |text: &str| text.find("-----END CERTIFICATE-----").unwrap();
+    fs::write(&path, credential[..find_end(credential)].to_owned() + &current[find_end(&current)..]).unwrap();
+    let result = operator.load_tls(deployment, role);
+    fs::write(&path, current).unwrap();
+    result.map_err(|error| assert_error::<()>(Err(error), "is revoked")).is_ok()
+}
+
+#[test]
+fn credentials_that_an_old_backup_does_not_record_are_revoked() {
+    let (_directory, leader, _, deployment) = join_operators();
+    let list_paths = || fs::read_dir(leader.get_key_path("")).unwrap().map(|entry| entry.unwrap().path());
+    let is_backed_up = |path: &PathBuf| ["root", "authority"].contains(&path.file_prefix().unwrap().to_str().unwrap());
+    let backup = Vec::from_iter(list_paths().filter(is_backed_up).map(|path| (files::read_text(&path).unwrap(), path)));
+    leader.renew_credentials(DEFAULT_CREDENTIAL_DAYS).unwrap();
+    let roles = [Role::Admin, Role::Worker, Role::Coordinator];
+    let earlier = roles.map(|role| (role, files::read_text(&leader.get_credential_path(role)).unwrap()));
+    let list_accepted = || earlier.each_ref().map(|(role, text)| is_accepted(&leader, &deployment, *role, text));
+    assert_eq!(list_accepted(), [true; 3]);
+
+    Vec::from_iter(list_paths()).iter().for_each(|path| fs::remove_file(path).unwrap());
+    backup.iter().for_each(|(text, path)| files::write_private(path, text).unwrap());
+    assert_error(leader.revoke_credentials(&[]), "worker.pem is missing");
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(list_accepted(), [false, true, true]);
+    leader.revoke_credentials(&[]).unwrap();
+    assert_eq!(list_accepted(), [false; 3]);
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(list_accepted(), [false; 3]);
+}
+
+#[test]
+fn a_credential_that_has_expired_by_the_local_clock_is_revoked() {
+    let (_directory, leader, _, _) = join_operators();
+    let mut parameters = rcgen::CertificateParams::new([Role::Worker.get_dns_name().to_owned()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2000, 1, 1);
+    let expired = parameters.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    files::write_private(&leader.get_credential_path(Role::Worker), &expired).unwrap();
+    assert_error(leader.revoke_credentials(&[]), "worker.pem is not from the latest rotation");
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(leader.revoke_credentials(&[]).unwrap(), 4);
 }
 
 #[test]
@@ -84,6 +151,7 @@ fn revocations_accumulate_reach_the_profile_and_spare_the_current_credentials() 
     assert_error(leader.revoke_credentials(std::slice::from_ref(&copy_path)), "worker.pem is in use");
     // Version 0.2.2 kept no record of the credentials that it replaced.
     fs::remove_file(current_path).unwrap();
+    fs::remove_file(leader.get_key_path("authority.issued.pem")).unwrap();
     leader.renew_credentials(1).unwrap();
     assert_eq!(leader.revoke_credentials(&[]).unwrap(), 2);
     assert_error(leader.revoke_credentials(&[directory.path().join("typo.pem")]), "holds no certificate");

@@ -1,6 +1,7 @@
 //! TLS 1.3 configurations around a credential file that can be replaced at run time.
 
 mod configs;
+mod verifiers;
 
 use std::{
     convert::Infallible,
@@ -12,11 +13,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustls::{CertificateError, RootCertStore, pki_types::CertificateDer};
+use rustls::{
+    CertificateError, RootCertStore,
+    pki_types::{CertificateDer, UnixTime},
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use self::configs::Configs;
 pub(crate) use self::configs::{ALPN_HTTP2, get_server_name};
-use self::configs::{Configs, Trust, parse_roots, read_role};
+use self::verifiers::{AuthorityVerifier, parse_roots, read_expiry, read_role};
 use crate::{Affiliation, Role, Side, Traffic, validity::ValidityProblems};
 
 /// An established connection looks for a new revocation list this often.
@@ -24,10 +29,13 @@ const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A handshake reads the credential file again if the last read is older than this.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Reads a credential file, and may refuse it.
+type ReadFile = fn(&Path) -> Result<Vec<u8>>;
+
 /// A node's credential, its affiliation and the two authorities that it trusts.
 ///
-/// New connections use a replaced credential file within a second. Established ones continue, unless the revocation list
-/// in that file names their other end. An invalid replacement is logged and ignored.
+/// New connections use a replaced credential file within a second. Established ones continue, unless that file revokes
+/// the certificate of their other end. An invalid replacement is logged and ignored.
 #[derive(Clone)]
 pub struct Tls {
     affiliation: Arc<Affiliation>,
@@ -45,9 +53,28 @@ impl Tls {
         peer_authority_pem: &str,
         affiliation: Affiliation,
     ) -> Result<Self> {
+        Self::load_with_reader(
+            credential_path,
+            |path| Ok(fs::read(path)?),
+            own_authority_pem,
+            peer_authority_pem,
+            affiliation,
+        )
+    }
+
+    /// Like [`Self::load`], but reads the credential and each replacement of it with `read_file`.
+    pub fn load_with_reader(
+        credential_path: &Path,
+        read_file: ReadFile,
+        own_authority_pem: &str,
+        peer_authority_pem: &str,
+        affiliation: Affiliation,
+    ) -> Result<Self> {
         let own = parse_roots(own_authority_pem).context("the own authority's certificate is invalid")?;
-        let peer = Trust::parse(peer_authority_pem).context("the peer authority's certificate is invalid")?;
-        let credential = CredentialFile::load(credential_path, own, peer)
+        let peer = parse_roots(peer_authority_pem)
+            .and_then(|roots| AuthorityVerifier::new(roots, peer_authority_pem.as_bytes()))
+            .context("the peer authority's certificate is invalid")?;
+        let credential = CredentialFile::load(credential_path, read_file, own, Arc::new(peer))
             .with_context(|| format!("cannot load the credential {}", credential_path.display()))?;
         Ok(Self {
             affiliation: Arc::new(affiliation),
@@ -60,6 +87,12 @@ impl Tls {
     /// Returns the role in the local credential.
     pub fn get_role(&self) -> Role {
         self.credential.loaded.lock().configs.role
+    }
+
+    /// Returns the Unix time in seconds at which the certificate in use expires, or `None` while the file is refused.
+    pub fn get_expiry_seconds(&self) -> Option<u64> {
+        let expiry = self.credential.get_configs().expiry;
+        self.credential.loaded.lock().error.is_none().then_some(expiry.as_secs())
     }
 
     /// Returns the byte counters of all clients and servers that use this credential.
@@ -91,16 +124,11 @@ impl Tls {
         self.credential.get_configs().https_server.clone().into()
     }
 
-    /// Identifies a client from the chain that the handshake has verified against both authorities together.
+    /// Identifies a client from the chain that the handshake has verified.
     pub(crate) fn identify_caller(&self, chain: &[CertificateDer<'_>]) -> Result<(Side, Role)> {
-        let side = match self.credential.get_configs().verify_own_chain(chain) {
-            Ok(()) => Side::Own,
-            Err(rustls::Error::InvalidCertificate(
-                CertificateError::UnknownIssuer | CertificateError::BadSignature,
-            )) => Side::Peer,
-            Err(error) => return Err(error.into()),
-        };
-        Ok((side, read_role(&chain[0])?))
+        let certificate = chain.first().context("the caller has no certificate")?;
+        let side = self.credential.get_configs().verifier.verify_caller(certificate, UnixTime::now())?;
+        Ok((side, read_role(certificate)?))
     }
 
     /// Fails once the own authority has revoked `chain`, which is that of an established connection's other end.
@@ -110,12 +138,17 @@ impl Tls {
     ) -> impl Future<Output = Result<Infallible>> + use<> {
         let (credential, chain) = (self.credential.clone(), chain.to_vec());
         async move {
+            let certificate = chain.first().context("the other end has no certificate")?;
+            // A connection outlives its certificate, and at a later time the verifier would report only the expiry.
+            let expiry = read_expiry(certificate)?;
             let mut checked_configs = Weak::new();
             loop {
                 tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
                 let configs = credential.get_configs();
                 let is_new = !Arc::downgrade(&configs).ptr_eq(&checked_configs);
-                let is_revoked = is_new && configs.verify_own_chain(&chain) == Err(CertificateError::Revoked.into());
+                let is_revoked = is_new
+                    && configs.verifier.own.verify_certificate(certificate, expiry)
+                        == Err(CertificateError::Revoked.into());
                 ensure!(!is_revoked, "the other end's certificate is revoked");
                 checked_configs = Arc::downgrade(&configs);
             }
@@ -125,8 +158,9 @@ impl Tls {
 
 struct CredentialFile {
     path: PathBuf,
-    own_roots: RootCertStore,
-    peer: Trust,
+    read_file: ReadFile,
+    own_roots: Arc<RootCertStore>,
+    peer: Arc<AuthorityVerifier>,
     loaded: Mutex<LoadedCredential>,
 }
 
@@ -139,11 +173,16 @@ struct LoadedCredential {
 }
 
 impl CredentialFile {
-    fn load(path: &Path, own_roots: RootCertStore, peer: Trust) -> Result<Self> {
-        let pem = fs::read(path)?;
+    fn load(
+        path: &Path,
+        read_file: ReadFile,
+        own_roots: Arc<RootCertStore>,
+        peer: Arc<AuthorityVerifier>,
+    ) -> Result<Self> {
+        let pem = read_file(path)?;
         let configs = Arc::new(Configs::build(&pem, &own_roots, &peer)?);
         let loaded = Mutex::new(LoadedCredential { pem, configs, read_at: Instant::now(), error: None });
-        Ok(Self { path: path.to_owned(), own_roots, peer, loaded })
+        Ok(Self { path: path.to_owned(), read_file, own_roots, peer, loaded })
     }
 
     fn get_configs(&self) -> Arc<Configs> {
@@ -160,7 +199,7 @@ impl CredentialFile {
     }
 
     fn reload_credential(&self, loaded: &mut LoadedCredential) -> Result<()> {
-        let pem = fs::read(&self.path)?;
+        let pem = (self.read_file)(&self.path)?;
         if pem != loaded.pem {
             let (configs, expected) = (Configs::build(&pem, &self.own_roots, &self.peer)?, loaded.configs.role);
             ensure!(configs.role == expected, "the certificate's role is {:?}, expected {expected:?}", configs.role);

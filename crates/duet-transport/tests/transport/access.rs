@@ -3,8 +3,8 @@
 use std::{fs, time::Duration};
 
 use duet_transport::{
-    Affiliation, Client, Method, Role, RpcError, Side, Tls, generate_authority, issue_credential,
-    issue_revocation_list, serve_rpc,
+    Affiliation, Client, Method, RequiredRotations, Role, RpcError, Side, Tls, generate_authority, issue_credential,
+    issue_revocation_list, issue_rotated_credential, serve_rpc,
 };
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
@@ -147,4 +147,74 @@ async fn a_credential_that_the_other_operator_has_revoked_is_refused_as_caller_a
         let error = Client::new(client, None).call(Side::Peer, &address, Echo(vec![]), TIMEOUT).await.unwrap_err();
         assert!(error.to_string().contains("Revoked"), "{error}");
     }
+}
+
+/// Writes a worker's credential of the own operator, and loads it.
+fn load_own_credential(operators: &Operators, file_role: Role, pem: &str) -> anyhow::Result<Tls> {
+    let path = operators.get_credential_path(Side::Own, file_role);
+    fs::write(&path, pem).unwrap();
+    Tls::load(&path, &operators.own.certificate_pem, &operators.peer.certificate_pem, create_affiliation(Side::Own))
+}
+
+#[tokio::test]
+async fn a_revocation_list_does_not_apply_to_another_authority_of_the_same_name() {
+    let operators = Operators::generate();
+    let credential = issue_credential(&operators.own, Role::Worker, &[], VALIDITY).unwrap();
+    let list = issue_revocation_list(&operators.own, &[&[1]]).unwrap();
+    let server = load_own_credential(&operators, Role::Worker, &(credential + &list)).unwrap();
+    let (listener, address) = bind_loopback();
+    tokio::spawn(serve_rpc(listener, server, build_echo_router()));
+    let client = operators.create_client(Side::Peer, Role::Coordinator);
+    assert_eq!(client.call(Side::Peer, &address, Echo(vec![7]), TIMEOUT).await, Ok(vec![7]));
+}
+
+#[tokio::test]
+async fn a_credential_that_lacks_a_rotation_that_the_other_operator_requires_is_refused_as_caller_and_as_server() {
+    let mut operators = Operators::generate();
+    let revoked = operators.load_tls(Side::Peer, Role::Worker);
+    operators.peer.certificate_pem += &RequiredRotations { admin: [1].into(), node: [1].into() }.encode_pem();
+    let own = operators.load_tls(Side::Own, Role::Worker);
+    for (server, client) in [(own.clone(), revoked.clone()), (revoked, own)] {
+        let (listener, address) = bind_loopback();
+        tokio::spawn(serve_rpc(listener, server, build_echo_router()));
+        let error = Client::new(client, None).call(Side::Peer, &address, Echo(vec![]), TIMEOUT).await.unwrap_err();
+        assert!(error.to_string().contains("Revoked"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn revocation_closes_a_connection_whose_certificate_has_expired() {
+    let operators = Operators::generate();
+    let credential = issue_rotated_credential(&operators.own, Role::Worker, &[], VALIDITY, &[1].into()).unwrap();
+    let (listener, address) = bind_loopback();
+    tokio::spawn(serve_rpc(
+        listener,
+        load_own_credential(&operators, Role::Worker, &credential).unwrap(),
+        build_echo_router(),
+    ));
+    // The validity grows until a handshake fits into it.
+    let mut validity = Duration::from_secs(2);
+    let (client, expiring) = loop {
+        let expiring = issue_credential(&operators.own, Role::Worker, &[], validity).unwrap();
+        if let Ok(client) = load_own_credential(&operators, Role::Admin, &expiring).map(|tls| Client::new(tls, None))
+            && client.call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.is_ok()
+        {
+            break (client, expiring);
+        }
+        validity *= 2;
+        assert!(validity < TIMEOUT);
+    };
+    while load_own_credential(&operators, Role::Coordinator, &expiring).is_ok() {
+        client.call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.ok();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    let required = RequiredRotations { admin: [1].into(), node: [1].into() };
+    load_own_credential(&operators, Role::Worker, &(credential + &required.encode_pem())).unwrap();
+    let call_until_refused = async {
+        while client.call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, call_until_refused).await.expect("the connection is closed");
 }

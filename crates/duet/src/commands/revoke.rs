@@ -6,14 +6,14 @@ use anyhow::Result;
 
 use crate::operator::ConfigArgument;
 
-/// Revoke the TLS credentials that `duet rotate credentials` has replaced
+/// Revoke every TLS credential that was issued before the last `duet rotate credentials`
 ///
-/// Run it once every node has its new credential. It puts the revocation list into worker.pem, coordinator.pem and
+/// Run it once every node has its new credential. It puts the revocations into worker.pem, coordinator.pem and
 /// admin.pem. A node that gets its file refuses the revoked credentials, and closes their connections.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  duet revoke\n  duet revoke backup/admin.pem")]
+#[command(after_help = "Examples:\n  duet revoke\n  duet revoke backup/worker.pem")]
 pub struct Arguments {
-    /// Further credentials or certificates to revoke, such as those that version 0.2.2 or earlier replaced
+    /// Earlier credentials or certificates that the key directory has no record of, so that phones refuse them too
     files: Vec<PathBuf>,
     #[command(flatten)]
     config: ConfigArgument,
@@ -21,7 +21,9 @@ pub struct Arguments {
 
 pub fn run(Arguments { files, config }: Arguments) -> Result<()> {
     let revoked_count = config.open()?.revoke_credentials(&files)?;
-    println!("Revoked certificates: {revoked_count}. Copy each credential to the nodes of its role.");
+    println!(
+        "Revoked all earlier credentials, {revoked_count} of them also for phones. Copy each credential to the nodes of its role."
+    );
     println!("To have the other operator and phones refuse them too, run `duet init` and send the new profile.");
     Ok(())
 }

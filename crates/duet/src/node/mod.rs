@@ -117,7 +117,7 @@ impl NodeArguments {
             let admin = Admin::new(client, options.deployment.clone(), options.party);
             tokio::select! {
                 result = monitoring::serve(listener, monitor.clone(), admin, options.party) => result,
-                result = monitoring::watch_credential(&operator, role, monitor.clone()) => result,
+                result = monitoring::watch_credential(options.tls.clone(), monitor.clone()) => result,
                 result = serve(&operator, options, monitor) => result,
             }
         })

@@ -8,10 +8,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
-use duet_config::Operator;
 use duet_protocol::Party;
 use duet_server::{Admin, Monitor};
-use duet_transport::Role;
+use duet_transport::Tls;
 use tokio::net::TcpListener;
 
 use crate::status::Summary;
@@ -31,11 +30,11 @@ pub async fn serve(listener: TcpListener, monitor: Monitor, admin: Admin, party:
     Ok(axum::serve(listener, router.with_state(monitor)).await?)
 }
 
-/// Exports the expiry of the node's credential file, or 0 while the file is unusable, until the future is dropped.
-pub async fn watch_credential(operator: &Operator, role: Role, monitor: Monitor) -> Result<()> {
+/// Exports the expiry of the certificate in use, or 0 while the node refuses its file, until the future is dropped.
+pub async fn watch_credential(tls: Tls, monitor: Monitor) -> Result<()> {
     let gauge = monitor.register_gauge("credential_expiry_timestamp_seconds", "When this node's certificate expires");
     loop {
-        gauge.set(operator.read_credential_expiry(role).unwrap_or_default());
+        gauge.set(tls.get_expiry_seconds().unwrap_or_default().cast_signed());
         tokio::time::sleep(CREDENTIAL_POLL_INTERVAL).await;
     }
 }
