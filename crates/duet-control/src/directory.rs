@@ -1,5 +1,7 @@
 //! The live workers of one operator.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::hash_bytes;
 use serde::Serialize;
@@ -33,6 +35,18 @@ impl WorkerInfo {
     /// Returns whether one failure could take both workers.
     pub fn shares_zone(&self, other: &Self) -> bool {
         !self.zone.is_empty() && self.zone == other.zone
+    }
+
+    /// Returns whether a copy on this worker raises the number of zones of those on `others` towards `copy_count`.
+    pub fn adds_zone(&self, others: &[&Self], copy_count: usize) -> bool {
+        others.iter().all(|other| *other != self && !other.shares_zone(self))
+            && Self::list_zones(others.iter().copied()).len() < copy_count
+    }
+
+    /// Returns the first of `workers` in each zone. A worker without a zone is one of its own.
+    pub fn list_zones<'a>(workers: impl IntoIterator<Item = &'a Self>) -> Vec<&'a Self> {
+        let mut zones = BTreeSet::new();
+        workers.into_iter().filter(|worker| worker.zone.is_empty() || zones.insert(&worker.zone)).collect()
     }
 }
 

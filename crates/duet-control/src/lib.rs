@@ -28,7 +28,7 @@ pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use messages::{
     Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand,
-    WorkerLoad,
+    WorkerLoad, may_use_reserve,
 };
 pub use pacing::Pacer;
 pub use release::Release;

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{BlobId, Manifest};
 use duet_model::Rule;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, Version};
+use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, UpdateOrigin, Version};
 use serde::Serialize;
 
 use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
@@ -81,7 +81,7 @@ pub struct WorkerLoad {
 pub enum Event {
     /// The blob is durably on the worker's disk.
     Stored(BlobId),
-    /// The worker's copy is missing.
+    /// The worker's copy is missing, or was deleted as surplus.
     Lost(BlobId),
     /// The worker's copy fails verification. It no longer counts, and the worker keeps it for a reconstruction.
     Damaged(BlobId),
@@ -95,6 +95,8 @@ pub enum Event {
     ProbePassed,
     /// The worker's latest release record. It follows each registration.
     Released(Release),
+    /// The worker's release record of this round would survive a loss of power.
+    ReleaseRecorded(Round),
 }
 
 /// An instruction to a worker.
@@ -108,6 +110,8 @@ pub enum WorkerCommand {
     SetPeerDirectory(Arc<WorkerDirectory>),
     /// Replaces the reduce plan.
     SetPlan(Arc<ReducePlan>),
+    /// Replaces the worker's release record, unless it has one of that round or a later one.
+    RecordRelease(Release),
     /// Loads a published version into memory.
     LoadModel(Arc<ModelLocations>),
     /// Replaces the further passes of the oldest sealed round.
@@ -204,7 +208,7 @@ pub struct ShardBuild {
     pub blobs: Vec<BlobId>,
 }
 
-/// Work whose result is a blob on the worker's disk.
+/// Work that changes the blobs on the worker's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Task {
     /// Computes one shard of the next version.
@@ -219,4 +223,28 @@ pub enum Task {
     /// Copies a blob from another worker of either operator, or a recent list from the primary, or reconstructs it from
     /// damaged copies.
     Restore(BlobId),
+    /// Deletes the worker's copy of a blob, after `copy_count` other workers have verified theirs.
+    DeleteSurplus(BlobId),
+}
+
+impl Task {
+    /// Returns the blob whose copies the task repairs.
+    pub fn get_repaired_blob(&self) -> Option<BlobId> {
+        match self {
+            Self::Restore(blob) | Self::DeleteSurplus(blob) => Some(*blob),
+            Self::Build { .. } => None,
+        }
+    }
+}
+
+/// Returns whether a worker without [space](WorkerLoad::has_space) still stores `blob`. Only what a publication from
+/// `next_version` on writes may use the reserve, because a publication is what frees a full disk.
+pub fn may_use_reserve(blob: &BlobId, next_version: Version) -> bool {
+    match *blob {
+        BlobId::Shard { version, .. }
+        | BlobId::ServingShard { version, .. }
+        | BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), .. } => version >= next_version,
+        BlobId::List { round, .. } => round.get_output_version() >= next_version,
+        BlobId::Segment(_) | BlobId::UpdatePart { origin: UpdateOrigin::Restore(_), .. } => false,
+    }
 }

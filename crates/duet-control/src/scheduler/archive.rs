@@ -72,7 +72,14 @@ impl ArchiveSweep {
     }
 
     /// Records that `underreplicated_count` blobs of the selected versions lack copies, of which `lost_count` have none.
-    pub(super) fn record_visit(&mut self, now: Duration, underreplicated_count: usize, lost_count: usize) {
+    /// The sweep stays on these versions while `remaining_step_count` falls.
+    pub(super) fn record_visit(
+        &mut self,
+        now: Duration,
+        underreplicated_count: usize,
+        lost_count: usize,
+        remaining_step_count: usize,
+    ) {
         if self.windows.is_empty() {
             return;
         }
@@ -80,7 +87,7 @@ impl ArchiveSweep {
         if underreplicated_count == lost_count {
             self.verified_windows.insert(self.current);
         }
-        self.progress = self.progress.unwrap_or(RepairProgress::new(now)).record_count(now, underreplicated_count);
+        self.progress = self.progress.unwrap_or(RepairProgress::new(now)).record_count(now, remaining_step_count);
         if self.progress.is_none() {
             self.current = self.current.wrapping_sub(1);
         }

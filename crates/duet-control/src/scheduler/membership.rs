@@ -1,11 +1,12 @@
 //! The workers that are registered with this primary, and the commands that await each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_protocol::Version;
+use duet_ledger::BlobId;
+use duet_protocol::{Round, Version};
 
 use crate::{
     Fault, Member, Registration, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad,
@@ -17,6 +18,8 @@ const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
 const WEIGHT_INTERVAL: Duration = Duration::from_secs(5);
 /// The bytes of one change grow with the square of the number of workers: 25 MB for 400, which the gateways send.
 const BATCH_INTERVALS_PER_WEIGHT_CHANGE: u32 = 32;
+/// About 50 KB, so that a gateway's batch for many workers also stays far below the size limit of a message.
+const MAX_DELETIONS_PER_DELIVERY: usize = 1024;
 
 pub(super) struct Worker {
     pub(super) nonce: u64,
@@ -36,7 +39,13 @@ pub(super) struct Worker {
     pub(super) disconnect_time: Option<Duration>,
     pub(super) queued_upload_count: u32,
     pub(super) tasks: BTreeSet<Task>,
+    /// The round of the release record that it had when it registered.
+    pub(super) reported_release_round: Option<Round>,
+    /// The round of its latest durable release record.
+    pub(super) durable_release_round: Option<Round>,
     commands: Vec<WorkerCommand>,
+    /// The blobs that it has yet to be told to delete.
+    garbage: VecDeque<BlobId>,
     has_urgent_command: bool,
     delivery_time: Duration,
 }
@@ -57,7 +66,10 @@ impl Worker {
             disconnect_time: None,
             queued_upload_count: 0,
             tasks: BTreeSet::new(),
+            reported_release_round: None,
+            durable_release_round: None,
             commands,
+            garbage: VecDeque::new(),
             has_urgent_command: true,
             delivery_time: now,
         }
@@ -72,6 +84,11 @@ impl Worker {
         self.commands.push(command);
     }
 
+    /// Queues the deletion of `blob` for a routine delivery.
+    pub(super) fn queue_deletion(&mut self, blob: BlobId) {
+        self.garbage.push_back(blob);
+    }
+
     /// Queues a command that a publication may be waiting for.
     pub(super) fn send_now(&mut self, command: WorkerCommand) {
         self.commands.push(command);
@@ -84,13 +101,15 @@ impl Worker {
     }
 
     pub(super) fn has_due_commands(&self, now: Duration, batch_interval: Duration) -> bool {
-        !self.commands.is_empty() && (self.has_urgent_command || now >= self.delivery_time + batch_interval)
+        let has_commands = !self.commands.is_empty() || !self.garbage.is_empty();
+        has_commands && (self.has_urgent_command || now >= self.delivery_time + batch_interval)
     }
 
     pub(super) fn take_commands(&mut self, now: Duration) -> Vec<WorkerCommand> {
         self.has_urgent_command = false;
         self.delivery_time = now;
-        std::mem::take(&mut self.commands)
+        let deletions = self.garbage.drain(..self.garbage.len().min(MAX_DELETIONS_PER_DELIVERY));
+        self.commands.drain(..).chain(deletions.map(WorkerCommand::Delete)).collect()
     }
 }
 

@@ -13,7 +13,10 @@ mod deadline;
 mod evaluation;
 mod membership;
 mod passes;
+mod placement;
 mod progress;
+mod releases;
+mod repair;
 mod roles;
 mod states;
 mod storage;
@@ -91,6 +94,8 @@ pub struct Scheduler {
     aggregation: Aggregation,
     /// The release records that workers have reported in this term.
     releases: BTreeSet<Release>,
+    /// The release that all workers were last told to record.
+    distributed_release: Option<Release>,
     status: Option<Arc<RoundStatus>>,
     peer_directory: Option<Arc<WorkerDirectory>>,
     distributed_version: Option<Version>,
@@ -113,6 +118,7 @@ impl Scheduler {
             storage: Storage::default(),
             aggregation: Aggregation::default(),
             releases: BTreeSet::new(),
+            distributed_release: None,
             status: None,
             peer_directory: None,
             distributed_version: None,
@@ -185,7 +191,8 @@ impl Scheduler {
                     }
                 }
                 Event::Fault(target, fault) => self.record_fault(now, id, target, fault),
-                Event::Released(release) => _ = self.releases.insert(release),
+                Event::Released(release) => self.add_reported_release(id, release),
+                Event::ReleaseRecorded(round) => self.add_durable_release(id, round),
                 Event::ProbePassed => self.health.record_probe(now, id),
             }
         }
@@ -215,6 +222,7 @@ impl Scheduler {
         self.broadcast_conditions(chain, conditions);
         if is_registration_complete {
             self.distribute_model(chain);
+            self.distribute_release(chain);
             self.scan_blobs(now, chain, conditions.approval.as_deref());
             self.aggregation.build.set_peer_builds(&conditions.peer_builds);
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.

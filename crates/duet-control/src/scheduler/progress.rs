@@ -28,7 +28,7 @@ pub struct WorkerStatus {
     pub queued_upload_count: u32,
     /// Whether it is being drained.
     pub is_draining: bool,
-    /// While it is being drained: its blobs that still lack copies on other workers.
+    /// While it is being drained: its blobs and its release record that still lack copies on other workers.
     pub remaining_blob_count: u32,
     /// Whether it is being drained and can now be stopped at no cost.
     pub is_drained: bool,
@@ -51,7 +51,9 @@ impl Scheduler {
     /// Returns the registered workers.
     pub fn list_workers(&self) -> Vec<WorkerStatus> {
         let get_status = |(&id, worker): (&WorkerId, &Worker)| {
-            let remaining_blob_count = if worker.is_draining { self.storage.count_needed_blobs(id) as u32 } else { 0 };
+            let count_needed_files =
+                || self.storage.count_needed_blobs(id) + usize::from(self.is_release_needed(worker));
+            let remaining_blob_count = if worker.is_draining { count_needed_files() as u32 } else { 0 };
             let is_idle = self.membership.directory.is_inactive(id);
             WorkerStatus {
                 info: worker.info.clone(),

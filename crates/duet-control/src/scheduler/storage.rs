@@ -10,20 +10,17 @@ use duet_protocol::{Digest, Round, UpdateOrigin, Version};
 use super::approvals::ProposedBlobs;
 use super::archive::{ArchiveSweep, RepairProgress};
 use super::membership::Membership;
-use crate::{TIMING, Task, WorkerCommand, WorkerId};
-
-/// Spreads the repair of a lost disk over all workers.
-const MAX_TASKS_PER_WORKER: usize = 32;
+use super::placement::{Defect, Placement};
+use super::repair::{Repair, RepairPlanner};
+use crate::{TIMING, WorkerId};
 
 #[derive(Default)]
 pub(super) struct Storage {
     holders: BTreeMap<BlobId, Vec<WorkerId>>,
     /// The copies that failed verification. None of them is in `holders`.
     damaged_copies: BTreeSet<(BlobId, WorkerId)>,
-    /// When each blob that lacked copies at the last scan is next repaired.
-    repair_times: BTreeMap<BlobId, Duration>,
-    /// Rotates the choice among equally good targets.
-    repair_count: usize,
+    /// The blobs that had a defect at the last scan.
+    repairs: BTreeMap<BlobId, Repair>,
     /// Whether a copy was lost since the last scan, or that scan found a blob that is not merely new.
     is_repair_expected: bool,
     /// Before the first scan, the workers' registrations have listed every copy.
@@ -32,7 +29,7 @@ pub(super) struct Storage {
     catch_up: Option<RepairProgress>,
     sweep: ArchiveSweep,
     proposed: ProposedBlobs,
-    /// The number of blobs in `repair_times` that are active or recent.
+    /// The number of active or recent blobs that lacked copies at the last scan.
     recent_underreplicated_count: usize,
     /// The workers whose copies counted at the last scan.
     active_workers: BTreeSet<WorkerId>,
@@ -56,6 +53,7 @@ impl Storage {
     pub(super) fn remove_copy(&mut self, blob: BlobId, worker: WorkerId) {
         self.is_repair_expected = true;
         self.sweep.invalidate_windows();
+        self.damaged_copies.remove(&(blob, worker));
         if let Some(holders) = self.holders.get_mut(&blob) {
             holders.retain(|holder| *holder != worker);
             if holders.is_empty() {
@@ -72,7 +70,7 @@ impl Storage {
             holders.retain(|holder| *holder != worker);
             holders.is_empty()
         });
-        self.repair_times.extend(lost_blobs.map(|(blob, _)| (blob, Duration::ZERO)));
+        self.repairs.extend(lost_blobs.map(|(blob, _)| (blob, Repair::new(Defect::MissingCopies, Duration::ZERO))));
     }
 
     pub(super) fn get_holders(&self, blob: &BlobId) -> &[WorkerId] {
@@ -81,8 +79,11 @@ impl Storage {
 
     /// Returns the holders of `blob`, and then the workers that have a damaged copy.
     pub(super) fn list_all_holders(&self, blob: &BlobId) -> impl Iterator<Item = WorkerId> {
-        let damaged_copies = self.damaged_copies.range((*blob, WorkerId(0))..=(*blob, WorkerId(u64::MAX)));
-        self.get_holders(blob).iter().copied().chain(damaged_copies.map(|(_, holder)| *holder))
+        self.get_holders(blob).iter().copied().chain(self.list_damaged_holders(blob))
+    }
+
+    pub(super) fn list_damaged_holders(&self, blob: &BlobId) -> impl Iterator<Item = WorkerId> {
+        self.damaged_copies.range((*blob, WorkerId(0))..=(*blob, WorkerId(u64::MAX))).map(|(_, holder)| *holder)
     }
 
     /// Returns the number of copies on active workers.
@@ -101,7 +102,8 @@ impl Storage {
 
     /// Returns the number of blobs on `worker`, damaged or not, that lacked copies at the last scan.
     pub(super) fn count_needed_blobs(&self, worker: WorkerId) -> usize {
-        self.repair_times.keys().filter(|blob| self.list_all_holders(blob).any(|holder| holder == worker)).count()
+        let underreplicated = self.repairs.iter().filter(|(_, repair)| repair.defect == Defect::MissingCopies);
+        underreplicated.filter(|(blob, _)| self.list_all_holders(blob).any(|holder| holder == worker)).count()
     }
 
     /// Returns whether the copies of every old version have been counted since they last changed.
@@ -157,7 +159,7 @@ impl Storage {
         }
         for (blob, holder) in garbage {
             if let Some(worker) = membership.workers.get_mut(&holder) {
-                worker.send_later(WorkerCommand::Delete(blob));
+                worker.queue_deletion(blob);
             }
         }
     }
@@ -169,85 +171,66 @@ impl Storage {
         membership: &mut Membership,
         copy_count: usize,
     ) {
-        let delay = TIMING.repair_delay + 2 * membership.get_batch_interval();
-        let in_progress = membership.list_tasks();
-        let underreplicated = self.find_underreplicated(now, chain, membership, copy_count);
-        let mut repair_times = BTreeMap::new();
-        let mut has_capacity = true;
-        for blob in underreplicated {
-            // The chain can name a segment before any copy of it is reported, but not a shard. No worker has the
-            // list of a newly sealed round, whose publication waits for it.
-            let may_be_unreported = self.has_scanned && matches!(blob, BlobId::Segment(_));
-            let first_time = if self.get_holders(&blob).is_empty() && !may_be_unreported { now } else { now + delay };
-            let repair_time = repair_times.entry(blob).or_insert(*self.repair_times.get(&blob).unwrap_or(&first_time));
-            if has_capacity && now >= *repair_time && !in_progress.contains(&Task::Restore(blob)) {
-                for _ in self.count_copies(&blob, membership)..copy_count {
-                    if self.start_restore(blob, membership) {
-                        *repair_time = now + delay;
-                    }
-                }
-                has_capacity = membership.workers.values().any(|worker| worker.tasks.len() < MAX_TASKS_PER_WORKER);
-            }
-        }
-        // Under load, every scan finds new segments whose reports are still on their way.
-        let is_new_segment =
-            |blob: &BlobId| matches!(blob, BlobId::Segment(_)) && !self.repair_times.contains_key(blob);
-        self.is_repair_expected = !repair_times.keys().all(is_new_segment);
-        (self.repair_times, self.has_scanned) = (repair_times, true);
-    }
-
-    /// Returns the examined blobs that lack copies, the most urgent first.
-    fn find_underreplicated(
-        &mut self,
-        now: Duration,
-        chain: &Chain,
-        membership: &Membership,
-        copy_count: usize,
-    ) -> Vec<BlobId> {
-        let active_workers = membership.workers.keys().copied().filter(|id| membership.is_active(*id)).collect();
+        let active_workers = membership.list_active_ids().into_iter().collect();
         if !std::mem::replace(&mut self.active_workers, active_workers).is_subset(&self.active_workers) {
             self.sweep.invalidate_windows();
         }
-        let older_versions = self.sweep.select_versions(chain);
-        let lacks_copies = |blob: &BlobId| self.count_copies(blob, membership) < copy_count;
-        let mut recent: Vec<BlobId> = chain
+        let (older_versions, mut previous) = (self.sweep.select_versions(chain), std::mem::take(&mut self.repairs));
+        let placement = Placement::new(membership, copy_count);
+        let delay = TIMING.repair_delay + 2 * membership.get_batch_interval();
+        let (mut is_repair_expected, mut examined) = (false, BTreeSet::new());
+        let mut find_repair = |blob: BlobId, is_active: bool| {
+            let damaged_holders = Vec::from_iter(self.list_damaged_holders(&blob));
+            let defect =
+                placement.find_defect(self.get_holders(&blob), &damaged_holders).filter(|_| examined.insert(blob))?;
+            let repair = previous.remove(&blob).filter(|repair| repair.defect == defect);
+            // Under load, every scan finds new segments whose reports are still on their way.
+            is_repair_expected |= repair.is_some() || !matches!(blob, BlobId::Segment(_));
+            // The chain can name a segment before any copy of it is reported, but not a shard. No worker has the
+            // list of a newly sealed round, whose publication waits for it.
+            let may_be_unreported = self.has_scanned && matches!(blob, BlobId::Segment(_));
+            let due_time = if self.get_holders(&blob).is_empty() && !may_be_unreported { now } else { now + delay };
+            let mut repair = repair.unwrap_or_else(|| Repair::new(defect, due_time));
+            repair.is_urgent = is_active && defect == Defect::MissingCopies;
+            Some((blob, repair))
+        };
+        let mut repairs = Vec::from_iter(self.list_active_blobs(chain).filter_map(|blob| find_repair(blob, true)));
+        let recent_blobs = chain.list_archived_blobs(ArchiveSweep::get_recent_versions(chain));
+        repairs.extend(recent_blobs.filter_map(|blob| find_repair(blob, false)));
+        let recent_count = repairs.len();
+        repairs.extend(chain.list_archived_blobs(older_versions).filter_map(|blob| find_repair(blob, false)));
+
+        let next_version = chain.get_next_version();
+        let planner =
+            RepairPlanner { storage: self, membership, placement: &placement, next_version, retry_delay: delay };
+        for (id, task) in planner.plan_tasks(now, &mut repairs) {
+            membership.workers.get_mut(&id).expect("a candidate is registered").start_task(task);
+        }
+        self.record_progress(now, &repairs[..recent_count], &repairs[recent_count..]);
+        (self.repairs, self.is_repair_expected, self.has_scanned) =
+            (repairs.into_iter().collect(), is_repair_expected, true);
+    }
+
+    /// Returns the blobs that rounds and fetches need, the most urgent first.
+    fn list_active_blobs(&self, chain: &Chain) -> impl Iterator<Item = BlobId> {
+        chain
             .list_active_blobs()
             .chain(self.list_version_blobs(chain.get_next_version()))
             .chain(self.proposed.approved.iter().copied())
-            .chain(chain.list_archived_blobs(ArchiveSweep::get_recent_versions(chain)))
-            .filter(lacks_copies)
-            .collect();
-        let older: Vec<BlobId> = chain.list_archived_blobs(older_versions).filter(lacks_copies).collect();
-        let [recent_lost_count, older_lost_count] =
-            [&recent, &older].map(|blobs| blobs.iter().filter(|blob| self.get_holders(blob).is_empty()).count());
-        self.catch_up = self.catch_up.and_then(|progress| progress.record_count(now, recent_lost_count));
-        self.recent_underreplicated_count = recent.len();
-        self.sweep.record_visit(now, older.len(), older_lost_count);
-        recent.extend(older);
-        recent
     }
 
-    /// Orders one more copy of `blob`, and returns whether a worker could take it.
-    fn start_restore(&mut self, blob: BlobId, membership: &mut Membership) -> bool {
-        let task = Task::Restore(blob);
-        let holders = self.get_holders(&blob);
-        let workers = &membership.workers;
-        let (copies, candidates): (Vec<_>, Vec<_>) = workers
-            .iter()
-            .filter(|(_, worker)| worker.is_active())
-            .partition(|(id, worker)| holders.contains(id) || worker.tasks.contains(&task));
-        let (head, tail) = candidates.split_at(self.repair_count.checked_rem(candidates.len()).unwrap_or(0));
-        let target =
-            tail.iter().chain(head).filter(|(_, worker)| worker.tasks.len() < MAX_TASKS_PER_WORKER).min_by_key(
-                |(id, worker)| {
-                    let replaces_damaged_copy = self.damaged_copies.contains(&(blob, **id));
-                    let shares_zone = copies.iter().any(|(_, holder)| holder.info.shares_zone(&worker.info));
-                    (!worker.load.has_space, shares_zone, !replaces_damaged_copy, worker.tasks.len())
-                },
-            );
-        let Some(target) = target.map(|(id, _)| **id) else { return false };
-        self.repair_count += 1;
-        membership.workers.get_mut(&target).expect("a candidate is registered").start_task(task);
-        true
+    fn record_progress(&mut self, now: Duration, recent: &[(BlobId, Repair)], older: &[(BlobId, Repair)]) {
+        let [(recent_count, recent_lost_count), (older_count, older_lost_count)] = [recent, older].map(|repairs| {
+            let underreplicated = repairs.iter().filter(|(_, repair)| repair.defect == Defect::MissingCopies);
+            (
+                underreplicated.clone().count(),
+                underreplicated.filter(|(blob, _)| self.get_holders(blob).is_empty()).count(),
+            )
+        });
+        self.catch_up = self.catch_up.and_then(|progress| progress.record_count(now, recent_lost_count));
+        self.recent_underreplicated_count = recent_count;
+        // A first attempt is progress too, so the sweep does not leave a window before each of its blobs has had one.
+        let remaining_step_count = older.len() + older.iter().filter(|(_, repair)| !repair.was_attempted()).count();
+        self.sweep.record_visit(now, older_count, older_lost_count, remaining_step_count);
     }
 }

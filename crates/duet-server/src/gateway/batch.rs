@@ -95,7 +95,11 @@ fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discrimin
         WorkerCommand::SetPlan(plan) => Arc::as_ptr(plan).addr(),
         WorkerCommand::LoadModel(model) => Arc::as_ptr(model).addr(),
         WorkerCommand::SetPasses(passes) => Arc::as_ptr(passes).addr(),
-        WorkerCommand::Aggregate(_) | WorkerCommand::Run(_) | WorkerCommand::DiscardWork | WorkerCommand::Delete(_) => {
+        WorkerCommand::Aggregate(_)
+        | WorkerCommand::RecordRelease(_)
+        | WorkerCommand::Run(_)
+        | WorkerCommand::DiscardWork
+        | WorkerCommand::Delete(_) => {
             return None;
         }
     };

@@ -1,5 +1,6 @@
 //! This worker's tests of itself. The primary compares their results with the other workers'.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -17,6 +18,7 @@ const IDLE_PROBE_BYTES: usize = 4 << 10;
 const RECOVERY_PROBE_BYTES: usize = 2 << 20;
 
 /// Keeps the disk's time current while nothing is written, and tells the primary when a cordoned worker has recovered.
+/// It also finishes the changes to files that a failure has left open.
 pub(super) struct SelfTest {
     view: Arc<View>,
     events: Arc<EventQueue>,
@@ -30,6 +32,18 @@ impl SelfTest {
     }
 
     pub(super) async fn run(self) -> Result<()> {
+        match tokio::join!(self.run_probes(), self.maintain_files()).0 {}
+    }
+
+    async fn maintain_files(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(TIMING.probe_interval).await;
+            self.store.recover_leftovers().await;
+            self.store.update_markers().await;
+        }
+    }
+
+    async fn run_probes(&self) -> Infallible {
         loop {
             tokio::time::sleep(TIMING.probe_interval).await;
             if self.view.get_state().get_fault().is_some() {
@@ -38,6 +52,8 @@ impl SelfTest {
                 if is_written && is_reachable {
                     self.events.push(Event::ProbePassed, false);
                 }
+            } else if self.store.is_out_of_space() {
+                self.store.probe_disk(RECOVERY_PROBE_BYTES).await;
             } else if !self.store.has_written_within(TIMING.probe_interval) {
                 self.store.probe_disk(IDLE_PROBE_BYTES).await;
             }

@@ -44,7 +44,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{WorkerId, WorkerInfo};
-use duet_dpf::{Backend, Evaluator, ROW_BYTES};
+use duet_dpf::{Backend, Evaluator, ROW_BYTES, SERVING_ROW_BYTES};
 use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
@@ -229,8 +229,9 @@ impl Shared {
     }
 
     fn open_store(&self, disk: Box<dyn Disk>, max_bytes: Option<u64>) -> Result<BlobStore> {
-        let model_bytes = u64::from(self.identity.deployment.get_parameters().catalog_rows) * ROW_BYTES as u64;
-        let (limits, corrupt_blobs) = (DiskLimits { max_bytes, model_bytes }, self.metrics.corrupt_blobs.clone());
+        let row_count = u64::from(self.identity.deployment.get_parameters().catalog_rows);
+        let version_bytes = row_count * (ROW_BYTES + SERVING_ROW_BYTES) as u64;
+        let (limits, corrupt_blobs) = (DiskLimits { max_bytes, version_bytes }, self.metrics.corrupt_blobs.clone());
         BlobStore::open(self.identity.id, disk, limits, self.events.clone(), corrupt_blobs)
     }
 }

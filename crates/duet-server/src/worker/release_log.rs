@@ -41,6 +41,11 @@ impl ReleaseLog {
         *self.latest.borrow()
     }
 
+    /// Returns the round of the latest record that would survive a loss of power.
+    pub(super) fn get_durable_round(&self) -> Option<Round> {
+        *self.durable_round.borrow()
+    }
+
     /// Returns whether this worker may compute totals of the list in `release`, and if so, starts to record it.
     pub(super) fn admit_release(&self, release: Release) -> bool {
         if self.get_latest().is_none_or(|latest| latest.round < release.round) {
@@ -58,7 +63,7 @@ impl ReleaseLog {
     /// A record that an earlier process left may not be synced, so it is written again.
     async fn write_records(&self, store: &BlobStore, mut stored: Vec<Release>) -> Infallible {
         loop {
-            let durable_round = *self.durable_round.borrow();
+            let durable_round = self.get_durable_round();
             let is_new = |release: &Release| Some(release.round) > durable_round;
             let release = wait_for_value(&self.latest, |latest| latest.filter(is_new)).await;
             stored.retain(|other| *other != release);

@@ -161,8 +161,13 @@ impl PrimarySession {
     }
 
     async fn send_reports(&self, session: Session, contact_time: &mut Instant) -> Result<Infallible> {
+        let mut reported_round = None;
         loop {
             self.events.wait_until_due(self.view.get_batch_interval()).await;
+            if let Some(round) = self.releases.get_durable_round().filter(|round| Some(*round) != reported_round) {
+                reported_round = Some(round);
+                self.events.push(Event::ReleaseRecorded(round), false);
+            }
             let report = Report { session, load: self.measure_load(), events: self.events.take() };
             self.uplink.call(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();
@@ -179,6 +184,7 @@ impl PrimarySession {
                     WorkerCommand::SetDirectory(directory) => self.set_directory(directory),
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     WorkerCommand::SetPlan(plan) => self.set_plan(plan),
+                    WorkerCommand::RecordRelease(release) => _ = self.releases.admit_release(release),
                     WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
                     WorkerCommand::SetPasses(passes) => self.aggregator.set_passes(passes),
                     WorkerCommand::Aggregate(command) => self.aggregator.handle_command(command),
@@ -206,6 +212,7 @@ impl PrimarySession {
     async fn run_task(self: Arc<Self>, task: Task) {
         let result = match task {
             Task::Restore(id) => self.storage.restore_blob(id).await,
+            Task::DeleteSurplus(id) => self.storage.delete_surplus_copy(id).await,
             Task::Build { version, index, base } => self.aggregator.run_build(version, index, base).await,
         };
         if let Err(error) = result {

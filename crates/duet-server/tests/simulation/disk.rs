@@ -61,6 +61,8 @@ impl Device {
 #[derive(Clone, Default)]
 pub struct Files {
     pub contents: BTreeMap<String, Payload>,
+    /// The temporary files, which no later process reads.
+    temporary_contents: BTreeMap<String, Payload>,
     /// The contents before each rename or deletion since the directory's last sync.
     unsynced: BTreeMap<String, Option<Payload>>,
     corrupt_names: BTreeSet<String>,
@@ -123,10 +125,10 @@ impl Disk for WorkerDisk {
 
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
         async move {
-            // A temporary file is deleted at the next start, and never read.
-            let is_kept = !name.starts_with('.');
             self.device.wait_for_write().await?;
-            if is_kept {
+            if name.starts_with('.') {
+                self.files.lock().temporary_contents.insert(name.clone(), bytes);
+            } else {
                 self.checkers.lock().changes.observe_file(&name, &bytes);
                 self.files.lock().change_file(&name, Some(bytes));
             }
@@ -141,7 +143,13 @@ impl Disk for WorkerDisk {
     fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         async move {
             self.device.wait_for_operation().await;
-            self.files.lock().contents.get(&name).cloned().ok_or(io::ErrorKind::NotFound.into())
+            let files = self.files.lock();
+            files
+                .contents
+                .get(&name)
+                .or(files.temporary_contents.get(&name))
+                .cloned()
+                .ok_or(io::ErrorKind::NotFound.into())
         }
         .boxed()
     }

@@ -79,6 +79,7 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("the helper's ledger is behind; sending it the co-signed checkpoint", 400),
     ("this ledger is behind; adopting the other operator's checkpoint", 400),
     ("a stored copy is damaged or missing", 400),
+    ("deleted a surplus copy", 24),
     ("reconstructed a blob from damaged copies", 400),
 ];
 

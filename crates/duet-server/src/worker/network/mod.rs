@@ -78,6 +78,25 @@ impl Network {
     /// Returns this worker's active neighbors in the operator `side` that satisfy `filter`, best first. Within its own
     /// operator these are other workers, in other zones where possible.
     pub(crate) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
+        self.rank_neighbors(side, &[], filter)
+    }
+
+    /// Returns the neighbors that can store a blob which this worker and `other_holders` have, in other zones than any of
+    /// those where possible.
+    pub(crate) fn list_replica_targets(
+        &self,
+        other_holders: &[WorkerId],
+        filter: impl Fn(&Member) -> bool,
+    ) -> Vec<WorkerInfo> {
+        self.rank_neighbors(Side::Own, other_holders, |member| !other_holders.contains(&member.id) && filter(member))
+    }
+
+    fn rank_neighbors(
+        &self,
+        side: Side,
+        other_holders: &[WorkerId],
+        filter: impl Fn(&Member) -> bool,
+    ) -> Vec<WorkerInfo> {
         let (own_directory, directory) = (self.view.get_directory(Side::Own), self.view.get_directory(side));
         let mut neighbors =
             Vec::from_iter(directory.members.iter().filter(|member| member.is_active() && filter(member)));
@@ -88,7 +107,10 @@ impl Network {
         let first_index = rank * neighbors.len() / callers.count().max(1);
         neighbors.rotate_left(first_index);
         neighbors.retain(|member| side == Side::Peer || member.id != self.identity.id);
-        let shares_zone = |member: &Member| side == Side::Own && member.info.shares_zone(&self.identity.info);
+        let holders = other_holders.iter().filter_map(|id| own_directory.get_member(*id)).map(|holder| &holder.info);
+        let holders = Vec::from_iter(holders.chain([&self.identity.info]));
+        let shares_zone =
+            |member: &Member| side == Side::Own && holders.iter().any(|holder| member.info.shares_zone(holder));
         neighbors.sort_by_key(|member| shares_zone(member));
         neighbors.truncate(NEIGHBOR_COUNT);
         let (routes, now) = (self.get_routes(side).borrow(), self.get_time());

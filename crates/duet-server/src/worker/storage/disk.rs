@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use duet_protocol::{Digest, Payload};
@@ -23,6 +24,7 @@ const DIRECTORY_PREFIX: &str = "blobs-v1-";
 pub(super) const TEMPORARY_PREFIX: &str = ".tmp";
 /// Each operation occupies a thread, and a disk that hangs must not take all of the runtime's.
 const MAX_OPERATIONS: usize = 64;
+const DELETION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The kernel fails a read of a whole page if one of its sectors is bad.
 const PAGE_BYTES: usize = 4096;
 
@@ -69,12 +71,7 @@ impl FileSystemDisk {
         name: String,
         operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
-        let (path, operations) = (self.path.join(name), self.operations.clone());
-        async move {
-            let permit = operations.acquire_owned().await;
-            tokio::task::spawn_blocking(move || (operation(&path), permit).0).await?
-        }
-        .boxed()
+        run_operation(self.path.join(name), self.operations.clone(), operation).boxed()
     }
 
     fn get_unallocated_bytes(&self) -> u64 {
@@ -83,16 +80,24 @@ impl FileSystemDisk {
 
     /// Deletes `file` at the end of its lifetime, unless a write has taken it by then.
     fn schedule_expiry(&self, file: SpareFile) {
-        let (spare_files, deletion) =
-            (self.spare_files.clone(), self.run_operation(file.name.clone(), |path| fs::remove_file(path)));
+        let (spare_files, deletion) = (self.spare_files.clone(), self.delete_temporary_file(file.name.clone()));
         tokio::spawn(async move {
             sleep(SPARE_LIFETIME).await;
-            if spare_files.lock().remove_file(&file)
-                && let Err(error) = deletion.await
-            {
-                tracing::warn!(file.name, %error, "cannot delete a spare file");
+            if spare_files.lock().remove_file(&file) {
+                deletion.await;
             }
         });
+    }
+
+    /// Tries until the file `name` is gone. It may hold deleted uploads, and nothing else refers to it.
+    fn delete_temporary_file(&self, name: String) -> impl Future<Output = ()> + use<> {
+        let (path, operations) = (self.path.join(name), self.operations.clone());
+        async move {
+            let delete = || run_operation(path.clone(), operations.clone(), |path| fs::remove_file(path));
+            while delete().await.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+                sleep(DELETION_RETRY_DELAY).await;
+            }
+        }
     }
 }
 
@@ -110,9 +115,15 @@ impl Disk for FileSystemDisk {
         async move {
             let (start_time, spare_name) = (Instant::now(), self.spare_files.lock().take_nearest(bytes.len() as u64));
             // Two hedged calls can write the same blob at once.
-            let staging_path = self.path.join(spare_name.unwrap_or_else(generate_temporary_name));
+            let staging_name = spare_name.unwrap_or_else(generate_temporary_name);
+            let staging_path = self.path.join(&staging_name);
             let write = move |path: &Path| duet_io::replace_file(path, &staging_path, |file| file.write_all(&bytes));
-            self.run_operation(name, write).await.map(|()| self.spare_files.lock().record_sync(start_time))
+            let result = self.run_operation(name, write).await;
+            match result {
+                Ok(()) => self.spare_files.lock().record_sync(start_time),
+                Err(_) => _ = tokio::spawn(self.delete_temporary_file(staging_name)),
+            }
+            result
         }
         .boxed()
     }
@@ -150,7 +161,8 @@ impl Disk for FileSystemDisk {
                 (self.run_operation(name, rename).await?, self.get_unallocated_bytes());
             // Another link to the file may be a backup.
             if link_count > 1 || !self.spare_files.lock().offer_file(&file, free_bytes) {
-                return self.run_operation(file.name, |path| fs::remove_file(path)).await;
+                let result = self.run_operation(file.name.clone(), |path| fs::remove_file(path)).await;
+                return result.inspect_err(|_| _ = tokio::spawn(self.delete_temporary_file(file.name)));
             }
             self.schedule_expiry(file);
             Ok(())
@@ -159,9 +171,24 @@ impl Disk for FileSystemDisk {
     }
 }
 
+async fn run_operation<T: Send + 'static>(
+    path: PathBuf,
+    operations: Arc<Semaphore>,
+    operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let permit = operations.acquire_owned().await;
+    tokio::task::spawn_blocking(move || (operation(&path), permit).0).await?
+}
+
 /// Returns whether `error` means a bad sector, or a block that fails the file system's checksum.
 pub(super) fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Returns whether `error`, from a read, is the disk's fault. A missing file and a process that lacks resources are not.
+pub(super) fn is_disk_error(error: &io::Error) -> bool {
+    let lacks_descriptors = matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
+    !lacks_descriptors && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::OutOfMemory)
 }
 
 fn generate_temporary_name() -> String {
@@ -219,6 +246,31 @@ mod tests {
         assert_eq!((reused.metadata().unwrap().len(), disk.list_files().unwrap().len()), (5000, 3));
         sleep(SPARE_LIFETIME).await;
         assert_eq!(disk.list_files().unwrap().len(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spare_files_are_deleted_after_a_time_in_which_the_directory_could_not_be_changed() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileSystemDisk::open(directory.path(), Digest::default()).unwrap();
+        let write_file = async |name: &str| disk.write_file(name.into(), vec![1; 100].into()).await;
+        for name in ["taken", "expired"] {
+            write_file(name).await.unwrap();
+        }
+        for name in ["taken", "expired"] {
+            disk.remove_file(name.into()).await.unwrap();
+        }
+        sleep(SPARE_LIFETIME / 2).await;
+        write_file("kept").await.unwrap();
+        // Unlike a change of permissions, this also fails the operations of root.
+        let moved_path = directory.path().join("moved");
+        fs::rename(&disk.path, &moved_path).unwrap();
+        fs::write(&disk.path, "").unwrap();
+        write_file("failed").await.unwrap_err();
+        sleep(SPARE_LIFETIME).await;
+        fs::remove_file(&disk.path).unwrap();
+        fs::rename(&moved_path, &disk.path).unwrap();
+        sleep(2 * DELETION_RETRY_DELAY).await;
+        assert_eq!(disk.list_files().unwrap(), [("kept".into(), 100)]);
     }
 
     #[test]

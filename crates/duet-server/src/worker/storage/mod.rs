@@ -6,15 +6,18 @@ mod recycling;
 mod repair;
 mod scrubber;
 pub(crate) mod store;
+mod surplus;
+#[cfg(test)]
+mod tests;
 mod timer;
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Member, TIMING, WorkerId, WorkerInfo};
+use duet_control::{TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Payload, hash_bytes};
+use duet_protocol::{Payload, Version, hash_bytes};
 use duet_transport::{Router, Side};
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
@@ -27,30 +30,44 @@ use crate::gateway::Uplink;
 use crate::worker::compute::Compute;
 use crate::worker::network::Network;
 use crate::worker::view::View;
-use crate::worker::{Shared, route};
+use crate::worker::{Identity, Shared, route};
 
 const MAX_RESTORES: usize = 4;
+/// Each reads whole files from the devices of other workers.
+const MAX_SURPLUS_DELETIONS: usize = 2;
 
 /// The blobs of both operators, as this worker reaches them.
 pub(crate) struct Storage {
     pub(crate) store: Arc<BlobStore>,
+    identity: Arc<Identity>,
     view: Arc<View>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     compute: Arc<Compute>,
     restores: Semaphore,
+    deletions: Semaphore,
 }
 
 impl Storage {
     pub(crate) fn new(shared: &Shared, network: Arc<Network>, store: BlobStore) -> Self {
         let (view, uplink, compute) = (shared.view.clone(), shared.uplink.clone(), shared.compute.clone());
-        Self { store: Arc::new(store), view, uplink, network, compute, restores: Semaphore::new(MAX_RESTORES) }
+        Self {
+            store: Arc::new(store),
+            identity: shared.identity.clone(),
+            view,
+            uplink,
+            network,
+            compute,
+            restores: Semaphore::new(MAX_RESTORES),
+            deletions: Semaphore::new(MAX_SURPLUS_DELETIONS),
+        }
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         route(self, Self::handle_store_blob)
             .merge(route(self, Self::handle_read_blob))
             .merge(route(self, Self::handle_read_damaged_copies))
+            .merge(route(self, Self::handle_verify_copy))
     }
 
     /// Returns once this worker and `copy_count - 1` others have stored the blob durably.
@@ -65,19 +82,20 @@ impl Storage {
         bytes: Payload,
         other_holders: &[WorkerId],
     ) -> Result<(), Failure> {
-        let replica_count = (self.view.get_status()?.copy_count as usize).saturating_sub(1 + other_holders.len());
-        let list_candidates = |needs_space: bool| {
-            let can_store = |member: &Member| (member.has_space || !needs_space) && !other_holders.contains(&member.id);
-            self.network.list_neighbors(Side::Own, can_store)
-        };
-        let mut candidates = list_candidates(matches!(id, BlobId::Segment(_)));
-        if candidates.len() < replica_count && list_candidates(false).len() >= replica_count {
-            return Err(create_disk_full_failure());
-        }
-        for _ in 0..replica_count {
-            let (holder, ()) =
-                self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?;
-            candidates.retain(|candidate| candidate.get_id() != holder);
+        let status = self.view.get_status()?;
+        let mut holders = other_holders.to_vec();
+        while holders.len() + 1 < status.copy_count as usize {
+            let list_candidates =
+                |has_space| self.network.list_replica_targets(&holders, |member| member.has_space == has_space);
+            let (mut candidates, full_workers) = (list_candidates(true), list_candidates(false));
+            if may_use_reserve(&id, status.next_version) {
+                candidates.extend(full_workers);
+            } else if candidates.is_empty() && !full_workers.is_empty() {
+                return Err(create_disk_full_failure());
+            }
+            holders.push(
+                self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?.0,
+            );
         }
         Ok(())
     }
@@ -124,11 +142,8 @@ impl Storage {
         self.network.list_neighbors(Side::Peer, |_| true).first().map(WorkerInfo::get_id)
     }
 
-    /// Only uploads are refused for lack of space: shards and lists are what lets a full disk drain.
     pub(crate) async fn store_locally(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
-        if matches!(id, BlobId::Segment(_)) {
-            self.check_space()?;
-        }
+        self.check_space_for(&id)?;
         self.store.write(id, bytes).await.map_err(|error| match is_out_of_space(&error) {
             true => create_disk_full_failure(),
             false => Failure::from_outage("a worker cannot write to its disk", error),
@@ -137,6 +152,12 @@ impl Storage {
 
     pub(crate) fn check_space(&self) -> Result<(), Failure> {
         if self.store.has_space() { Ok(()) } else { Err(create_disk_full_failure()) }
+    }
+
+    /// A full disk takes only what a publication writes, and what replaces a damaged copy.
+    fn check_space_for(&self, id: &BlobId) -> Result<(), Failure> {
+        let next_version = self.view.status.borrow().as_ref().map_or(Version(0), |status| status.next_version);
+        if may_use_reserve(id, next_version) || self.store.has_damaged_copy(id) { Ok(()) } else { self.check_space() }
     }
 
     async fn search_operator(&self, id: BlobId, likely_holders: &[WorkerId]) -> Result<Payload> {

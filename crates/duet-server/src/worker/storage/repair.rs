@@ -42,7 +42,7 @@ impl Storage {
                 bytes.with_context(|| format!("{error:#}; {damaged_count} damaged copies do not determine it"))?
             }
         };
-        Ok(self.store.write(id, bytes).await?)
+        Ok(self.store_locally(id, bytes).await?)
     }
 
     pub(super) async fn handle_read_damaged_copies(

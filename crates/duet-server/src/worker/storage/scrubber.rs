@@ -20,7 +20,6 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 pub(crate) async fn run_scrubber(store: Arc<BlobStore>) -> Result<()> {
     loop {
         sleep(MIN_PAUSE).await;
-        store.recover_leftovers().await;
         // With a fixed start, a worker that is restarted more often than it ends a pass would never read the last blobs.
         let mut ids = store.list_blobs();
         let start_index = rand::random_range(0..=ids.len());

@@ -18,8 +18,9 @@ pub struct StorageChecker {
     topology: Arc<Topology>,
     /// The name of each file that is needed, and the version whose publication ends that.
     needed_files: BTreeMap<String, Version>,
-    /// The workers that have ever stored each file durably.
+    /// The workers that have stored each file durably, and have not deleted it since.
     writers: BTreeMap<String, BTreeSet<NodeId>>,
+    /// The files of which a deletion has left an operator fewer than `copy_count` copies.
     deleted_files: BTreeSet<String>,
     /// The parts of the operator updates of the latest rounds that had any.
     applied_parts: VecDeque<Vec<BlobId>>,
@@ -50,8 +51,16 @@ impl StorageChecker {
     }
 
     pub fn observe_deletion(&mut self, worker: NodeId, name: &str) {
-        assert!(!self.is_needed(name), "P1: {worker:?} deleted {name}, which is needed");
-        self.deleted_files.insert(name.to_owned());
+        let writers = self.writers.entry(name.to_owned()).or_default();
+        writers.remove(&worker);
+        let copy_count = writers.iter().filter(|other| other.get_party() == worker.get_party()).count();
+        if copy_count < self.topology.policy.copy_count {
+            assert!(
+                !self.is_needed(name),
+                "P1: {worker:?} deleted {name}, which is needed and has {copy_count} other copies"
+            );
+            self.deleted_files.insert(name.to_owned());
+        }
     }
 
     pub fn observe_batch(&mut self, round: Round, segment: BlobId) {

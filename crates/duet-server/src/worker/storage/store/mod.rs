@@ -2,36 +2,47 @@
 //!
 //! Each blob is one file, whose name holds its hash. A file gets that name only after it is synced, and is verified on
 //! every read, so an old, partial or corrupt disk can lack blobs but never supplies a wrong one. A file that fails stays
-//! as a damaged copy, which counts for nothing until `repair` needs it. Only an intact copy or garbage collection removes it.
+//! as a damaged copy, which counts for nothing until `repair` needs it. Only an intact copy or garbage collection removes it,
+//! or `surplus` once other workers have verified theirs.
 
+mod damage;
+mod surplus;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use duet_control::{Event, Fault, WorkerId};
 use duet_ledger::{BlobId, SegmentId};
 use duet_protocol::{Payload, Round, UpdateOrigin, Version, hash_bytes};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::RwLock;
 use tokio::time::Instant;
 
-use super::disk::{Disk, TEMPORARY_PREFIX, is_media_error};
+use self::damage::MARKER_PREFIX;
+use super::disk::{Disk, TEMPORARY_PREFIX};
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 use crate::worker::release_log::RELEASE_FILE_PREFIX;
 
-/// Free space that uploads never use, beyond one model, so that a full disk can still publish and then drain.
+/// The part of the reserve that is for lists, reversals and the writes in progress when the disk becomes full.
 const RESERVE_BYTES: u64 = 64 << 20;
+/// Two sealed rounds and the open one can hold acked uploads. Their publications may delete no model, and one worker may
+/// have to store all of their shards.
+const RESERVED_VERSION_COUNT: u64 = 3;
+const FILE_LOCK_COUNT: usize = 256;
 
 /// When the disk counts as full.
 pub(crate) struct DiskLimits {
     pub(crate) max_bytes: Option<u64>,
-    pub(crate) model_bytes: u64,
+    /// The size of one version's shards and serving shards.
+    pub(crate) version_bytes: u64,
 }
 
 pub(crate) struct BlobStore {
@@ -42,6 +53,14 @@ pub(crate) struct BlobStore {
     timer: OperationTimer,
     /// When a write last succeeded.
     write_time: Mutex<Option<Instant>>,
+    /// When a read last failed because of the disk.
+    read_failure_time: Mutex<Option<Instant>>,
+    /// Whether a write has failed for lack of space, and no probe has succeeded since. `statvfs` shows no quota.
+    is_out_of_space: AtomicBool,
+    /// Keep the writes of a blob apart from the deletion of its surplus copy. The blob's hash selects one.
+    file_locks: [RwLock<()>; FILE_LOCK_COUNT],
+    /// The blobs that may have a damage marker on the disk, and whether it is durable.
+    markers: Mutex<BTreeMap<BlobId, bool>>,
     limits: DiskLimits,
     inventory: Mutex<Inventory>,
     /// The blobs whose files a failed write or deletion may have left outside the inventory.
@@ -60,6 +79,8 @@ struct Entry {
     size_bytes: u64,
     insertion_time: Instant,
     is_damaged: bool,
+    /// Identifies the attempt in progress to delete this copy as surplus.
+    deletion_id: Option<u64>,
 }
 
 impl BlobStore {
@@ -71,13 +92,18 @@ impl BlobStore {
         corrupt_blobs: Counter,
     ) -> Result<Self> {
         let (mut inventory, mut release_files) = (Inventory::default(), Vec::new());
+        let mut markers = BTreeMap::new();
         for (name, size_bytes) in disk.list_files().context("cannot list the stored blobs")? {
             match parse_name(&name) {
-                Some(id) => inventory.insert(id, size_bytes),
+                Some(id) => inventory.insert(id, size_bytes, false),
+                None if let Some(id) = name.strip_prefix(MARKER_PREFIX).and_then(parse_name) => {
+                    _ = markers.insert(id, true)
+                }
                 None if name.starts_with(RELEASE_FILE_PREFIX) => release_files.push(name),
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
         }
+        inventory.entries.iter_mut().for_each(|(id, entry)| entry.is_damaged = markers.contains_key(id));
         let (timer, write_time, inventory) = (OperationTimer::default(), Mutex::default(), Mutex::new(inventory));
         Ok(Self {
             worker,
@@ -85,6 +111,10 @@ impl BlobStore {
             release_files,
             timer,
             write_time,
+            read_failure_time: Mutex::default(),
+            is_out_of_space: AtomicBool::new(false),
+            file_locks: std::array::from_fn(|_| RwLock::default()),
+            markers: Mutex::new(markers),
             limits,
             inventory,
             leftovers: Mutex::default(),
@@ -115,14 +145,24 @@ impl BlobStore {
         self.inventory.lock().entries.get(id).is_some_and(|entry| !entry.is_damaged)
     }
 
+    pub(crate) fn has_damaged_copy(&self, id: &BlobId) -> bool {
+        self.inventory.lock().entries.get(id).is_some_and(|entry| entry.is_damaged)
+    }
+
     pub(crate) fn get_stored_bytes(&self) -> u64 {
         self.inventory.lock().total_bytes
     }
 
     /// Returns whether the disk has room for more uploads.
     pub(crate) fn has_space(&self) -> bool {
-        self.disk.get_free_bytes() > RESERVE_BYTES + self.limits.model_bytes
+        !self.is_out_of_space()
+            && self.disk.get_free_bytes() > RESERVE_BYTES + RESERVED_VERSION_COUNT * self.limits.version_bytes
             && self.limits.max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
+    }
+
+    /// Returns whether a write has failed for lack of space, and no probe has succeeded since.
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        self.is_out_of_space.load(Ordering::Relaxed)
     }
 
     /// See [`WorkerLoad::disk_time_ms`](duet_control::WorkerLoad::disk_time_ms).
@@ -134,10 +174,14 @@ impl BlobStore {
         self.write_time.lock().is_some_and(|time| time.elapsed() < duration)
     }
 
-    /// Writes and syncs `size_bytes` bytes, and returns whether the disk works. A full one does.
+    /// Writes, syncs and reads back `size_bytes` bytes, and returns whether the disk works. A full one does.
     pub(crate) async fn probe_disk(&self, size_bytes: usize) -> bool {
-        let result = self.write_file(format!("{TEMPORARY_PREFIX}-probe"), vec![0; size_bytes].into()).await;
-        result.err().is_none_or(|error| is_out_of_space(&error))
+        let (name, bytes) = (format!("{TEMPORARY_PREFIX}-probe"), Payload::from(vec![0; size_bytes]));
+        if let Err(error) = self.write_file(name.clone(), bytes.clone()).await {
+            return is_out_of_space(&error);
+        }
+        self.is_out_of_space.store(false, Ordering::Relaxed);
+        self.read_back(name, &bytes).await.is_ok()
     }
 
     /// Returns once `bytes`, which must have the hash in `id`, would survive a loss of power.
@@ -145,12 +189,16 @@ impl BlobStore {
         let store = self.clone();
         // A write cannot be cancelled, so it is timed and reported even if its caller gives up.
         let task = async move {
-            let size_bytes = bytes.len() as u64;
-            store.write_file(format_name(id), bytes).await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
+            let _guard = store.get_file_lock(&id).read().await;
+            let write = store.write_file(format_name(id), bytes.clone());
+            write.await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
+            let result =
+                if store.needs_read_back(&id) { store.read_back(format_name(id), &bytes).await } else { Ok(()) };
             let mut inventory = store.inventory.lock();
-            inventory.insert(id, size_bytes);
-            store.events.push(Event::Stored(id), !matches!(id, BlobId::Segment(_)));
-            Ok(())
+            inventory.insert(id, bytes.len() as u64, result.is_err());
+            let event = if result.is_ok() { Event::Stored(id) } else { Event::Damaged(id) };
+            store.events.push(event, !matches!(id, BlobId::Segment(_)));
+            result
         };
         tokio::spawn(task).await?
     }
@@ -184,7 +232,7 @@ impl BlobStore {
 
     /// Stores each leftover again once the disk works, so that the primary decides whether it is garbage. Deleting it here
     /// could remove the file of a concurrent write.
-    pub(super) async fn recover_leftovers(self: &Arc<Self>) {
+    pub(crate) async fn recover_leftovers(self: &Arc<Self>) {
         if self.write_time.lock().is_none() {
             return;
         }
@@ -193,8 +241,13 @@ impl BlobStore {
             match self.disk.read_file(format_name(id)).await {
                 Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => _ = self.write(id, bytes).await,
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                // The scrubber reports it as damaged.
-                _ => self.inventory.lock().insert(id, 0),
+                _ => {
+                    let mut inventory = self.inventory.lock();
+                    if !inventory.entries.contains_key(&id) {
+                        inventory.insert(id, 0, true);
+                        self.events.push(Event::Damaged(id), false);
+                    }
+                }
             }
         }
     }
@@ -203,7 +256,7 @@ impl BlobStore {
         let result = self.timer.measure(self.disk.write_file(name, bytes)).await;
         match &result {
             Ok(()) => *self.write_time.lock() = Some(Instant::now()),
-            Err(error) if is_out_of_space(error) => {}
+            Err(error) if is_out_of_space(error) => self.is_out_of_space.store(true, Ordering::Relaxed),
             Err(error) => {
                 if self.write_time.lock().take().is_some() {
                     tracing::error!(%error, "cannot write to the disk");
@@ -214,37 +267,22 @@ impl BlobStore {
         result
     }
 
-    async fn verify_read(&self, id: BlobId, read: impl Future<Output = io::Result<Payload>>) -> Result<Payload> {
-        let start_time = Instant::now();
-        let (error, is_missing) = match self.timer.watch(read).await {
-            Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => return Ok(bytes),
-            Ok(_) => (anyhow!("the file has another hash"), false),
-            Err(error) if is_media_error(&error) => (error.into(), false),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => (error.into(), true),
-            // Any other error, such as a lack of descriptors, says nothing about the file.
-            Err(error) => return Err(error).with_context(|| format!("cannot read {id:?}")),
-        };
-        let mut inventory = self.inventory.lock();
-        // A write may have replaced the file during the read.
-        let is_unreported = |entry: &&mut Entry| !entry.is_damaged && entry.insertion_time <= start_time;
-        if let Some(entry) = inventory.entries.get_mut(&id).filter(is_unreported) {
-            entry.is_damaged = true;
-            if is_missing {
-                inventory.remove(&id);
-            }
-            tracing::error!(?id, %error, "a stored copy is damaged or missing");
-            self.corrupt_blobs.inc();
-            self.events.push(if is_missing { Event::Lost(id) } else { Event::Damaged(id) }, true);
-        }
-        Err(error.context(format!("cannot read {id:?}")))
-    }
-
     async fn remove_file(&self, id: BlobId) {
         let was_stored = self.inventory.lock().remove(&id);
-        if was_stored && let Err(error) = self.disk.remove_file(format_name(id)).await {
+        if was_stored {
+            self.remove_unlisted_file(id).await;
+        }
+    }
+
+    async fn remove_unlisted_file(&self, id: BlobId) {
+        if let Err(error) = self.disk.remove_file(format_name(id)).await {
             tracing::warn!(?id, %error, "cannot delete a blob");
             self.leftovers.lock().insert(id);
         }
+    }
+
+    fn get_file_lock(&self, id: &BlobId) -> &RwLock<()> {
+        &self.file_locks[usize::from(id.get_hash().0[0]) % FILE_LOCK_COUNT]
     }
 }
 
@@ -253,9 +291,9 @@ impl Inventory {
         self.entries.iter().filter(move |(_, entry)| entry.is_damaged == is_damaged).map(|(id, _)| *id)
     }
 
-    fn insert(&mut self, id: BlobId, size_bytes: u64) {
+    fn insert(&mut self, id: BlobId, size_bytes: u64, is_damaged: bool) {
         self.remove(&id);
-        self.entries.insert(id, Entry { size_bytes, insertion_time: Instant::now(), is_damaged: false });
+        self.entries.insert(id, Entry { size_bytes, insertion_time: Instant::now(), is_damaged, deletion_id: None });
         self.total_bytes += size_bytes;
     }
 

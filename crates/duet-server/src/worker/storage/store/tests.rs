@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 
 use duet_protocol::Digest;
 use futures::future::BoxFuture;
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use super::*;
@@ -12,7 +13,7 @@ use crate::worker::storage::run_scrubber;
 const CONTENTS: &[u8] = b"contents";
 
 fn open_store(data_directory: &Path, max_bytes: Option<u64>) -> Result<Arc<BlobStore>> {
-    let limits = DiskLimits { max_bytes, model_bytes: 0 };
+    let limits = DiskLimits { max_bytes, version_bytes: 0 };
     let disk = Box::new(FileSystemDisk::open(data_directory, Digest::default())?);
     BlobStore::open(WorkerId(1), disk, limits, Arc::default(), Counter::default()).map(Arc::new)
 }
@@ -97,7 +98,7 @@ async fn the_scrubber_finds_damage_that_the_page_cache_hides() {
             Box::pin(async { Ok(CONTENTS.to_vec().into()) })
         }
         fn read_uncached_file(&self, _: String) -> BoxFuture<'_, io::Result<Payload>> {
-            Box::pin(async { Err(rustix::io::Errno::IO.into()) })
+            Box::pin(async { Err(Errno::IO.into()) })
         }
         fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
             panic!("{name} was deleted")
@@ -105,12 +106,12 @@ async fn the_scrubber_finds_damage_that_the_page_cache_hides() {
     }
 
     let id = BlobId::List { round: Round(0), hash: hash_bytes(CONTENTS) };
-    let limits = DiskLimits { max_bytes: None, model_bytes: 0 };
+    let limits = DiskLimits { max_bytes: None, version_bytes: 0 };
     let store = BlobStore::open(WorkerId(1), Box::new(CachingDisk(id)), limits, Arc::default(), Counter::default());
     let store = Arc::new(store.unwrap());
     assert!(store.read(id).await.is_ok());
     tokio::time::timeout(Duration::from_secs(10), run_scrubber(store.clone())).await.unwrap_err();
-    assert_eq!(store.events.take(), [Event::Damaged(id)]);
+    assert_eq!(store.events.take(), [Event::Fault(WorkerId(1), Fault::DiskFailed), Event::Damaged(id)]);
 }
 
 #[tokio::test]
@@ -145,4 +146,125 @@ fn the_blobs_of_operator_updates_are_identified_by_their_names() {
     ] {
         assert_eq!(parse_name(&format_name(id)), Some(id));
     }
+}
+
+/// Keeps its files in memory, and fails reads or writes on demand.
+#[derive(Default)]
+struct FaultyDisk {
+    files: Mutex<BTreeMap<String, Payload>>,
+    read_error: Mutex<Option<Errno>>,
+    write_error: Mutex<Option<Errno>>,
+}
+
+const FAULTY_DISK_BYTES: u64 = 1 << 30;
+
+impl Disk for Arc<FaultyDisk> {
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.files.lock().iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    }
+    fn get_free_bytes(&self) -> u64 {
+        FAULTY_DISK_BYTES
+    }
+    fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
+        let result = self.write_error.lock().map_or(Ok(()), |errno| Err(errno.into()));
+        Box::pin(std::future::ready(result.map(|()| _ = self.files.lock().insert(name, bytes))))
+    }
+    fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        let bytes = self.files.lock().get(&name).cloned().ok_or(Errno::NOENT);
+        Box::pin(std::future::ready(self.read_error.lock().map_or(bytes, Err).map_err(Into::into)))
+    }
+    fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.files.lock().remove(&name);
+        Box::pin(std::future::ready(Ok(())))
+    }
+}
+
+fn open_faulty_store(disk: &Arc<FaultyDisk>, version_bytes: u64) -> Arc<BlobStore> {
+    let limits = DiskLimits { max_bytes: None, version_bytes };
+    Arc::new(BlobStore::open(WorkerId(1), Box::new(disk.clone()), limits, Arc::default(), Counter::default()).unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_fails_reads_is_reported_fails_its_probe_and_confirms_no_copy() {
+    let disk = Arc::<FaultyDisk>::default();
+    let store = open_faulty_store(&disk, 0);
+    let [id, ..] = write_blobs(&store).await;
+    let new_id = BlobId::List { round: Round(99), hash: id.get_hash() };
+    let fault = Event::Fault(WorkerId(1), Fault::DiskFailed);
+    store.events.take();
+    *disk.read_error.lock() = Some(Errno::MFILE);
+    assert!(store.read(id).await.is_err() && store.events.take().is_empty());
+
+    *disk.read_error.lock() = Some(Errno::IO);
+    assert!(!store.probe_disk(1).await);
+    assert_eq!(store.events.take(), std::slice::from_ref(&fault));
+    for id in [id, new_id] {
+        assert!(store.write(id, CONTENTS.to_vec().into()).await.is_err());
+        assert_eq!(store.events.take(), [fault.clone(), Event::Damaged(id)]);
+    }
+    *disk.read_error.lock() = None;
+    assert!(store.probe_disk(1).await && store.write(id, CONTENTS.to_vec().into()).await.is_ok());
+    assert_eq!(store.events.take(), [Event::Stored(id)]);
+}
+
+#[tokio::test]
+async fn a_damaged_copy_does_not_count_after_a_restart_until_it_is_replaced() {
+    let disk = Arc::<FaultyDisk>::default();
+    let store = open_faulty_store(&disk, 0);
+    let ids = write_blobs(&store).await;
+    disk.files.lock().insert(format_name(ids[0]), b"Contents".to_vec().into());
+    assert!(store.read(ids[0]).await.is_err());
+    store.update_markers().await;
+
+    let store = open_faulty_store(&disk, 0);
+    assert_eq!(store.list_blobs(), ids[1..]);
+    store.write(ids[0], CONTENTS.to_vec().into()).await.unwrap();
+    store.update_markers().await;
+    assert_eq!((open_faulty_store(&disk, 0).list_blobs(), disk.files.lock().len()), (ids.to_vec(), ids.len()));
+}
+
+#[tokio::test]
+async fn a_quota_error_counts_as_a_full_disk_until_a_probe_succeeds() {
+    let disk = Arc::<FaultyDisk>::default();
+    let store = open_faulty_store(&disk, 0);
+    *disk.write_error.lock() = Some(Errno::DQUOT);
+    assert!(store.has_space() && store.probe_disk(1).await);
+    assert!(!store.has_space() && store.events.take().is_empty());
+    *disk.write_error.lock() = None;
+    assert!(store.probe_disk(1).await && store.has_space());
+}
+
+#[test]
+fn the_reserve_holds_the_versions_of_two_sealed_rounds_and_the_open_one() {
+    let has_space = |version_bytes| open_faulty_store(&Arc::default(), version_bytes).has_space();
+    assert_eq!([FAULTY_DISK_BYTES / 4, FAULTY_DISK_BYTES / 3].map(has_space), [true, false]);
+}
+
+#[tokio::test]
+async fn two_workers_that_each_rely_on_the_others_copy_do_not_both_delete_theirs() {
+    let stores = [(); 2].map(|()| open_faulty_store(&Arc::default(), 0));
+    let ([id, ..], _) = (write_blobs(&stores[0]).await, write_blobs(&stores[1]).await);
+    let delete = |index: usize| {
+        let (store, other) = (&stores[index], &stores[1 - index]);
+        store.delete_surplus_copy(id, async move {
+            let result = other.verify_copy(id).await;
+            tokio::task::yield_now().await;
+            result
+        })
+    };
+    let (first, second) = tokio::join!(delete(0), delete(1));
+    assert_eq!([first.is_ok(), second.is_ok()], [true, false]);
+    assert!(!stores[0].contains(&id) && stores[1].verify_copy(id).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_surplus_copy_stays_if_the_other_is_damaged_or_it_is_written_again() {
+    let disks = [(); 2].map(|()| Arc::<FaultyDisk>::default());
+    let [store, other] = disks.each_ref().map(|disk| open_faulty_store(disk, 0));
+    let ([id, ..], _) = (write_blobs(&store).await, write_blobs(&other).await);
+    disks[1].files.lock().insert(format_name(id), b"Contents".to_vec().into());
+    assert!(store.delete_surplus_copy(id, other.verify_copy(id)).await.is_err());
+    let rewrite = async { Ok(store.write(id, CONTENTS.to_vec().into()).await?) };
+    assert!(store.delete_surplus_copy(id, rewrite).await.is_err());
+    store.verify_copy(id).await.unwrap();
 }

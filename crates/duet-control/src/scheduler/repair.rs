@@ -1,0 +1,140 @@
+//! The order in which blobs are repaired, and the limits on the repairs in progress.
+//!
+//! Urgent and other repairs have separate slots on each worker, and builds use neither. Within each class, first attempts
+//! precede retries, and the retry that has waited longest is next. So blobs that exist nowhere delay no others for long.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use duet_ledger::BlobId;
+use duet_protocol::Version;
+
+use super::membership::Membership;
+use super::placement::{Defect, Placement};
+use super::storage::Storage;
+use crate::{Task, WorkerId, may_use_reserve};
+
+/// The repairs of one class on one worker. It spreads the repair of a lost disk over all workers.
+const MAX_TASKS_PER_WORKER: usize = 32;
+/// Replaces that limit for the repairs that are not urgent, while an urgent one waits for a slot.
+const MAX_YIELDING_TASKS_PER_WORKER: usize = 4;
+/// A scan leaves a class after this many of its repairs have found no free slot, which bounds the scan's time.
+const MAX_BLOCKED_COUNT: usize = 256;
+/// The number of workers that a repair remembers as having failed it.
+const MAX_FAILED_WORKER_COUNT: usize = 8;
+
+/// The state of one blob's repair, for as long as the blob has the same defect.
+pub(super) struct Repair {
+    pub(super) defect: Defect,
+    /// Whether a round or a fetch needs the blob, and it lacks copies.
+    pub(super) is_urgent: bool,
+    /// The earliest time of the next attempt.
+    pub(super) due_time: Duration,
+    attempt_time: Option<Duration>,
+    /// The workers of the latest attempts, oldest first.
+    failed_workers: Vec<WorkerId>,
+}
+
+impl Repair {
+    pub(super) fn new(defect: Defect, due_time: Duration) -> Self {
+        Self { defect, is_urgent: false, due_time, attempt_time: None, failed_workers: Vec::new() }
+    }
+
+    pub(super) fn was_attempted(&self) -> bool {
+        self.attempt_time.is_some()
+    }
+
+    fn record_attempt(&mut self, now: Duration, retry_delay: Duration, workers: &[WorkerId]) {
+        (self.attempt_time, self.due_time) = (Some(now), now + retry_delay);
+        self.failed_workers.retain(|worker| !workers.contains(worker));
+        self.failed_workers.extend(workers);
+        self.failed_workers.drain(..self.failed_workers.len().saturating_sub(MAX_FAILED_WORKER_COUNT));
+    }
+}
+
+/// Assigns the due repairs of one scan to workers.
+pub(super) struct RepairPlanner<'a> {
+    pub(super) storage: &'a Storage,
+    pub(super) membership: &'a Membership,
+    pub(super) placement: &'a Placement<'a>,
+    pub(super) next_version: Version,
+    pub(super) retry_delay: Duration,
+}
+
+impl RepairPlanner<'_> {
+    /// Returns the tasks to start. Of `repairs` that are otherwise equal, the earlier goes first.
+    pub(super) fn plan_tasks(&self, now: Duration, repairs: &mut [(BlobId, Repair)]) -> Vec<(WorkerId, Task)> {
+        let urgent: BTreeSet<_> =
+            repairs.iter().filter(|(_, repair)| repair.is_urgent).map(|(blob, _)| *blob).collect();
+        let (mut in_progress, mut task_counts) = (BTreeSet::new(), BTreeMap::<(WorkerId, bool), usize>::new());
+        for (&id, worker) in &self.membership.workers {
+            for blob in worker.tasks.iter().filter_map(Task::get_repaired_blob) {
+                in_progress.insert(blob);
+                *task_counts.entry((id, urgent.contains(&blob))).or_default() += 1;
+            }
+        }
+        let mut due: Vec<_> =
+            repairs.iter_mut().filter(|(blob, repair)| now >= repair.due_time && !in_progress.contains(blob)).collect();
+        due.sort_by_key(|(_, repair)| repair.attempt_time);
+        let (mut tasks, mut max_task_count) = (Vec::new(), MAX_TASKS_PER_WORKER);
+        for is_urgent in [true, false] {
+            let mut blocked_count = 0;
+            for (blob, repair) in due.iter_mut().filter(|(_, repair)| repair.is_urgent == is_urgent) {
+                let mut workers = Vec::new();
+                let mut is_blocked = false;
+                for _ in 0..self.placement.count_tasks(repair.defect, self.storage.get_holders(blob)) {
+                    let count_tasks = |id: &WorkerId| task_counts.get(&(*id, is_urgent)).copied().unwrap_or(0);
+                    let candidates = self.list_candidates(blob, repair, &workers);
+                    let Some(id) = choose_least_busy(blob, &candidates, count_tasks) else { break };
+                    is_blocked = count_tasks(&id) >= max_task_count;
+                    if is_blocked {
+                        break;
+                    }
+                    *task_counts.entry((id, is_urgent)).or_default() += 1;
+                    workers.push(id);
+                }
+                if !workers.is_empty() {
+                    repair.record_attempt(now, self.retry_delay, &workers);
+                    let create_task =
+                        if repair.defect == Defect::SurplusCopies { Task::DeleteSurplus } else { Task::Restore };
+                    tasks.extend(workers.into_iter().map(|id| (id, create_task(*blob))));
+                }
+                blocked_count += usize::from(is_blocked);
+                if blocked_count >= MAX_BLOCKED_COUNT {
+                    break;
+                }
+            }
+            if blocked_count > 0 {
+                max_task_count = MAX_YIELDING_TASKS_PER_WORKER;
+            }
+        }
+        tasks
+    }
+
+    /// Returns the best workers for the next task of `repair`, of which `chosen_workers` already have one.
+    fn list_candidates(&self, blob: &BlobId, repair: &Repair, chosen_workers: &[WorkerId]) -> Vec<WorkerId> {
+        let holders = [self.storage.get_holders(blob), chosen_workers].concat();
+        let damaged_holders = Vec::from_iter(self.storage.list_damaged_holders(blob));
+        if repair.defect == Defect::SurplusCopies {
+            return self.placement.list_surplus_holders((&holders, &damaged_holders), &repair.failed_workers);
+        }
+        let may_use_reserve = repair.is_urgent && may_use_reserve(blob, self.next_version);
+        self.placement.list_targets(
+            repair.defect,
+            (&holders, &damaged_holders),
+            &repair.failed_workers,
+            may_use_reserve,
+        )
+    }
+}
+
+/// The hash of `blob` decides between equally busy `candidates`.
+fn choose_least_busy(
+    blob: &BlobId,
+    candidates: &[WorkerId],
+    count_tasks: impl Fn(&WorkerId) -> usize,
+) -> Option<WorkerId> {
+    let offset = u32::from_le_bytes(blob.get_hash().truncate()) as usize;
+    let (head, tail) = candidates.split_at(offset.checked_rem(candidates.len())?);
+    tail.iter().chain(head).copied().min_by_key(count_tasks)
+}

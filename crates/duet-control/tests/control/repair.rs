@@ -1,0 +1,197 @@
+//! The order and the targets of repairs, and what a drain waits for.
+
+use std::collections::BTreeSet;
+
+use duet_control::{Event, Registration, Release, Task, WorkerCommand};
+use duet_ledger::{BlobId, BlockBody, Manifest, Policy, SegmentId};
+use duet_protocol::{Parameters, Round, Version};
+
+use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
+use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, create_registration, list_builds, list_restores};
+
+/// Returns a harness with `version_count` published versions, and its required blobs.
+fn create_history(version_count: u64) -> (Harness, Vec<BlobId>) {
+    let mut harness = Harness::new(0);
+    harness.pair = LedgerPair::new(Keys::new(1, 2), Policy::new(1));
+    for version in 0..version_count {
+        let submissions = vec![harness.pair.create_submission(&[create_upload(version, version)])];
+        let publication = harness.pair.create_publication();
+        harness.pair.commit_block(BlockBody { publication, submissions, ..harness.pair.create_body() });
+    }
+    let blobs = harness.pair.get_chain().list_required_blobs().collect();
+    (harness, blobs)
+}
+
+fn add_worker(harness: &mut Harness, number: u64, zone: &str, blobs: &[BlobId]) {
+    let mut registration = Registration { blobs: blobs.to_vec(), ..create_registration(number) };
+    registration.info.zone = zone.into();
+    harness.add_worker(number, registration);
+}
+
+/// Ends each restore in the step that starts it, and returns those that `succeeds`.
+fn run_restores(harness: &mut Harness, duration_ms: u64, succeeds: impl Fn(u64, BlobId) -> bool) -> Vec<(u64, BlobId)> {
+    let mut restored = Vec::new();
+    for _ in 0..duration_ms / STEP_MS {
+        for (number, blob) in list_restores(&harness.run_for(STEP_MS)) {
+            let stored = succeeds(number, blob).then_some(Event::Stored(blob));
+            restored.extend(stored.iter().map(|_| (number, blob)));
+            harness.report_events(number, stored.into_iter().chain([Event::TaskEnded(Task::Restore(blob))]).collect());
+        }
+    }
+    restored
+}
+
+fn is_drained(harness: &Harness) -> bool {
+    harness.scheduler.list_workers().iter().any(|worker| worker.is_drained)
+}
+
+#[test]
+fn builds_that_wait_for_their_totals_take_no_repair_slot() {
+    let mut harness = Harness::new(0);
+    let parameters = Parameters::new(128 * 1024, 1, 100);
+    harness.pair = LedgerPair::new(Keys::with_parameters(parameters), Policy::new(1));
+    let manifest = Manifest::from_shards((0..128).map(create_digest).collect());
+    let publication = harness.pair.keys.sign_publication(harness.pair.get_chain(), manifest);
+    harness.pair.commit_block(BlockBody { publication, ..harness.pair.create_body() });
+    harness.pair.submit_uploads(&[create_upload(0, 0)]);
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
+    assert_eq!(list_builds(&harness.run_for(SETTLING_MS)).len(), 128);
+    let segment = BlobId::Segment(harness.pair.get_chain().get_batches()[&Round(0)][0].segment);
+    harness.report_events(1, vec![Event::Damaged(segment)]);
+    assert_eq!(list_restores(&harness.run_for(SETTLING_MS)), [(1, segment)]);
+}
+
+#[test]
+fn blobs_that_exist_nowhere_do_not_starve_an_older_one() {
+    // The lists of the second history also fill a window of the archive, which has two.
+    for (version_count, duration_ms) in [(1000, 10_000), (6200, 60_000)] {
+        let (mut harness, blobs) = create_history(version_count);
+        let (lists, others): (Vec<_>, Vec<_>) = blobs.iter().partition(|blob| matches!(blob, BlobId::List { .. }));
+        let oldest = *lists.iter().min().unwrap();
+        add_worker(&mut harness, 0, "", &[&others[..], &[oldest]].concat());
+        add_worker(&mut harness, 1, "", &others);
+        assert_eq!(run_restores(&mut harness, duration_ms, |_, blob| blob == oldest), [(1, oldest)]);
+    }
+}
+
+#[test]
+fn an_acked_upload_does_not_wait_for_the_repair_of_the_archive() {
+    let (mut harness, blobs) = create_history(200);
+    let active = Vec::from_iter(harness.pair.get_chain().list_active_blobs());
+    add_worker(&mut harness, 0, "", &blobs);
+    add_worker(&mut harness, 1, "", &active);
+    assert!(list_restores(&harness.run_for(2 * SETTLING_MS)).len() < 100, "the slots are all taken");
+    let segment = *active.iter().find(|blob| matches!(blob, BlobId::Segment(_))).unwrap();
+    harness.report_events(1, vec![Event::Lost(segment)]);
+    assert_eq!(list_restores(&harness.run_for(SETTLING_MS)), [(1, segment)]);
+}
+
+#[test]
+fn a_failed_restore_moves_to_another_worker_even_in_the_same_zone() {
+    let (mut harness, blobs) = create_history(1);
+    for (number, zone, blobs) in [(0, "a", &blobs[..]), (1, "a", &[]), (2, "b", &[])] {
+        add_worker(&mut harness, number, zone, blobs);
+    }
+    assert_eq!(run_restores(&mut harness, 3 * SETTLING_MS, |number, _| number != 2).len(), blobs.len());
+}
+
+#[test]
+fn a_drain_waits_for_the_worker_in_the_unused_zone() {
+    let (mut harness, blobs) = create_history(200);
+    for (number, zone, blobs) in [(0, "a", &blobs[..]), (1, "a", &[]), (2, "b", &blobs), (3, "b", &[])] {
+        add_worker(&mut harness, number, zone, blobs);
+    }
+    harness.conditions.draining_addresses.insert("worker-2".into());
+    let restored = BTreeSet::from_iter(run_restores(&mut harness, 4 * SETTLING_MS, |_, _| true));
+    assert_eq!(restored, blobs.iter().map(|blob| (3, *blob)).collect());
+    assert!(is_drained(&harness));
+}
+
+#[test]
+fn copies_in_one_zone_get_another_when_a_second_zone_has_space() {
+    let (mut harness, blobs) = create_history(3);
+    for (number, zone, blobs) in [(0, "a", &blobs[..]), (1, "a", &blobs), (2, "a", &[]), (3, "b", &[])] {
+        add_worker(&mut harness, number, zone, blobs);
+    }
+    harness.workers.get_mut(&3).unwrap().load.has_space = false;
+    assert_eq!(run_restores(&mut harness, 2 * SETTLING_MS, |_, _| true), []);
+    harness.workers.get_mut(&3).unwrap().load.has_space = true;
+    let restored = run_restores(&mut harness, 2 * SETTLING_MS, |_, _| true);
+    assert_eq!(restored, Vec::from_iter(blobs.iter().map(|blob| (3, *blob))));
+}
+
+#[test]
+fn a_full_worker_restores_only_what_the_publication_writes_and_its_damaged_copies() {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[]);
+    add_worker(&mut harness, 1, "", &[]);
+    harness.workers.get_mut(&1).unwrap().load.has_space = false;
+    let [list, shard, ..] = harness.workers[&0].blobs[..] else { panic!("expected a list and a shard") };
+    harness.report_events(1, vec![Event::Damaged(shard)]);
+    assert_eq!(run_restores(&mut harness, 3 * SETTLING_MS, |_, _| true), [(1, list), (1, shard)]);
+}
+
+#[test]
+fn a_release_record_is_copied_to_every_worker_and_a_drain_waits_for_it() {
+    let mut harness = Harness::new(0);
+    (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    let release = Release { round: Round(7), list_hash: create_digest(7) };
+    harness.report_events(0, vec![Event::Released(release)]);
+    harness.conditions.draining_addresses.insert("worker-0".into());
+    harness.run_for(SETTLING_MS);
+    for number in 1..3 {
+        assert!(!is_drained(&harness), "fewer than copy_count other workers have the record");
+        harness.report_events(number, vec![Event::ReleaseRecorded(release.round)]);
+    }
+    assert!(is_drained(&harness));
+    harness.add_holder(3, &[]);
+    let commands = harness.run_for(STEP_MS);
+    assert!(
+        commands.iter().any(|command| matches!(command, (3, WorkerCommand::RecordRelease(sent)) if *sent == release))
+    );
+}
+
+#[test]
+fn workers_without_any_release_record_get_that_of_the_latest_version() {
+    let (mut harness, blobs) = create_history(3);
+    add_worker(&mut harness, 0, "", &blobs);
+    let list_hash = harness.pair.get_chain().get_version(Version(2)).unwrap().record.list.hash;
+    let expected = Release { round: Round(1), list_hash };
+    let commands = harness.run_for(SETTLING_MS);
+    assert!(
+        commands.iter().any(|(_, command)| matches!(command, WorkerCommand::RecordRelease(sent) if *sent == expected))
+    );
+}
+
+#[test]
+fn many_deletions_are_sent_in_small_messages() {
+    const GARBAGE_COUNT: u64 = 10_000;
+    let (mut harness, _) = create_history(1);
+    (0..4)
+        .for_each(|_| _ = harness.pair.commit_block(BlockBody { advances_epoch: true, ..harness.pair.create_body() }));
+    let garbage = (0..GARBAGE_COUNT).map(|seed| BlobId::Segment(SegmentId { epoch: 0, hash: create_digest(seed) }));
+    add_worker(&mut harness, 0, "", &Vec::from_iter(garbage));
+    let is_deletion = |(_, command): &(u64, WorkerCommand)| matches!(command, WorkerCommand::Delete(_));
+    let counts =
+        Vec::from_iter((0..50).map(|_| harness.run_for(STEP_MS).into_iter().filter(is_deletion).count() as u64));
+    assert!(counts.iter().all(|count| *count <= 1024) && counts.iter().sum::<u64>() == GARBAGE_COUNT, "{counts:?}");
+}
+
+#[test]
+fn a_surplus_copy_is_deleted_in_the_zone_that_has_two() {
+    let (mut harness, blobs) = create_history(20);
+    for (number, zone) in [(0, "a"), (1, "b"), (2, "b")] {
+        add_worker(&mut harness, number, zone, &blobs);
+    }
+    let mut deleted = Vec::new();
+    for _ in 0..4 * SETTLING_MS / STEP_MS {
+        for (number, command) in harness.run_for(STEP_MS) {
+            if let WorkerCommand::Run(task @ Task::DeleteSurplus(blob)) = command {
+                assert_ne!(number, 0, "the only copy in zone a must stay");
+                harness.report_events(number, vec![Event::Lost(blob), Event::TaskEnded(task)]);
+                deleted.push(blob);
+            }
+        }
+    }
+    assert_eq!(deleted, blobs);
+}
