@@ -167,9 +167,9 @@ fn workers_without_any_release_record_get_that_of_the_latest_version() {
 fn many_deletions_are_sent_in_small_messages() {
     const GARBAGE_COUNT: u64 = 10_000;
     let (mut harness, _) = create_history(1);
-    (0..4)
+    (0..6)
         .for_each(|_| _ = harness.pair.commit_block(BlockBody { advances_epoch: true, ..harness.pair.create_body() }));
-    let garbage = (0..GARBAGE_COUNT).map(|seed| BlobId::Segment(SegmentId { epoch: 0, hash: create_digest(seed) }));
+    let garbage = (0..GARBAGE_COUNT).map(|seed| BlobId::Segment(SegmentId { epoch: 1, hash: create_digest(seed) }));
     add_worker(&mut harness, 0, "", &Vec::from_iter(garbage));
     let is_deletion = |(_, command): &(u64, WorkerCommand)| matches!(command, WorkerCommand::Delete(_));
     let counts =
@@ -193,5 +193,5 @@ fn a_surplus_copy_is_deleted_in_the_zone_that_has_two() {
             }
         }
     }
-    assert_eq!(deleted, blobs);
+    assert_eq!((deleted.len(), BTreeSet::from_iter(deleted)), (blobs.len(), BTreeSet::from_iter(blobs)));
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::aggregation::{AggregationCommand, AggregationEvent, Assignment};
-use duet_control::{Event, Registration, RoundStatus, Session, Task, WorkerCommand, WorkerInfo, WorkerLoad};
+use duet_control::{
+    Event, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand, WorkerInfo, WorkerLoad,
+};
 use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_ledger::{BlobId, SegmentId};
 use duet_local::LocalCluster;
@@ -156,6 +158,7 @@ impl StubWorker {
                     | WorkerCommand::SetPeerDirectory(_)
                     | WorkerCommand::SetPlan(_)
                     | WorkerCommand::SetPasses(_)
+                    | WorkerCommand::RecordRelease(_)
                     | WorkerCommand::Aggregate(_) => {}
                 }
             }
@@ -167,10 +170,17 @@ impl StubWorker {
             Task::Build { version, index, base } => {
                 let hash = hash_bytes(&encode(&(version, index)));
                 let serving_shard = base.map(|_| BlobId::ServingShard { version, index, hash, has_reversal: false });
-                for blob in serving_shard.into_iter().chain([BlobId::Shard { version, index, hash }]) {
+                let blobs = Vec::from_iter(serving_shard.into_iter().chain([BlobId::Shard { version, index, hash }]));
+                let build = ShardBuild { version, index, base, blobs: blobs.clone() };
+                self.events.push(Event::Aggregation(AggregationEvent::Built(Box::new(build))), false);
+                for blob in blobs {
                     self.store_blob(blob);
                     replica.store_blob(blob);
                 }
+            }
+            Task::DeleteSurplus(blob) => {
+                self.blobs.lock().remove(&blob);
+                self.events.push(Event::Lost(blob), false);
             }
             Task::Restore(blob) => {
                 if let BlobId::List { round, .. } = blob
