@@ -74,6 +74,8 @@ pub struct WorkerLoad {
     pub stall_ms: u32,
     /// The connections that the worker has opened to other nodes.
     pub connection_count: u32,
+    /// Whether no route from the worker to any of its neighbors in the other operator works.
+    pub is_cut_off: bool,
 }
 
 /// A change in a worker's state.

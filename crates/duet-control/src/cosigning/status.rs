@@ -18,6 +18,8 @@ pub struct PeerStatus {
     pub is_paused: bool,
     /// See [`Scheduler::is_catching_up`](crate::Scheduler::is_catching_up).
     pub is_catching_up: bool,
+    /// See [`Scheduler::is_cut_off`](crate::Scheduler::is_cut_off).
+    pub is_cut_off: bool,
     /// The number of live workers.
     pub worker_count: u32,
     /// Why the workers cannot store an upload, if they cannot.

@@ -9,6 +9,13 @@ use super::{Conditions, Scheduler};
 use crate::{ModelLocations, RoundStatus, WorkerCommand};
 
 impl Scheduler {
+    /// Returns whether no active worker can connect to the other operator. No round can be published then, so both
+    /// operators refuse uploads, even if the connections in the other direction work.
+    pub fn is_cut_off(&self) -> bool {
+        let mut workers = self.membership.list_active().peekable();
+        workers.peek().is_some() && workers.all(|worker| worker.load.is_cut_off)
+    }
+
     pub(super) fn broadcast_conditions(&mut self, chain: &Chain, conditions: &Conditions) {
         if let Some(directory) = &conditions.peer_directory
             && self.peer_directory.as_ref() != Some(directory)
@@ -20,6 +27,9 @@ impl Scheduler {
             Some(reason) => Some((ErrorCode::Unavailable, reason)),
             None if self.is_catching_up() => {
                 Some((ErrorCode::Unavailable, "this operator is restoring its lost files"))
+            }
+            None if self.is_cut_off() => {
+                Some((ErrorCode::Unavailable, "this operator's workers cannot connect to the other operator"))
             }
             None if chain.get_remaining_capacity(self.policy.round_size) == 0 => {
                 Some((ErrorCode::Overloaded, "two sealed rounds await publication"))

@@ -277,6 +277,7 @@ impl PrimarySession {
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
             stall_ms: self.stall_monitor.get_stall_ms(),
             connection_count: self.network.count_connections() as u32,
+            is_cut_off: self.network.is_cut_off(),
         };
         self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
         self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);

@@ -1,4 +1,4 @@
-//! A worker that its primary reaches but the other workers do not must not stop publication.
+//! Workers that their primary reaches, and that are cut off from other workers.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -20,17 +20,8 @@ type BlockedLinks = Vec<(IpAddr, SocketAddr)>;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_isolated_worker_is_cordoned_without_any_load_and_returns_after_the_repair() {
-    let cluster = TestCluster::create(2, |options| (options.workers_per_operator, options.is_proxied) = (3, true));
+    let (cluster, blocked_links) = start_proxied_cluster(3).await;
     let nodes = cluster.nodes.list_nodes();
-    let blocked_links = watch::Sender::new(BlockedLinks::new());
-    for endpoint in nodes.iter().flat_map(|node| node.https.into_iter().chain([node.rpc])) {
-        tokio::spawn(run_proxy(
-            bind_listener(endpoint.advertised).unwrap(),
-            endpoint.listen,
-            blocked_links.subscribe(),
-        ));
-    }
-    cluster.start_nodes().await;
     let upload = cluster.create_upload(&cluster.create_device(), 0).await;
     assert_eq!(cluster.send_upload(&upload).await, Round(0));
 
@@ -72,6 +63,51 @@ async fn an_isolated_worker_is_cordoned_without_any_load_and_returns_after_the_r
         Ok(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_are_refused_while_the_helper_cannot_open_connections_to_the_leader() {
+    let (cluster, blocked_links) = start_proxied_cluster(2).await;
+    let upload = cluster.create_upload(&cluster.create_device(), 0).await;
+    let (leaders, helpers): (Vec<&Node>, Vec<&Node>) =
+        cluster.nodes.list_nodes().iter().partition(|node| node.id.party == Party::Leader);
+    let list_links = |caller: &Node| {
+        Vec::from_iter(leaders.iter().map(|callee| (caller.source_address.unwrap(), callee.rpc.listen)))
+    };
+    blocked_links.send_replace(helpers.into_iter().flat_map(list_links).collect());
+
+    for party in [Party::Leader, Party::Helper] {
+        let admin = cluster.nodes.get_admin(party).unwrap();
+        wait_until_ok(async || {
+            let refusal = admin.get_ledger_status().await?.refusal;
+            ensure!(refusal.as_ref().is_some_and(|text| text.contains("cannot connect")), "the refusal is {refusal:?}");
+            Ok(())
+        })
+        .await;
+    }
+    wait_until_ok(async || {
+        let worker = cluster.connection.choose_worker(None).await?;
+        let result = cluster.connection.send_upload(&worker, &upload.token, &upload.request).await.map(drop);
+        ensure!(result.as_ref().is_err_and(|error| error.to_string().contains("cannot connect")), "got {result:?}");
+        Ok(())
+    })
+    .await;
+
+    blocked_links.send_replace(BlockedLinks::new());
+    assert_eq!(cluster.send_upload(&upload).await, Round(0));
+    cluster.complete_round(0, &[&upload]).await;
+}
+
+async fn start_proxied_cluster(worker_count: usize) -> (TestCluster, watch::Sender<BlockedLinks>) {
+    let cluster =
+        TestCluster::create(2, |options| (options.workers_per_operator, options.is_proxied) = (worker_count, true));
+    let blocked_links = watch::Sender::new(BlockedLinks::new());
+    for endpoint in cluster.nodes.list_nodes().iter().flat_map(|node| node.https.into_iter().chain([node.rpc])) {
+        let listener = bind_listener(endpoint.advertised).unwrap();
+        tokio::spawn(run_proxy(listener, endpoint.listen, blocked_links.subscribe()));
+    }
+    cluster.start_nodes().await;
+    (cluster, blocked_links)
 }
 
 async fn run_proxy(listener: TcpListener, upstream: SocketAddr, blocked_links: watch::Receiver<BlockedLinks>) {

@@ -41,6 +41,13 @@ impl Network {
         Ok(())
     }
 
+    /// Returns whether a check has found no route to one neighbor in the other operator, and no other neighbor answers.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        let states = self.list_peer_states();
+        states.contains(&LinkState::Broken)
+            && states.iter().all(|state| matches!(state, LinkState::Late | LinkState::Broken))
+    }
+
     /// Returns whether a neighbor can connect to this worker.
     pub(crate) async fn probe_inbound_link(&self) -> bool {
         let link = (Side::Own, self.identity.id);
