@@ -1,0 +1,16 @@
+# Deleted uploads stayed on a disk that had been read-only
+
+**Found by** two testers that are language models.
+
+**How it showed.** 130 s after a disk had been read-only for 20 s, 17 of about 100 deleted segments remained as temporary files, until a
+restart.
+
+**Cause.** A write took a spare file off the list before it failed to open it, and a failed deletion of a spare file was not repeated. A
+blob whose deletion had failed was examined again only once in each pass of the scrubber.
+
+**Fix.** The deletion of a temporary file is repeated every 5 s until the file is gone: after a failed write, at its expiry, and after a
+failed removal. Blobs whose deletion failed are examined every second.
+
+**Cost.** Each failed write leaves a small task until the disk works again.
+
+**Tests.** `spare_files_are_deleted_after_a_time_in_which_the_directory_could_not_be_changed` in `duet-server`.
