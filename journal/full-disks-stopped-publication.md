@@ -15,6 +15,9 @@ copy itself: it withdraws the copy, has `copy_count` others read theirs from the
 withdrawn copy fails that verification, so two primaries that pick different copies cannot lose a file. Trusting the scheduler's count was
 rejected, because it includes damage that nobody has read.
 
+The reproduction at 1,200,000 rows sizes its disks for the old reserve, so it now gets no ack. With disks that have 16 MiB beyond the new reserve, 88
+uploads were acked, the round was sealed, and it was published 3 s later.
+
 **Cost.** The reserve grows from 272 to 1,056 bytes a row. A file that lacks a copy keeps lacking it while all other workers are full. Each
 deletion of a surplus copy reads the other copies once.
 
