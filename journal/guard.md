@@ -1,5 +1,7 @@
 # The plausibility guard
 
+This describes the first design. The guard no longer reverses by history: see [the reason](reversed-honest-ratings.md).
+
 ## Problem
 
 In 0.2.2, one upload of large values to the 300 most popular rows of goodbooks took test RMSE from 0.829 to 1.465 for good. A proof of bounded values

@@ -1,4 +1,4 @@
-"""The plausibility guard reverses hostile values and no honest ones, and a restore brings back earlier rows."""
+"""The plausibility guard reverses a row's round only if it has hostile values, and a restore brings back earlier rows."""
 
 from collections.abc import Iterator
 
@@ -9,24 +9,17 @@ from record import Record
 
 
 def check_reversals_are_exact(record: Record) -> Iterator[str]:
-    """A reversal has only rows of hostile uploads, and returns each to the base of an earlier round."""
-    hostile_rows: set[int] = set()
-    for round_index, updates in record.listed_updates.items():
+    """A reversal has only rows of the preceding round's hostile uploads, and cancels that round and no other."""
+    for round_index in record.listed_updates:
+        hostile_rows = list_hostile_rows(record.listed_updates.get(round_index - 1, []))
         for update in list_reversals(record, round_index):
-            description = f"reversal {update.upload_id} in round {round_index}"
-            if not (has_guard(record) and hostile_rows.issuperset(update.row_indices.tolist())):
-                yield f"{description} has a row that no hostile upload to a guarded deployment had"
-            *earlier_bases, base = (
-                compute_base_rows(record, index, update.row_indices)
-                for index in record.listed_updates
-                if index <= round_index
-            )
-            is_restored = np.zeros(len(base), dtype=bool)
-            for earlier_base in earlier_bases:
-                is_restored |= (base == earlier_base).all(axis=1)
-            if (wrong_rows := update.row_indices[~is_restored]).size:
-                yield f"{description} gives {wrong_rows.size} rows a value that they never had, first {wrong_rows[:5]}"
-        hostile_rows |= list_hostile_rows(updates)
+            description, rows = f"reversal {update.upload_id} in round {round_index}", update.row_indices
+            if not (has_guard(record) and hostile_rows.issuperset(rows.tolist())):
+                yield f"{description} has a row that no hostile upload of the preceding, guarded round had"
+                continue
+            expected, actual = (compute_base_rows(record, index, rows) for index in (round_index - 1, round_index))
+            if (wrong_rows := rows[(expected != actual).any(axis=1)]).size:
+                yield f"{description} does not cancel exactly one round in {wrong_rows.size} rows: {wrong_rows[:5]}"
 
 
 def check_hostile_values_are_reversed(record: Record) -> Iterator[str]:

@@ -298,6 +298,23 @@ def reverse_honest_round(record: Record) -> None:
 
 
 @detected_by("check_reversals_are_exact")
+def reverse_honest_round_after_hostile_one(record: Record) -> None:
+    hostile, _ = add_reversal(record)
+    for publications in (record.leader, record.helper):
+        publications.lists[2].remove(hostile.upload_id)
+    append_to_lists(record, hostile.upload_id, 1)
+
+
+@detected_by("check_reversals_are_exact")
+def reverse_honest_round_before_hostile_one(record: Record) -> None:
+    _, reversal = add_reversal(record)
+    models = record.leader.models
+    earlier_change = (models[2] - models[1])[ROW_INDEX]
+    assert earlier_change.any()
+    reversal.values[0] -= earlier_change
+
+
+@detected_by("check_reversals_are_exact")
 def reverse_inexactly(record: Record) -> None:
     add_reversal(record)[1].values[0, 5] += 2**20
 

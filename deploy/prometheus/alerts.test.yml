@@ -15,6 +15,7 @@ tests:
       - {series: 'duet_has_space{job="duet"}', values: 1x30}
       - {series: 'duet_corrupt_blobs_total{job="duet"}', values: 0x30}
       - {series: 'duet_guard_failed_rows_total{job="duet"}', values: 0x30}
+      - {series: 'duet_guard_suspect_rows_total{job="duet"}', values: 0x30}
       - {series: 'duet_loaded_version{job="duet"}', values: 0+1x30}
       - {series: 'duet_credential_expiry_timestamp_seconds{job="duet"}', values: 9000000x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="1"}', values: 0+60x30}
@@ -43,6 +44,7 @@ tests:
       - {series: 'duet_faulty_links{job="duet"}', values: 1x30}
       - {series: 'duet_corrupt_blobs_total{job="duet"}', values: 0x10 1x19}
       - {series: 'duet_guard_failed_rows_total{job="duet"}', values: 0x10 1x19}
+      - {series: 'duet_guard_suspect_rows_total{job="duet"}', values: 0x10 1x19}
       - {series: 'duet_loaded_version{job="duet"}', values: 3x30}
       - {series: 'duet_credential_expiry_timestamp_seconds{job="duet"}', values: 900000x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="1"}', values: 0+30x30}
@@ -65,6 +67,7 @@ tests:
           - {labels: '{alertname="DuetDiskFull"}', value: 1}
           - {labels: '{alertname="DuetCorruptFiles"}', value: 1}
           - {labels: '{alertname="DuetImplausibleUpdates"}', value: 1}
+          - {labels: '{alertname="DuetSuspectRows"}', value: 1}
           - {labels: '{alertname="DuetWorkerBehind"}', value: 1}
           - {labels: '{alertname="DuetSlowRequests"}', value: 1}
           - {labels: '{alertname="DuetCredentialExpiring"}', value: 1}

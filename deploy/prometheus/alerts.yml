@@ -80,6 +80,10 @@ groups:
         expr: sum by (job) (increase(duet_guard_failed_rows_total[1h])) > 0
         labels: {severity: warning}
         annotations: {summary: "Rows have failed the plausibility guard."}
+      - alert: DuetSuspectRows
+        expr: increase(duet_guard_suspect_rows_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Rows keep an unusual change. The log of {{ $labels.instance }} names them, and the version to restore."}
       - alert: DuetWorkerBehind
         expr: duet_loaded_version + 1 < on (job) group_left () max by (job) (duet_published_version)
         for: 5m

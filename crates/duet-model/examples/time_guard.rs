@@ -11,7 +11,7 @@ const SHARD_ROW_COUNT: usize = 4096;
 const SHARD_COUNT: u64 = 2_000_000_u64.div_ceil(SHARD_ROW_COUNT as u64);
 
 fn main() {
-    let guard = Guard::from_settings(&Settings::default()).expect("the built-in rule has a guard");
+    let guard = Guard::from_settings(&Settings::default(), 16).expect("the built-in rule has a guard");
     let mut rng = ChaCha12Rng::seed_from_u64(1);
     let draw_sum = |_| {
         // This is about the noise of 20 first contributions.
@@ -28,7 +28,7 @@ fn main() {
             let mut state = GuardState::decode(&state_bytes).expect("the state was just encoded");
             let mut check = guard.start_round(&mut state, round, 200_000, SHARD_ROW_COUNT);
             (0..).zip(&sums).for_each(|(index, sum)| check.inspect_row(index, black_box(&[900; LANE_COUNT]), sum));
-            assert_eq!(check.finish(), []);
+            assert_eq!(check.finish().reversals, []);
             state_bytes = state.encode();
         }
         println!("{:.0?}, {} bytes of state in a shard", start_time.elapsed(), state_bytes.len());

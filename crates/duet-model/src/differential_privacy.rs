@@ -68,6 +68,11 @@ impl NoiseSettings {
         SENSITIVITIES.map(|sensitivity| 3_f64.sqrt() * self.noise_multiplier * f64::from(sensitivity))
     }
 
+    /// Returns the standard deviations of the sum of both operators' noise, which each samples at a whole number.
+    pub(crate) fn compute_combined_deviations(&self) -> [f64; 3] {
+        self.compute_deviations().map(|deviation| deviation.ceil() * std::f64::consts::SQRT_2)
+    }
+
     /// Returns the weights, in raters, that are added to the divisors of an embedding and of a bias, so that a
     /// row with nothing but noise decodes to nearly zero. They are proportional to the noise of a whole run.
     pub(crate) fn compute_priors(&self, rounds_per_epoch: u32) -> (f32, f32) {

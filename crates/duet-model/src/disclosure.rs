@@ -9,7 +9,7 @@ use rand::{Rng, RngExt};
 
 use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT};
-use crate::{Mark, Participation, Row, SessionInput, Settings};
+use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings};
 
 /// The lowest rate at which a row is frequent, if every round has the same devices.
 const BASE_RATE: f32 = 2.0;
@@ -82,7 +82,7 @@ pub(crate) fn choose_disclosures(
             first_session: previous.map_or(first_session, |previous| previous.first_session),
             version,
             activity: row[ACTIVITY_LANE],
-            role: previous.map_or(Role::Uncounted, |previous| previous.get_role(row)),
+            role: previous.map_or(Role::Uncounted, |previous| previous.get_role(row, version)),
         };
         let is_rated = index < ratings.len();
         let repeat_count = history.count_repeats(session);
@@ -97,8 +97,9 @@ pub(crate) fn choose_disclosures(
             None => {
                 let disclosure = policy.disclose_if_frequent(row, previous, repeat_count);
                 // Anyone can cause a reversal, so one must not make a phone send a rare row twice while the lists vary.
-                let is_unsent = history.role != Role::Reversed || policy.absence == 0.0;
-                if disclosure.is_none() && history.is_countable(row) && is_unsent {
+                let is_unsent =
+                    history.role == Role::Uncounted || history.role == Role::Reversed && policy.absence == 0.0;
+                if disclosure.is_none() && is_unsent {
                     rare_indices.push(index);
                 }
                 disclosure
@@ -121,7 +122,8 @@ pub(crate) fn choose_disclosures(
 
 /// Returns those of `indices` that are least likely to be alone, until they exhaust [`BOOTSTRAP_SINGLETON_BUDGET`].
 fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row], rng: &mut impl Rng) -> Vec<usize> {
-    let get_rate = |index: usize| fetched[index][COUNT_LANE].max(0) as f32 / version.max(1) as f32;
+    let get_rate =
+        |index: usize| limit_rate(&fetched[index], fetched[index][COUNT_LANE].max(0) as f32 / version.max(1) as f32);
     indices.shuffle(rng);
     indices.sort_by(|&left, &right| get_rate(right).total_cmp(&get_rate(left)));
     let mut expected_singleton_count = 0.0;
@@ -131,6 +133,16 @@ fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row],
         expected_singleton_count <= BOOTSTRAP_SINGLETON_BUDGET
     };
     indices.into_iter().take_while(is_within_budget).collect()
+}
+
+/// Returns the operators' rate of a row whose lanes are unreliable.
+fn get_confirmed_rate(row: &Row) -> Option<ConfirmedRate> {
+    Mark::from_fetched_row(row)?.get_rate()
+}
+
+/// Returns a `rate` that was derived from the lanes of `row`, without what one upload can have forged.
+fn limit_rate(row: &Row, rate: f32) -> f32 {
+    get_confirmed_rate(row).map_or(rate, |confirmed| rate.min(confirmed.rate))
 }
 
 /// The limits that apply to the rows of one version.
@@ -151,9 +163,9 @@ impl Policy {
     fn disclose_if_frequent(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
         let (rate, round_count) = self.measure_rate(row, previous)?;
         // A mean over more than an epoch is weak evidence that the other raters are still contributing.
-        let assured_rate = rate * (self.rounds_per_epoch / round_count).min(1.0);
-        let is_frequent =
-            self.is_open(row) && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
+        let assured_rate = limit_rate(row, rate) * (self.rounds_per_epoch / round_count).min(1.0);
+        let is_frequent = self.is_open(row, repeat_count)
+            && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
         let signal_share = assured_rate / (NOISELESS_RATE + self.absence * VARIATION_NOISELESS_RATE);
         is_frequent.then_some(Disclosure {
             signal_share: signal_share.clamp(self.get_rare_signal_share(), 1.0),
@@ -169,20 +181,36 @@ impl Policy {
             return Some((row[COUNT_LANE] as f32, 1.0));
         }
         let previous = previous?;
-        let round_count = self.version.saturating_sub(previous.version).max(1) as f32;
-        if self.absence == 0.0
-            && let Some(age) = Mark::from_fetched_row(row).map(|mark| mark.count_rounds_until(self.version) as f32)
-            && age <= round_count
-        {
-            // A reversal has removed the activity since the last fetch, so all raters start again together.
-            return Some((row[COUNT_LANE] as f32, (age - 1.0).max(1.0)));
+        if let Some(ConfirmedRate { rate, is_restored: true }) = get_confirmed_rate(row) {
+            return Some((rate, 1.0));
         }
-        Some((row[ACTIVITY_LANE].wrapping_sub(previous.activity) as f32 / round_count, round_count))
+        let round_count = self.version.saturating_sub(previous.version).max(1);
+        let mut active_round_count = round_count;
+        if let Some(age) = Mark::from_fetched_row(row).and_then(|mark| mark.get_reversal_age(self.version)) {
+            if self.absence == 0.0 && age <= round_count {
+                // A reversal has removed the activity since the last fetch, so all raters start again together.
+                return Some((row[COUNT_LANE] as f32, age.saturating_sub(1).max(1) as f32));
+            }
+            // The reversed round has no activity, and phones left the row out in the next one.
+            let idle_round_count =
+                [age, age.saturating_sub(1)].iter().filter(|age| (1..=round_count).contains(age)).count();
+            active_round_count = round_count.saturating_sub(idle_round_count as u64).max(1);
+        }
+        Some((
+            row[ACTIVITY_LANE].wrapping_sub(previous.activity) as f32 / active_round_count as f32,
+            round_count as f32,
+        ))
     }
 
     /// Returns whether the row has enough raters for the repeats that they have made on average. It depends on the
-    /// lanes alone, so all raters stop at the same version and none is left to contribute alone.
-    fn is_open(&self, row: &Row) -> bool {
+    /// lanes alone, so all raters stop at the same version and none is left to contribute alone. If the
+    /// lanes are unreliable, the row must also allow the phone's own `repeat_count` at its confirmed rate.
+    fn is_open(&self, row: &Row, repeat_count: u32) -> bool {
+        if get_confirmed_rate(row)
+            .is_some_and(|limit| !limit.is_restored && limit.rate < self.compute_min_rate(1.0, repeat_count as f32))
+        {
+            return false;
+        }
         let rater_count = row[COUNT_LANE].max(1) as f32;
         let mean_repeat_count = (row[ACTIVITY_LANE].cast_unsigned() as f32 / rater_count - 1.0).max(0.0);
         // A count at its cap is only a lower bound on the raters, so the measured rate decides alone.
@@ -214,10 +242,10 @@ impl RowHistory {
         matches!(self.role, Role::Uncounted | Role::Reversed) && row[COUNT_LANE] < MAX_RATER_COUNT as i32
     }
 
-    /// Returns the phone's role in `row`, whose mark may say that the count no longer includes the phone.
-    fn get_role(&self, row: &Row) -> Role {
+    /// Returns the phone's role in `row` of `version`, whose mark may say that the count no longer includes the phone.
+    fn get_role(&self, row: &Row, version: u64) -> Role {
         match (self.role, Mark::from_fetched_row(row)) {
-            (Role::RaterSince(version), Some(mark)) if mark.reverses_round(version) => Role::Reversed,
+            (Role::RaterSince(round), Some(mark)) if mark.reverses_round(round, version) => Role::Reversed,
             (role, _) => role,
         }
     }

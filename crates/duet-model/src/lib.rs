@@ -23,10 +23,10 @@ mod settings_encoding;
 
 pub use cover::select_cover_rows;
 pub use differential_privacy::NoiseSettings;
-pub use guard::{GUARD_BLOCK_ROWS, Guard, GuardState, RoundCheck, RuleBounds, StepBounds};
+pub use guard::{Findings, Guard, GuardState, RoundCheck};
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;
-pub use mark::Mark;
+pub use mark::{ConfirmedRate, Mark};
 #[cfg(feature = "noise")]
 pub use noise::NoiseSampler;
 pub use participation::{Participation, PendingUpdate};
@@ -37,4 +37,4 @@ pub use row::{
 pub use rule::{
     MAX_RATING_COUNT, Rating, SessionInput, Update, compute_rare_update_norm, compute_step_decay, select_ratings, train,
 };
-pub use settings::{DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Rule, Settings};
+pub use settings::{DEFAULT_MAX_STALENESS, DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Rule, Settings};

@@ -38,11 +38,11 @@ pub(crate) struct RowHistory {
 pub(crate) enum Role {
     /// The count does not include the phone.
     Uncounted,
-    /// The phone has contributed a rating, with a release that did not record the version.
+    /// The phone has contributed a rating, and the round that counted it, if any, is not recorded.
     Rater,
     /// The phone has contributed noise, and has not rated the row.
     Cover,
-    /// The phone has contributed a rating that it trained on this version.
+    /// The phone has counted itself in this round. Until the ack, it is the version that the phone trained on.
     RaterSince(u64),
     /// The phone has contributed a rating, and the guard has reversed that round's change to the row.
     Reversed,
@@ -66,6 +66,13 @@ impl Participation {
     /// Does the same as [`Self::record_update`], and records that the upload was acked for `round`.
     pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
         self.record_update(pending);
+        for (row_index, history) in &pending.histories {
+            if history.role == Role::RaterSince(history.version)
+                && let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role)
+            {
+                current.role = Role::RaterSince(round);
+            }
+        }
         self.min_version = self.min_version.max(round.saturating_add(1));
     }
 }

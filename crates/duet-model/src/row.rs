@@ -31,7 +31,7 @@ pub(crate) const MAX_RATER_COUNT: u32 = 1 << 20;
 /// The most that one upload changes a lane, at any unit.
 const MAX_INCREMENT: i32 = get_max_increment(MAX_UNIT);
 /// A phone that fetches a sum of this magnitude does not increase the magnitude.
-const SATURATION: i32 = 1 << 29;
+pub(crate) const SATURATION: i32 = 1 << 29;
 /// After the last version in which a sum is unsaturated, only uploads trained on that version or an older
 /// one can increase its magnitude. This many of them fit in the rest of the lane's range.
 pub(crate) const MAX_UPLOADS_IN_FLIGHT: u64 = ((i32::MAX - SATURATION) / MAX_INCREMENT) as u64;

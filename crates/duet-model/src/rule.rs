@@ -107,9 +107,14 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             let mut contribution = Contribution { embedding, bias, is_first: history.is_countable(row) };
             contribution.add_noise(disclosure.signal_share, rng);
             contribution.scale_to_step(settings, row, disclosure);
-            if contribution.is_first || history.role == Role::Cover {
-                history.role = if is_rated { Role::RaterSince(input.version) } else { Role::Cover };
-            }
+            history.role = match (is_rated, contribution.is_first, history.role) {
+                (true, true, _) => Role::RaterSince(input.version),
+                (false, true, _) => Role::Cover,
+                (true, false, Role::Cover) => Role::Rater,
+                // The row's count is at its cap, and a rare row is sent once.
+                (true, false, Role::Uncounted | Role::Reversed) if disclosure.rate == 0.0 => Role::Rater,
+                (_, false, role) => role,
+            };
             targets.push((row_index, row));
             contributions.push(contribution);
         }
@@ -217,7 +222,9 @@ fn compute_sharing(settings: &Settings, track: &Track, rate: f32) -> (f32, f32) 
     // A row gets at most one full step in an epoch. Otherwise stale uploads to a row that has more
     // contributors than its capped count would overshoot.
     let rater_count = track.rater_count.max(1) as f32;
-    (rater_count, (rater_count / (rate * settings.rounds_per_epoch as f32)).min(1.0))
+    // Without a rate no step is safe, and the contribution only lets phones measure the rate.
+    let damping = if rate > 0.0 { (rater_count / (rate * settings.rounds_per_epoch as f32)).min(1.0) } else { 0.0 };
+    (rater_count, damping)
 }
 
 impl std::fmt::Debug for Rating {

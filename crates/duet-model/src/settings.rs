@@ -10,6 +10,9 @@ use crate::row::MAX_UPLOADS_IN_FLIGHT;
 /// from rated rows alone in rounds of 500 (`docs/privacy.md`).
 pub const DEFAULT_MIN_ROUND_SIZE: u32 = 1_000;
 
+/// The default number of versions on which the uploads of one round can have been trained.
+pub const DEFAULT_MAX_STALENESS: u32 = 16;
+
 /// The `unit` of a new deployment. Most rows' round totals then fit in 8 bits (`journal/rule-unit.md`).
 pub const DEFAULT_UNIT: u32 = 8;
 /// The largest `unit`. It is that of the differential-privacy mode, and of every file that names no unit.

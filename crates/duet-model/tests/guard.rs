@@ -1,8 +1,10 @@
 //! Each test of the guard on its own, and its properties for any sums.
 
+use std::collections::BTreeMap;
+
 use duet_model::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, GUARD_BLOCK_ROWS, Guard, GuardState, LANE_COUNT, NoiseSettings,
-    Row, Rule, Settings,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, Findings, Guard, GuardState, LANE_COUNT, Mark, NoiseSettings, Row,
+    Rule, Settings, Track,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -11,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 const ROUND_SIZE: u32 = 1_000;
 /// After the first epoch of the default settings.
 const FIRST_ROUND: u64 = 500;
+const MAX_STALENESS: u32 = 4;
 const ZERO: Row = [0; LANE_COUNT];
 
 /// Rows that change as they do in a shard.
@@ -20,13 +23,13 @@ struct Model {
     round: u64,
     rows: Vec<Row>,
     state: GuardState,
-    reversals: Vec<(u32, Row)>,
+    findings: Findings,
 }
 
 impl Model {
     fn new(settings: &Settings, round: u64, row_count: usize) -> Self {
-        let guard = Guard::from_settings(settings).unwrap();
-        Self { guard, round, rows: vec![ZERO; row_count], state: GuardState::default(), reversals: Vec::new() }
+        let guard = Guard::from_settings(settings, MAX_STALENESS).unwrap();
+        Self { guard, round, rows: vec![ZERO; row_count], state: GuardState::default(), findings: Findings::default() }
     }
 
     /// Returns one row that has had 10 first contributions in each of 5 rounds.
@@ -36,24 +39,40 @@ impl Model {
         model
     }
 
+    /// Runs one round for each of `sums`, and returns the versions to which the guard suggests a restore of the only row,
+    /// relative to the first of those rounds. The row must keep every sum.
+    fn list_alerts(&mut self, sums: &[Row]) -> Vec<u64> {
+        let (first_round, mut versions) = (self.round, Vec::new());
+        for sum in sums {
+            assert_eq!(self.list_failures(&[*sum]), [false], "round {}", self.round - 1 - first_round);
+            versions.extend(self.findings.suspects.keys().map(|version| version - first_round));
+        }
+        versions
+    }
+
+    /// Returns the rate in the mark of the only row.
+    fn get_marked_rate(&self) -> Option<f32> {
+        Some(self.findings.marks.get(&0)?.get_rate()?.rate)
+    }
+
     fn run_round(&mut self, upload_count: u32, sums: &[Row]) {
-        self.reversals.iter().for_each(|(index, lanes)| add_lanes(&mut self.rows[*index as usize], lanes));
+        self.findings.reversals.iter().for_each(|(index, lanes)| add_lanes(&mut self.rows[*index as usize], lanes));
         self.state = GuardState::decode(&self.state.encode()).unwrap();
         let mut check = self.guard.start_round(&mut self.state, self.round, upload_count, sums.len());
         for ((index, row), sum) in (0..).zip(&mut self.rows).zip(sums) {
             check.inspect_row(index, row, sum);
             add_lanes(row, sum);
         }
-        (self.reversals, self.round) = (check.finish(), self.round + 1);
-        let pending_rows = self.state.get_marks().iter().filter(|(_, mark)| mark.is_pending());
-        assert!(pending_rows.map(|(index, _)| index).eq(self.reversals.iter().map(|(index, _)| index)));
+        (self.findings, self.round) = (check.finish(), self.round + 1);
+        let pending_rows = self.findings.marks.iter().filter(|(_, mark)| mark.is_pending());
+        assert!(pending_rows.map(|(index, _)| index).eq(self.findings.reversals.iter().map(|(index, _)| index)));
     }
 
     /// Runs one round for each of `sums`, and returns whether the only row failed in it.
     fn list_failures(&mut self, sums: &[Row]) -> Vec<bool> {
         let run_round = |sum: &Row| {
             self.run_round(ROUND_SIZE, &[*sum]);
-            !self.reversals.is_empty()
+            !self.findings.reversals.is_empty()
         };
         sums.iter().map(run_round).collect()
     }
@@ -72,8 +91,8 @@ fn create_sum(count: i32, embedding: i32, bias: i32) -> Row {
 
 #[test]
 fn only_an_app_supplied_rule_has_no_guard() {
-    assert!(Guard::from_settings(&Settings::create_with_max_unit()).is_some());
-    assert!(Guard::from_settings(&Settings { rule: Rule::AppSupplied, ..Settings::default() }).is_none());
+    assert!(Guard::from_settings(&Settings::create_with_max_unit(), 1).is_some());
+    assert!(Guard::from_settings(&Settings { rule: Rule::AppSupplied, ..Settings::default() }, 1).is_none());
 }
 
 #[test]
@@ -95,54 +114,70 @@ fn each_hard_limit_fails_at_once_and_only_when_it_is_exceeded() {
 }
 
 #[test]
-fn a_spike_is_reversed_with_the_round_that_trained_on_it() {
+fn a_reversal_cancels_only_the_failed_round() {
+    let mut model = Model::create_steady();
+    let (spike, mut expected) = (create_sum(300, 0, 0), model.rows[0]);
+    assert_eq!(model.list_failures(&[spike, [-1; LANE_COUNT], spike, ZERO, ZERO]), [false, true, false, false, false]);
+    add_lanes(&mut expected, &create_sum(600, 0, 0));
+    assert_eq!(model.rows, [expected]);
+}
+
+#[test]
+fn a_spike_is_reported_and_kept() {
     for spike in [create_sum(300, 0, 0), create_sum(30, 0, 28), create_sum(30, 8, 0)] {
+        assert_eq!(Model::create_steady().list_alerts(&[spike, create_sum(10, 0, 1), ZERO]), [0]);
+    }
+}
+
+#[test]
+fn a_decaying_hit_and_regional_cohorts_are_kept() {
+    for counts in [vec![800, 480, 288, 173, 104, 62], [700, 0, 0].repeat(4)] {
         let mut model = Model::create_steady();
-        let expected = model.rows.clone();
-        assert_eq!(model.list_failures(&[spike, create_sum(10, 0, 1), ZERO]), [false, true, false]);
-        assert_eq!(model.rows, expected);
+        let initial_count = model.rows[0][COUNT_LANE];
+        model.list_alerts(&Vec::from_iter(counts.iter().map(|&count| create_sum(count, 1, 8))));
+        assert_eq!(model.rows[0][COUNT_LANE] - initial_count, counts.iter().sum());
     }
 }
 
 #[test]
-fn small_spikes_fail_only_if_many_rows_have_them_at_once() {
-    for (spike_count, expected_count) in [(5, 0), (50, 50)] {
-        let mut model = Model::new(&Settings::default(), FIRST_ROUND, 100);
-        let mut spikes = [ZERO; 100];
-        spikes[..spike_count].fill(create_sum(10, 0, 0));
-        [[ZERO; 100], [ZERO; 100], spikes, [ZERO; 100]].iter().for_each(|sums| model.run_round(ROUND_SIZE, sums));
-        assert_eq!(model.reversals.len(), expected_count);
+fn small_spikes_in_many_rows_are_kept() {
+    let mut model = Model::new(&Settings::default(), FIRST_ROUND, 100);
+    for sums in [[ZERO; 100], [ZERO; 100], [create_sum(10, 0, 0); 100], [ZERO; 100], [ZERO; 100]] {
+        model.run_round(ROUND_SIZE, &sums);
     }
+    assert_eq!(model.rows, [create_sum(10, 0, 0); 100]);
 }
 
 #[test]
-fn a_hit_that_lasts_two_rounds_passes_whatever_its_values() {
-    let sums = [create_sum(300, 2, 20), create_sum(280, -1, 3), ZERO, ZERO];
-    assert_eq!(Model::create_steady().list_failures(&sums), [false; 4]);
+fn a_hit_that_lasts_two_rounds_is_not_reported_whatever_its_values() {
+    let mut model = Model::create_steady();
+    assert_eq!(model.list_alerts(&[create_sum(300, 2, 20), create_sum(280, -1, 3), ZERO, ZERO]), []);
+    assert_eq!(model.findings.marks, BTreeMap::new());
 }
 
 #[test]
 fn neither_a_failure_nor_an_empty_round_clears_a_suspect() {
     let mut model = Model::create_steady();
-    let expected = model.rows.clone();
+    let spike_round = model.round;
     model.run_round(ROUND_SIZE, &[create_sum(300, 0, 0)]);
     model.run_round(0, &[ZERO]);
-    assert_eq!(model.list_failures(&[[-1; LANE_COUNT], ZERO, ZERO, ZERO]), [true, false, true, false]);
-    assert_eq!(model.rows, expected);
+    assert_eq!(model.list_failures(&[[-1; LANE_COUNT], ZERO, ZERO]), [true, false, false]);
+    assert_eq!(model.findings.suspects, BTreeMap::from([(spike_round, vec![0])]));
 }
 
 #[test]
 fn stale_uploads_to_a_marked_row_confirm_its_surge() {
-    let sums = [create_sum(300, 0, 0), [-1; LANE_COUNT], create_sum(300, 0, 0), ZERO];
-    assert_eq!(Model::create_steady().list_failures(&sums), [false, true, false, false]);
+    let mut model = Model::create_steady();
+    assert_eq!(model.list_failures(&[create_sum(300, 0, 0), [-1; LANE_COUNT]]), [false, true]);
+    assert_eq!(model.list_alerts(&[create_sum(300, 0, 0), ZERO]), []);
 }
 
 #[test]
 fn a_restored_row_is_no_longer_a_suspect() {
     let mut model = Model::create_steady();
-    model.run_round(ROUND_SIZE, &[create_sum(300, 0, 0)]);
-    model.state.forget_row(0);
-    assert_eq!(model.list_failures(&[ZERO]), [false]);
+    model.run_round(ROUND_SIZE, &[create_sum(300, 0, 20)]);
+    model.state.record_restore(0, model.round);
+    assert_eq!(model.list_alerts(&[ZERO]), []);
 }
 
 #[test]
@@ -150,24 +185,83 @@ fn a_large_round_between_small_ones_is_no_spike() {
     let mut model = Model::create_steady();
     for (upload_count, count) in [(200_000, 2_000), (10, 0), (200_000, 2_100), (1_000, 6), (1_000, 9)] {
         model.run_round(upload_count, &[create_sum(count, 0, 0)]);
-        assert_eq!(model.reversals, []);
+        assert_eq!(model.findings, Findings::default());
     }
 }
 
 #[test]
-fn a_rule_with_wider_bounds_passes_what_the_built_in_rule_cannot_send() {
+fn an_unconfirmed_surge_limits_the_rate_until_it_is_diluted() {
     let mut model = Model::create_steady();
-    let sums = [create_sum(10, 0, 100); 2];
-    assert_eq!(model.clone().list_failures(&sums), [true; 2]);
-    let mut bounds = model.guard.get_bounds().clone();
-    (bounds.max_lane_increment, bounds.bias.max_drift) = (100, 200);
-    model.guard = Guard::new(bounds);
-    assert_eq!(model.list_failures(&sums), [false; 2]);
+    model.run_round(ROUND_SIZE, &[create_sum(100, 0, 0)]);
+    for _ in 0..160 {
+        assert!(model.get_marked_rate().is_some_and(|rate| (9.0..=10.0).contains(&rate)), "{:?}", model.findings);
+        model.run_round(ROUND_SIZE, &[create_sum(10, 0, 0)]);
+    }
+    assert_eq!(model.get_marked_rate(), None);
+}
+
+/// First contributions add the embedding of the version that they were trained on.
+#[test]
+fn the_limit_on_the_norm_covers_each_version_within_max_staleness() {
+    let mut model = Model::create_steady();
+    model.rows[0] = Track { embedding: [2.0; DIMENSION], bias: 0.0, rater_count: 500 }.encode(&Settings::default());
+    let stale_sum = create_sum(100, 16, 0);
+    for age in 0..=2 * MAX_STALENESS {
+        let has_failed = model.clone().list_failures(&[stale_sum])[0];
+        assert!(!has_failed || age >= MAX_STALENESS, "age={age}");
+        assert!(has_failed || age < 2 * MAX_STALENESS, "age={age}");
+        model.run_round(0, &[ZERO]);
+        model.rows[0] = ZERO;
+    }
+}
+
+#[test]
+fn a_new_state_does_not_limit_the_norm_by_versions_that_it_has_not_seen() {
+    let list_failures = |first_round| {
+        let mut model = Model::new(&Settings::default(), first_round, 1);
+        let run_round = |_| {
+            let has_failed = model.clone().list_failures(&[create_sum(100, 16, 0)])[0];
+            model.run_round(0, &[ZERO]);
+            has_failed
+        };
+        Vec::from_iter((0..MAX_STALENESS).map(run_round))
+    };
+    assert_eq!([0, FIRST_ROUND].map(list_failures), [[true; 4], [false, false, false, true]]);
+}
+
+#[test]
+fn a_state_of_format_version_1_keeps_its_marks_and_loses_its_suspects() {
+    let pending_mark = (FIRST_ROUND as u32 - 1) << 4 | 2 << 1 | 1;
+    let suspect = (FIRST_ROUND - 1, 505_u32, [ZERO, create_sum(300, 0, 0)], 300_u64, Some((35_000_u16, 0_u16, 48_u64)));
+    let (suspects, marks) = (BTreeMap::from([(0_u32, suspect)]), BTreeMap::from([(1_u32, pending_mark)]));
+    let bytes = borsh::to_vec(&(1_u8, 9_u64, vec![0_u16; 2], vec![0_u64], suspects, marks)).unwrap();
+    let mut model = Model::new(&Settings::default(), FIRST_ROUND, 2);
+    model.state = GuardState::decode(&bytes).unwrap();
+    model.run_round(ROUND_SIZE, &[ZERO; 2]);
+    assert_eq!(model.findings.reversals, []);
+    assert_eq!(Vec::from_iter(model.findings.marks.into_values().map(Mark::encode)), [pending_mark - 1]);
 }
 
 #[test]
 fn a_state_of_another_format_version_is_refused() {
-    assert!(GuardState::decode(&[2]).unwrap_err().to_string().contains("format version 2"));
+    assert!(GuardState::decode(&[3]).unwrap_err().to_string().contains("format version 3"));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The operators see only the sum of a round, which does not determine its honest part.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the reversal has cancelled honest contributions")]
+    fn a_reversal_keeps_the_honest_contributions_of_its_round() {
+        let mut model = Model::create_steady();
+        let (honest_sum, mut sum, mut expected) = (create_sum(10, 1, 1), [1 << 20; LANE_COUNT], model.rows[0]);
+        add_lanes(&mut sum, &honest_sum);
+        add_lanes(&mut expected, &honest_sum);
+        model.list_failures(&[sum, ZERO]);
+        assert!(model.rows == [expected], "the reversal has cancelled honest contributions");
+    }
 }
 
 /// Returns a sum that is empty, plausible, near the limits or arbitrary.
@@ -199,28 +293,28 @@ proptest! {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let noise = noise_multiplier.map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: 9 });
         let settings = Settings { rounds_per_epoch, noise, ..Settings::default() };
-        let mut whole = Model::new(&settings, first_round, GUARD_BLOCK_ROWS + 100);
+        let mut whole = Model::new(&settings, first_round, 300);
         // A deployment from before the guard can hold any values.
         whole.rows.iter_mut().step_by(3).for_each(|row| *row = draw_sum(1, rng));
         let create_shard = |rows: &[Row]| Model { rows: rows.to_vec(), ..whole.clone() };
-        let mut shards = Vec::from_iter(whole.rows.chunks(GUARD_BLOCK_ROWS).map(create_shard));
+        let mut shards = Vec::from_iter(whole.rows.chunks(200).map(create_shard));
         let mut bases = Vec::new();
         for _ in 0..8 {
             let mut base = whole.rows.clone();
-            for (index, lanes) in &whole.reversals {
+            for (index, lanes) in &whole.findings.reversals {
                 let index = *index as usize;
                 add_lanes(&mut base[index], lanes);
-                prop_assert!(bases.iter().any(|earlier: &Vec<Row>| earlier[index] == base[index]));
+                prop_assert!(bases.last().is_some_and(|earlier: &Vec<Row>| earlier[index] == base[index]));
             }
             bases.push(base);
             let upload_count = [0, 1, 1_000, 1_000, 6_000_000][rng.random_range(0..5)];
             let sums = Vec::from_iter(whole.rows.iter().map(|_| draw_sum(upload_count, rng)));
             whole.run_round(upload_count, &sums);
-            for (shard, sums) in shards.iter_mut().zip(sums.chunks(GUARD_BLOCK_ROWS)) {
+            for (shard, sums) in shards.iter_mut().zip(sums.chunks(200)) {
                 shard.run_round(upload_count, sums);
             }
             prop_assert!(shards.iter().flat_map(|shard| &shard.rows).eq(&whole.rows));
-            prop_assert!(shards.iter().flat_map(|shard| shard.state.get_marks().values()).eq(whole.state.get_marks().values()));
+            prop_assert!(shards.iter().flat_map(|shard| shard.findings.marks.values()).eq(whole.findings.marks.values()));
         }
     }
 }

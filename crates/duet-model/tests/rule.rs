@@ -97,7 +97,7 @@ fn a_row_that_was_once_popular_is_withheld() {
 
 #[test]
 fn a_row_at_the_count_cap_stays_frequent_when_its_activity_lane_wraps() {
-    assert_eq!(count_contributions(1 << 20, |_| 10_000_000), [0, 1, 1, 1, 1]);
+    assert_eq!(count_contributions(1 << 20, |_| 10_000_000), [1; 5]);
 }
 
 /// The phones fetched the row at different versions, so they measure different rates.
@@ -209,6 +209,22 @@ fn a_reversed_contribution_is_counted_again_only_on_a_frequent_row() {
             phone.run_session(200 * epoch as u64, &rows).rows.into_iter().map(|(_, lanes)| lanes[COUNT_LANE])
         });
         assert_eq!(Vec::from_iter(counts), expected, "rate={rate}");
+    }
+}
+
+/// Each phone trains on `version` and is acked for `round`. The mark in a later version names `reversed_round`.
+#[test]
+fn a_phone_counts_itself_again_only_if_the_round_of_its_ack_is_reversed() {
+    for (version, round, reversed_round, expected_count) in [(0, 1, 1, 1), (1, 2, 1, 0), (1, 1, 1 + (1 << 16), 0)] {
+        let (mut phone, mut rows) = (Phone::new(Settings::default(), 1, 1), create_rows(1));
+        let input = SessionInput { version, ratings: &phone.ratings, rated_rows: &rows, cover_rows: &[] };
+        let update = train(&phone.settings, &phone.participation, input, &mut phone.rng);
+        phone.participation.record_update(&update.pending);
+        phone.participation.record_ack(&update.pending, round);
+        let mark = (reversed_round as i32 & 0xffff) << 4 | REVERSED_MARK;
+        rows[0][COUNT_LANE..].copy_from_slice(&[1_000_000, 150_000_000, mark]);
+        let update = phone.run_session(reversed_round + 200, &rows);
+        assert_eq!(update.rows[0].1[COUNT_LANE], expected_count, "version={version}, round={round}");
     }
 }
 

@@ -58,7 +58,7 @@ impl Parameters {
 
     /// Returns the default of `max_staleness`.
     pub fn get_default_staleness() -> u32 {
-        16
+        duet_model::DEFAULT_MAX_STALENESS
     }
 
     /// Returns an error that names the first unusable or unsafe value.

@@ -145,6 +145,7 @@ pub(crate) struct WorkerMetrics {
     pub(crate) evaluated_uploads: Counter,
     evaluated_rows: Family<Labels<2>, Counter>,
     pub(crate) guard_failed_rows: Counter,
+    pub(crate) guard_suspect_rows: Counter,
     pub(crate) undecided_votes: Counter,
     pub(crate) hedged_calls: Counter,
     pub(crate) loaded_version: Gauge,
@@ -192,6 +193,11 @@ impl WorkerMetrics {
             guard_failed_rows: monitor.register_metric(
                 "guard_failed_rows",
                 "The rows that failed the plausibility guard in the shards that this worker has built",
+                Counter::default(),
+            ),
+            guard_suspect_rows: monitor.register_metric(
+                "guard_suspect_rows",
+                "The rows that keep an unusual, unconfirmed change in the shards that this worker has built",
                 Counter::default(),
             ),
             undecided_votes: monitor.register_metric(

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use duet_model::{MAX_RATING_COUNT, MAX_UNIT, NoiseSettings};
-use duet_training::hostile::{HostileValues, scale_to_limits, select_target_rows};
+use duet_training::hostile::{HostileValues, select_target_rows};
 use duet_training::{Dataset, PlaintextBackend, Plan, PlanOptions, ReadOptions, measure_rmse};
 
 const USAGE: &str = "usage: measure_guard TRAIN TEST ROUNDS_PER_EPOCH \
@@ -17,25 +17,19 @@ const MAX_TEST_USER_COUNT: usize = 6_000;
 /// The rounds that follow the faulty upload's before the model is measured.
 const RECOVERY_ROUND_COUNT: u64 = 5;
 
-/// Each kind of upload, and whether it is scaled to pass the guard.
-const UPLOADS: [(&str, HostileValues, bool); 17] = [
-    ("random", HostileValues::Random, false),
-    ("wrapping", HostileValues::Wrapping, false),
-    ("1,000,000 units", HostileValues::Large(1e6), false),
-    ("128 units", HostileValues::Large(128.0), false),
-    ("32 units", HostileValues::Large(32.0), false),
-    ("8 units", HostileValues::Large(8.0), false),
-    ("negative counts", HostileValues::NegativeCounts, false),
-    ("forged counts", HostileValues::create_hit(0.4, 0.0, 0.0), false),
-    ("forged activity", forge_repeats(0.4, 0.0, 0.0), false),
-    ("hit at the lane limit", HostileValues::create_hit(0.33, 3.8, 3.8), false),
-    ("hit with large values", HostileValues::create_hit(0.33, 0.5, 3.0), false),
-    ("hit with usual values", HostileValues::create_hit(0.33, 0.1, 1.0), false),
-    ("counts at the limit", HostileValues::create_hit(1.0, 0.0, 0.0), true),
-    ("activity at the limit", forge_repeats(-1.0, 0.0, 0.0), true),
-    ("bias at the limit", forge_repeats(0.0, 0.0, 2.0), true),
-    ("embedding at the limit", forge_repeats(0.0, 1.0, 0.0), true),
-    ("hit at the limit", HostileValues::create_hit(1.0, 0.3, 1.5), true),
+const UPLOADS: [(&str, HostileValues); 12] = [
+    ("random", HostileValues::Random),
+    ("wrapping", HostileValues::Wrapping),
+    ("1,000,000 units", HostileValues::Large(1e6)),
+    ("128 units", HostileValues::Large(128.0)),
+    ("32 units", HostileValues::Large(32.0)),
+    ("8 units", HostileValues::Large(8.0)),
+    ("negative counts", HostileValues::NegativeCounts),
+    ("forged counts", HostileValues::create_hit(0.4, 0.0, 0.0)),
+    ("forged activity", HostileValues::Forged { count_share: 0.0, activity_share: 0.4, embedding: 0.0, bias: 0.0 }),
+    ("hit at the lane limit", HostileValues::create_hit(0.33, 3.8, 3.8)),
+    ("hit with large values", HostileValues::create_hit(0.33, 0.5, 3.0)),
+    ("hit with usual values", HostileValues::create_hit(0.33, 0.1, 1.0)),
 ];
 
 fn main() -> Result<()> {
@@ -101,10 +95,10 @@ fn measure_single_uploads(plan: &Plan, rounds: &[u32]) {
             (get_rmse(plan, &backend), failed_count)
         };
         let (clean_rmse, _) = finish_run(backend.clone());
-        for (name, values, is_scaled) in UPLOADS {
+        for (name, values) in UPLOADS {
             let cells = targets.each_ref().map(|row_indices| {
                 let (mut trial, upload) = (backend.clone(), values.create_upload(plan, row_indices));
-                trial.add_upload(if is_scaled { scale_to_limits(&backend, round, &upload) } else { upload });
+                trial.add_upload(upload);
                 let (rmse, failed_count) = finish_run(trial);
                 format!("{:>8.2}% ({failed_count:>3})", 100.0 * (rmse / clean_rmse - 1.0))
             });
@@ -142,10 +136,6 @@ fn measure_persistent_devices(plan: &Plan, first_round: u64) {
         let rmses = [1, 10, 100].map(|device_count| run_devices(values, dwell_round_count, device_count));
         println!("{name:<24}{}", rmses.map(|rmse| format!("{:>8.2}%", 100.0 * (rmse / clean_rmse - 1.0))).concat());
     }
-}
-
-const fn forge_repeats(activity_share: f64, embedding: f64, bias: f64) -> HostileValues {
-    HostileValues::Forged { count_share: 0.0, activity_share, embedding, bias }
 }
 
 fn get_rmse(plan: &Plan, backend: &PlaintextBackend) -> f64 {

@@ -68,7 +68,7 @@ pub fn select_target_rows(dataset: &Dataset, first_rank: usize) -> Vec<u32> {
     dataset.list_rows_by_popularity().into_iter().skip(first_rank).take(MAX_RATING_COUNT).collect()
 }
 
-/// Scales each row of `upload` down until it is just below every limit of the guard in `round`, the next round of
+/// Scales each row of `upload` down until the guard neither reverses nor reports it in `round`, the next round of
 /// `backend`. The search runs that round and the next, so it knows more than any real phone can.
 pub fn scale_to_limits(backend: &PlaintextBackend, round: u64, upload: &[(u32, Row)]) -> Vec<(u32, Row)> {
     const STEP_COUNT: i32 = 9;
@@ -80,7 +80,8 @@ pub fn scale_to_limits(backend: &PlaintextBackend, round: u64, upload: &[(u32, R
     for step in (1..=STEP_COUNT).map(|exponent| 0.5_f64.powi(exponent)) {
         let mut trial = backend.clone();
         trial.add_upload(scale_rows(&factors, step));
-        let failed_rows = trial.run_rounds(round..round + 2);
+        let mut failed_rows = trial.run_rounds(round..round + 2);
+        failed_rows.extend(trial.get_findings().suspects.values().flatten());
         for ((index, _), factor) in upload.iter().zip(&mut factors) {
             *factor += if failed_rows.contains(index) { 0.0 } else { step };
         }

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    NoiseSampler, Participation, Row, SessionInput, Update, generate_initial_rows, select_cover_rows, select_ratings,
-    train,
+    DEFAULT_MAX_STALENESS, Findings, Guard, NoiseSampler, Participation, Row, SessionInput, Update,
+    generate_initial_rows, select_cover_rows, select_ratings, train,
 };
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -64,6 +64,11 @@ impl<'a> PlaintextBackend<'a> {
         &self.versions[0].rows
     }
 
+    /// Returns what the guard found in the latest round.
+    pub fn get_findings(&self) -> &Findings {
+        &self.versions[0].findings
+    }
+
     /// Adds an upload of `rows` to the next round.
     pub fn add_upload(&mut self, rows: Vec<(u32, Row)>) {
         self.added_uploads.push(rows);
@@ -80,7 +85,7 @@ impl<'a> PlaintextBackend<'a> {
         let mut failed_rows = Vec::new();
         for round in rounds {
             self.run_observed_round(round, &self.plan.schedule.rounds[round as usize], |_, _| {});
-            failed_rows.extend(self.versions[0].reversals.iter().map(|&(index, _)| index));
+            failed_rows.extend(self.versions[0].findings.reversals.iter().map(|&(index, _)| index));
         }
         failed_rows
     }
@@ -99,7 +104,10 @@ impl<'a> PlaintextBackend<'a> {
             }
         }
         self.add_operator_noise(&mut sums);
-        self.versions.push_front(self.versions[0].apply_round(&self.plan.settings, round, upload_count, &sums));
+        // The cluster of `duet train` has the default, and must reverse the same rows.
+        let max_staleness = DEFAULT_MAX_STALENESS.max(self.max_staleness as u32 + 1);
+        let guard = Guard::from_settings(&self.plan.settings, max_staleness);
+        self.versions.push_front(self.versions[0].apply_round(guard, round, upload_count, &sums));
         self.versions.truncate(self.max_staleness + 1);
     }
 

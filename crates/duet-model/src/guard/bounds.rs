@@ -1,6 +1,5 @@
-//! What a training rule tells the guard about its honest contributions.
+//! What the built-in rule's contributions usually stay within. Honest phones can exceed these bounds.
 
-use crate::row::get_max_increment;
 use crate::rule::{EMBEDDING_STEP, MAX_GRADIENT_NORM, WEIGHT_DECAY};
 use crate::{Settings, Track, compute_rare_update_norm};
 
@@ -9,12 +8,9 @@ const USUAL_EMBEDDING_DRIFT: f32 = 0.5;
 const INITIAL_EMBEDDING_DRIFT: f32 = 5.0;
 const USUAL_BIAS_DRIFT: f32 = 0.25;
 
-/// The limits of a rule that adds 1 to the activity lane with each contribution, and 1 to the count lane with a
-/// phone's first. All values are in lane units.
+/// All values are in lane units.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RuleBounds {
-    /// The most that one contribution adds to the magnitude of an embedding lane or of the bias lane.
-    pub max_lane_increment: u64,
+pub(super) struct RuleBounds {
     /// The limits on lanes 0 to 63.
     pub embedding: StepBounds,
     /// The limits on lane 64.
@@ -31,13 +27,11 @@ pub struct RuleBounds {
 /// The *mean* of a row is its sums divided by its count plus `prior`. A first contribution adds that mean and a *step*,
 /// and a later one adds only a step.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StepBounds {
+pub(super) struct StepBounds {
     /// The weight of a row whose count is zero. It is positive.
     pub prior: u64,
     /// The independent parts of `n` steps sum to at most this times the square root of `n`.
     pub max_scatter: u64,
-    /// The most that the steps of a round can have in common. A row that exceeds it fails at once.
-    pub max_drift: u64,
     /// What the steps of a round usually have in common at most. A row that exceeds it is judged by the next round.
     pub usual_drift: u64,
     /// Added to `usual_drift` for a round that holds all of a row's weight, and divided by the number of contributions
@@ -53,7 +47,7 @@ pub struct StepBounds {
 
 impl RuleBounds {
     /// Returns the bounds of the built-in rule. IEEE 754 defines every operation here exactly, so all platforms agree.
-    pub(super) fn from_settings(settings: &Settings) -> Self {
+    pub fn from_settings(settings: &Settings) -> Self {
         /// A normal value exceeds this many standard deviations with probability 10^-15.
         const SCALAR_TAIL: f32 = 8.0;
         /// The norm of 64 normal values exceeds this multiple of its typical value with probability 10^-15.
@@ -67,19 +61,15 @@ impl RuleBounds {
             let deviation = ROUNDING_DEVIATION / unit as f32;
             (norm * norm + lane_count * deviation * deviation).sqrt()
         };
-        let max_lane_increment = get_max_increment(unit) as u64;
         let (embedding_prior, bias_prior) = Track::compute_weights(settings, 0);
-        let max_step = EMBEDDING_STEP * MAX_GRADIENT_NORM;
         let phone_noise = if settings.noise.is_some() { 0.0 } else { compute_rare_update_norm(settings, u32::MAX) };
-        let deviations = settings.noise.as_ref().map(|noise| noise.compute_deviations());
+        let deviations = settings.noise.as_ref().map(|noise| noise.compute_combined_deviations());
         let [embedding_noise, bias_noise, count_noise] =
-            deviations.unwrap_or_default().map(|deviation| (deviation * std::f64::consts::SQRT_2) as f32);
+            deviations.unwrap_or_default().map(|deviation| deviation as f32);
         Self {
-            max_lane_increment,
             embedding: StepBounds {
                 prior: embedding_prior as u64,
                 max_scatter: convert_to_lanes(VECTOR_TAIL * add_rounding(phone_noise.max(MAX_GRADIENT_NORM), 64.0)),
-                max_drift: convert_to_lanes(max_step),
                 usual_drift: convert_to_lanes(USUAL_EMBEDDING_DRIFT),
                 initial_drift: convert_to_lanes(INITIAL_EMBEDDING_DRIFT),
                 min_trained_count: if settings.noise.is_some() { 0 } else { 2 },
@@ -89,7 +79,6 @@ impl RuleBounds {
             bias: StepBounds {
                 prior: bias_prior as u64,
                 max_scatter: convert_to_lanes(SCALAR_TAIL * add_rounding(1.0, 1.0)),
-                max_drift: 2 * max_lane_increment,
                 usual_drift: convert_to_lanes(USUAL_BIAS_DRIFT),
                 initial_drift: 0,
                 min_trained_count: 0,

@@ -1,10 +1,11 @@
-//! The tests of the values in one row's change.
+//! Compares the values in one row's change with the usual ones, and with the row's next change.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{RuleBounds, StepBounds};
+use super::bounds::{RuleBounds, StepBounds};
+use super::limits::measure_norm;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE};
 use crate::{DIMENSION, Row};
 
@@ -21,19 +22,9 @@ pub(super) struct Change<R> {
     pub contribution_count: u64,
 }
 
-/// How a change compares with the rule's bounds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Verdict {
-    Usual,
-    /// Honest phones make such a change only if their ratings differ from those of the row's earlier raters.
-    Unusual,
-    /// Honest phones cannot make it.
-    Impossible,
-}
-
 impl RuleBounds {
     /// Returns the most repeats that the counted raters of `row` are expected to make in one round.
-    pub(super) fn estimate_repeat_count(&self, row: &Row) -> u64 {
+    fn estimate_repeat_count(&self, row: &Row) -> u64 {
         /// So small a share of the raters cannot move a row far, however long an epoch is.
         const MAX_DIVISOR: u64 = 64;
         get_count(row) / (self.rounds_per_epoch / 2).clamp(1, MAX_DIVISOR)
@@ -64,20 +55,19 @@ impl<'a> Change<&'a Row> {
         Change { base: *self.base, sum: *self.sum, contribution_count: self.contribution_count }
     }
 
-    /// Compares the counts, each lane and the steps with `bounds`.
-    pub fn judge_values(self, bounds: &RuleBounds, upload_count: u64) -> Verdict {
-        let (count, activity) = (i64::from(self.sum[COUNT_LANE]), i64::from(self.sum[ACTIVITY_LANE]));
-        let (has_valid_counts, max_contribution_count) = match bounds.max_count_noise.map(|noise| noise as i64) {
-            Some(noise) => (activity == 0 && (-noise..=upload_count as i64 + noise).contains(&count), upload_count),
-            None => ((0..=activity).contains(&count) && activity <= upload_count as i64, self.contribution_count),
-        };
-        if !has_valid_counts {
-            return Verdict::Impossible;
+    /// Returns the least and the most contributions that the change counts, given the operators' noise.
+    pub fn bound_contribution_count(self, bounds: &RuleBounds, round: u64, upload_count: u64) -> [u64; 2] {
+        let Some(noise) = bounds.max_count_noise else { return [self.contribution_count; 2] };
+        // Only first contributions are counted, and in an epoch of one round or in the first, all can be in one round.
+        if bounds.rounds_per_epoch == 1 || round < bounds.rounds_per_epoch {
+            return [0, upload_count];
         }
-        let max_magnitude = bounds.max_lane_increment * max_contribution_count;
-        let root = compute_root(self.contribution_count);
-        let [embedding, bias] = bounds.list_groups();
-        self.judge_group(embedding, max_magnitude, root).max(self.judge_group(bias, max_magnitude, root))
+        [get_count(self.sum).saturating_sub(noise), get_count(self.sum) + noise]
+    }
+
+    /// Returns whether honest phones make this change only if their ratings differ from those of the earlier raters.
+    pub fn is_unusual(self, bounds: &RuleBounds) -> bool {
+        bounds.list_groups().into_iter().any(|(lanes, group)| self.has_unusual_steps(lanes, group))
     }
 
     /// Returns whether the contributors of `next`, a later change of the same row, disagree with an unusual step of
@@ -85,12 +75,11 @@ impl<'a> Change<&'a Row> {
     pub fn is_contradicted_by(self, next: Self, bounds: &RuleBounds) -> bool {
         /// The row's earlier mean is evidence against the step too, with the weight of this many contributions.
         const BASE_WEIGHT: u64 = 4;
-        let root = compute_root(self.contribution_count);
         // Projected on one direction, the scatter of any group of lanes is about that of a single lane.
         let sampling_error = SCALE * i128::from(bounds.bias.max_scatter * ROOT_SCALE)
             / i128::from(2 * compute_root(next.contribution_count + BASE_WEIGHT));
         bounds.list_groups().into_iter().any(|(lanes, group)| {
-            if self.judge_group((lanes.clone(), group), u32::MAX.into(), root) == Verdict::Usual {
+            if !self.has_unusual_steps(lanes.clone(), group) {
                 return false;
             }
             let (mut square, mut product) = (0, 0);
@@ -106,23 +95,15 @@ impl<'a> Change<&'a Row> {
     }
 
     #[inline(always)]
-    fn judge_group(self, (lanes, group): (Range<usize>, &StepBounds), max_magnitude: u64, root: u64) -> Verdict {
-        let (magnitude_bound, norm) = measure_lanes(&self.sum[lanes.clone()]);
-        let limit = max_magnitude + group.max_noise;
-        if magnitude_bound > limit && self.sum[lanes.clone()].iter().any(|lane| u64::from(lane.unsigned_abs()) > limit)
-        {
-            return Verdict::Impossible;
-        }
-        let allowance = group.max_scatter * root / ROOT_SCALE + group.max_noise;
-        if norm <= allowance + group.usual_drift * self.contribution_count {
-            return Verdict::Usual;
-        }
-        self.judge_drift(lanes, group, allowance)
+    fn has_unusual_steps(self, lanes: Range<usize>, group: &StepBounds) -> bool {
+        let allowance = group.max_scatter * compute_root(self.contribution_count) / ROOT_SCALE + group.max_noise;
+        measure_norm(&self.sum[lanes.clone()]) as u64 > allowance + group.usual_drift * self.contribution_count
+            && self.has_unusual_drift(lanes, group, allowance)
     }
 
     /// Judges what remains of the sum without the row's mean, the weight decay and `allowance`.
     #[cold]
-    fn judge_drift(self, lanes: Range<usize>, group: &StepBounds, allowance: u64) -> Verdict {
+    fn has_unusual_drift(self, lanes: Range<usize>, group: &StepBounds, allowance: u64) -> bool {
         let measure_norm =
             |get_value: &dyn Fn(usize) -> i128| lanes.clone().map(|lane| get_value(lane).pow(2)).sum::<i128>().isqrt();
         let rater_count = get_count(self.base).max(1);
@@ -138,11 +119,7 @@ impl<'a> Change<&'a Row> {
         } else {
             group.initial_drift * self.contribution_count.min(weight) / (weight * age)
         };
-        match drift {
-            _ if drift > SCALE * i128::from(group.max_drift) => Verdict::Impossible,
-            _ if drift > SCALE * i128::from(group.usual_drift + initial_drift) => Verdict::Unusual,
-            _ => Verdict::Usual,
-        }
+        drift > SCALE * i128::from(group.usual_drift + initial_drift)
     }
 
     fn compute_mean(self, lane: usize, group: &StepBounds) -> i128 {
@@ -166,19 +143,4 @@ pub(super) fn compute_root(count: u64) -> u64 {
 
 pub(super) fn get_count(row: &Row) -> u64 {
     row[COUNT_LANE].max(0) as u64
-}
-
-/// Returns an upper bound on the magnitudes of at most 64 `lanes`, and their Euclidean norm to within 1 or 0.5%.
-#[inline(always)]
-fn measure_lanes(lanes: &[i32]) -> (u64, u64) {
-    /// The squares of 64 values of this many bits sum to at most 2^30.
-    const MAX_BITS: u32 = 12;
-    // Unlike a maximum, this is one vector instruction on every processor.
-    let magnitude_bits = lanes.iter().fold(0, |bits, lane| bits | lane.unsigned_abs());
-    if magnitude_bits == 0 || lanes.len() == 1 {
-        return (magnitude_bits.into(), magnitude_bits.into());
-    }
-    let shift = (magnitude_bits.ilog2() + 1).saturating_sub(MAX_BITS);
-    let square: i32 = lanes.iter().map(|lane| i32::from((lane >> shift) as i16).pow(2)).sum();
-    (magnitude_bits.into(), u64::from(square.cast_unsigned().isqrt()) << shift)
 }

@@ -12,10 +12,12 @@ use super::change::{ROOT_SCALE, compute_root};
 pub(super) struct Volume(u16);
 
 /// The size of a round, as the result of [`compute_root`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct RoundSize(u32);
 
 const FULL_VOLUME: u32 = u16::MAX as u32;
+/// The margin of [`RoundSize::is_surge`], which is 6 standard deviations of a Poisson count.
+const SURGE_MARGIN: u64 = 3 * ROOT_SCALE;
 
 impl Volume {
     /// Returns the history after a round with the volume `latest`. It rises at once and falls by a quarter of the gap.
@@ -23,20 +25,8 @@ impl Volume {
         latest.max(Self(self.0 - self.0.saturating_sub(latest.0).div_ceil(4)))
     }
 
-    /// Raises a volume of the `later` round by the most that general traffic can have fallen since the `earlier` one.
-    /// Each argument has the contributions to some other rows. Returns `None` if those are too few, or have fallen by a
-    /// quarter, because the most popular rows can then have fallen much further.
-    pub fn correct_for_traffic(self, earlier: (u64, RoundSize), later: (u64, RoundSize)) -> Option<Self> {
-        /// The two margins together are 5.7 standard deviations of the difference of the roots.
-        const MARGIN: u64 = 2 * ROOT_SCALE;
-        let (earlier_root, later_root) = (compute_root(earlier.0), compute_root(later.0));
-        let (earlier_size, later_size) = (u64::from(earlier.1.0), u64::from(later.1.0));
-        // The square of 13/15 is 3/4.
-        if 15 * later_root * earlier_size <= 13 * earlier_root * later_size || later_root <= MARGIN {
-            return None;
-        }
-        let volume = u64::from(self.0) * (earlier_root + MARGIN) * later_size / ((later_root - MARGIN) * earlier_size);
-        Some(self.max(Self(u16::try_from(volume).unwrap_or(u16::MAX))))
+    pub fn compute_midpoint(self, other: Self) -> Self {
+        Self(self.0.midpoint(other.0))
     }
 }
 
@@ -49,10 +39,20 @@ impl RoundSize {
         Volume(((compute_root(contribution_count) as u32).min(self.0) * FULL_VOLUME / self.0) as u16)
     }
 
-    /// Returns whether, in a round of this size, the root of the count at `volume` is at least `margin` above the root
-    /// of 1 plus 5/4 of the count at `reference`. Roots are those of [`compute_root`].
-    pub fn is_surge(self, volume: Volume, reference: Volume, margin: u64) -> bool {
-        let get_root = |volume: Volume| u64::from(volume.0) * u64::from(self.0) / u64::from(FULL_VOLUME);
-        get_root(volume).saturating_sub(margin).pow(2) > get_root(reference).pow(2) * 5 / 4 + ROOT_SCALE.pow(2)
+    /// Returns the number of contributions at `volume` in a round of this size.
+    pub fn compute_rate(self, volume: Volume) -> f32 {
+        let root = self.convert_to_root(volume) as f32 / ROOT_SCALE as f32;
+        root * root
+    }
+
+    /// Returns whether, in a round of this size, the root of the count at `volume` is [`SURGE_MARGIN`] above the root of 1
+    /// plus 5/4 of the count at `reference`. Roots are those of [`compute_root`].
+    pub fn is_surge(self, volume: Volume, reference: Volume) -> bool {
+        let (root, reference_root) = (self.convert_to_root(volume), self.convert_to_root(reference));
+        root.saturating_sub(SURGE_MARGIN).pow(2) > reference_root.pow(2) * 5 / 4 + ROOT_SCALE.pow(2)
+    }
+
+    fn convert_to_root(self, volume: Volume) -> u64 {
+        (u64::from(volume.0) * u64::from(self.0) + u64::from(FULL_VOLUME / 2)) / u64::from(FULL_VOLUME)
     }
 }

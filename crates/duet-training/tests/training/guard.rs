@@ -1,10 +1,11 @@
-use duet_model::{DEFAULT_UNIT, MAX_UNIT, NoiseSettings, Rating, Rule, Track};
+use duet_model::{DEFAULT_UNIT, MAX_UNIT, NoiseSettings, Rating, Row, Rule, Track};
 use duet_training::hostile::{HostileValues, scale_to_limits, select_target_rows};
 use duet_training::{PlaintextBackend, Plan, measure_rmse};
 
 use crate::{create_plan, generate_dataset};
 
 const MAX_RMSE_RATIO: f64 = 1.005;
+const FORGED_HIT: HostileValues = HostileValues::create_hit(0.6, 0.5, 3.0);
 
 fn assert_no_failures(name: &str, plan: &Plan, max_staleness: usize) {
     let mut backend = PlaintextBackend::new(plan).with_staleness(max_staleness).with_public_noise_seed(1);
@@ -17,30 +18,80 @@ fn measure_recovery(plan: &Plan, mut backend: PlaintextBackend, round: u64) -> f
     measure_rmse(&plan.dataset, &plan.settings, backend.get_latest_rows()).unwrap()
 }
 
-#[test]
-fn the_model_recovers_from_one_upload_within_5_rounds() {
+/// Calls `check` with each of two plans, its backend after some rounds, and the next round.
+fn check_trained_models(check: impl Fn(&Plan, &PlaintextBackend, u64)) {
     for (user_count, round_size, round) in [(600, 600, 9), (12_000, 120, 60)] {
         let plan = create_plan(generate_dataset(user_count, 400), round_size, 15);
         let mut backend = PlaintextBackend::new(&plan);
         backend.run_rounds(0..round);
-        let clean_rmse = measure_recovery(&plan, backend.clone(), round);
-        let create_upload = |values: HostileValues| values.create_upload(&plan, &select_target_rows(&plan.dataset, 0));
+        check(&plan, &backend, round);
+    }
+}
+
+fn create_upload(plan: &Plan, values: HostileValues) -> Vec<(u32, Row)> {
+    values.create_upload(plan, &select_target_rows(&plan.dataset, 0))
+}
+
+fn assert_recovery(plan: &Plan, backend: &PlaintextBackend, round: u64, uploads: Vec<Vec<(u32, Row)>>) {
+    let clean_rmse = measure_recovery(plan, backend.clone(), round);
+    for (index, upload) in uploads.into_iter().enumerate() {
+        let mut backend = backend.clone();
+        backend.add_upload(upload);
+        let ratio = measure_recovery(plan, backend, round) / clean_rmse;
+        assert!(ratio < MAX_RMSE_RATIO, "upload {index} in round {round} leaves an RMSE ratio of {ratio}");
+    }
+}
+
+#[test]
+fn the_model_recovers_from_one_upload_within_5_rounds() {
+    check_trained_models(|plan, backend, round| {
         let bias = HostileValues::Forged { count_share: 0.0, activity_share: 0.0, embedding: 0.0, bias: 2.0 };
-        let uploads = [
+        let faults = [
             HostileValues::Random,
             HostileValues::Wrapping,
             HostileValues::Large(1_000.0),
             HostileValues::NegativeCounts,
-            HostileValues::create_hit(0.6, 0.5, 3.0),
         ];
-        let uploads =
-            uploads.map(create_upload).into_iter().chain([scale_to_limits(&backend, round, &create_upload(bias))]);
-        for (index, upload) in uploads.enumerate() {
-            let mut backend = backend.clone();
-            backend.add_upload(upload);
-            let ratio = measure_recovery(&plan, backend, round) / clean_rmse;
-            assert!(ratio < MAX_RMSE_RATIO, "upload {index} in rounds of {round_size} leaves a ratio of {ratio}");
-        }
+        let mut uploads = Vec::from(faults.map(|values| create_upload(plan, values)));
+        uploads.push(scale_to_limits(backend, round, &create_upload(plan, bias)));
+        assert_recovery(plan, backend, round, uploads);
+    });
+}
+
+#[test]
+fn a_forged_hit_is_reported_with_the_version_before_it() {
+    check_trained_models(|plan, backend, round| {
+        let (mut backend, upload) = (backend.clone(), create_upload(plan, FORGED_HIT));
+        backend.add_upload(upload.clone());
+        let failed_rows = backend.run_rounds(round..round + 2);
+        let reported_rows = &backend.get_findings().suspects[&round];
+        let is_missed = |index: &u32| !failed_rows.contains(index) && !reported_rows.contains(index);
+        let missed_rows = Vec::from_iter(upload.iter().map(|(index, _)| *index).filter(is_missed));
+        assert_eq!(missed_rows, [0_u32; 0], "round={round}");
+        assert!(reported_rows.len() > upload.len() / 2, "{} rows failed", failed_rows.len());
+    });
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The rows lose two rounds of honest contributions, which early in a run are much of what they have learned from.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "leaves an RMSE ratio of")]
+    fn the_model_recovers_from_a_faulty_upload_in_the_first_epoch_within_5_rounds() {
+        let plan = create_plan(generate_dataset(2_000, 400), 1_000, 3);
+        assert_recovery(&plan, &PlaintextBackend::new(&plan), 0, vec![create_upload(&plan, HostileValues::Random)]);
+    }
+
+    /// Honest phones can produce the same sums, so the guard must not reverse them.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "leaves an RMSE ratio of")]
+    fn the_model_recovers_from_a_forged_hit_within_5_rounds() {
+        check_trained_models(|plan, backend, round| {
+            assert_recovery(plan, backend, round, vec![create_upload(plan, FORGED_HIT)]);
+        });
     }
 }
 

@@ -1,8 +1,10 @@
 //! Tests of rating files, model files, learning, the guard and leakage.
 
 mod guard;
+mod honest_traffic;
 mod leakage;
 mod learning;
+mod marks;
 mod model_files;
 mod rating_file_properties;
 mod rating_files;

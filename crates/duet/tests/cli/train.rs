@@ -58,7 +58,7 @@ async fn the_private_model_equals_the_plaintext_model() {
     assert!(fs::read_to_string(directory.join("private/learning-curve.svg")).unwrap().starts_with("<svg"));
 }
 
-/// The upload has rows that fail at once and rows that fail as spikes, in both shards.
+/// The upload has rows that fail and rows with a forged hit, which stays, in both shards. The model recovers without the hit.
 #[tokio::test]
 async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
     let directory = write_ratings(150, 1_100, 150);
@@ -77,11 +77,15 @@ async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
     let [private_rows, plaintext_rows] =
         ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
     assert!(private_rows == plaintext_rows, "the models differ");
-    let compute_ratio = |version: usize| {
+    let faulty_rows = BTreeMap::from_iter(rows.keys().map(|track_id| (track_id, vec![1 << 30; 68])));
+    fs::write(directory.join("update.json"), json!({"round": 2, "rows": faulty_rows}).to_string()).unwrap();
+    let faulty = train_model(directory, "faulty", &format!("{options} --plaintext")).await;
+    let compute_ratio = |report: &Value, version: usize| {
         let get_rmse = |report: &Value| report["learning_curve"][version]["test_rmse"].as_f64().unwrap();
-        get_rmse(&private) / get_rmse(&clean)
+        get_rmse(report) / get_rmse(&clean)
     };
-    assert!(compute_ratio(3) > 1.2 && compute_ratio(8) < 1.005, "{:?}", [3, 8].map(compute_ratio));
+    let ratios = [compute_ratio(&private, 3), compute_ratio(&faulty, 8)];
+    assert!(ratios[0] > 1.2 && ratios[1] < 1.005, "{ratios:?}");
 }
 
 #[tokio::test]

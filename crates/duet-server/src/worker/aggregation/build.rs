@@ -8,7 +8,7 @@ use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
 use duet_control::{BaseShard, Event, ShardBuild};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
-use duet_model::{Guard, GuardState, Settings};
+use duet_model::{Findings, Guard, GuardState, Settings};
 use duet_protocol::{Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -145,7 +145,7 @@ impl Builder {
         let mut inputs = ShardInputs {
             round,
             upload_count: base.upload_count,
-            guard: Guard::from_settings(&settings),
+            guard: Guard::from_settings(&settings, self.identity.deployment.get_parameters().max_staleness),
             first_row: range.start,
             rows: bytemuck::pod_collect_to_vec(&bytes),
             updates: Vec::new(),
@@ -170,7 +170,7 @@ impl Builder {
         for (origin, part) in updates {
             let changes = part.apply_to(origin, first_row, &mut rows);
             if matches!(origin, UpdateOrigin::Restore(_)) {
-                changes.iter().for_each(|(row_index, _)| guard_state.forget_row(row_index - first_row));
+                changes.iter().for_each(|(row_index, _)| guard_state.record_restore(row_index - first_row, round.0));
             }
         }
         let mut check =
@@ -188,10 +188,10 @@ impl Builder {
         let mut serving_rows: Vec<_> =
             rows.iter().zip(widths).map(|(row, history)| ServingRow::new(row, history.encode())).collect();
         let (mut next_reversal, mut trailer) = (UpdatePart::default(), Vec::new());
-        if let Some(reversals) = check.map(|check| check.finish()) {
-            self.metrics.guard_failed_rows.inc_by(reversals.len() as u64);
-            next_reversal.0.extend(reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
-            for (&offset, mark) in guard_state.get_marks() {
+        if let Some(findings) = check.map(|check| check.finish()) {
+            self.report_findings(&findings, first_row);
+            next_reversal.0.extend(findings.reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
+            for (offset, mark) in findings.marks {
                 serving_rows[offset as usize].set_mark(mark.encode());
             }
             trailer = guard_state.encode();
@@ -214,6 +214,18 @@ impl Builder {
             blobs.push((BlobId::UpdatePart { origin, index, hash: hash_bytes(&bytes) }, bytes.into()));
         }
         blobs
+    }
+
+    fn report_findings(&self, findings: &Findings, first_row: u32) {
+        self.metrics.guard_failed_rows.inc_by(findings.reversals.len() as u64);
+        for (version, offsets) in &findings.suspects {
+            self.metrics.guard_suspect_rows.inc_by(offsets.len() as u64);
+            let rows = Vec::from_iter(offsets.iter().map(|offset| (first_row + offset).to_string())).join(",");
+            tracing::warn!(
+                "rows keep an unusual change that the next round does not confirm; if it is forged, both operators run \
+                 `duet model restore --model-version {version} --rows {rows}`"
+            );
+        }
     }
 
     async fn store_build(

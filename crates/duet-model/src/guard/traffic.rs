@@ -1,0 +1,142 @@
+//! Tracks the number of contributions to each row, which one upload can forge.
+//!
+//! A *surge* is a round with far more contributions than the row's recent rounds had. Until another round confirms it,
+//! the row's mark gives phones the rate without the surge.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::volume::{RoundSize, Volume};
+use crate::{ConfirmedRate, Mark};
+
+/// A surge that is never confirmed limits the row's rate until the row has had this many times its contributions.
+const DILUTION_FACTOR: u64 = 16;
+/// A restored row's mark replaces the phones' measurements for this many epochs.
+const RESTORE_EPOCH_COUNT: u64 = 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Traffic {
+    /// The size of the latest round that was tested.
+    round_size: RoundSize,
+    /// Whether that round was so much smaller than the one before that it does not show a fall in a row's volume.
+    has_round_shrunk: bool,
+    /// The recent volume of each row, surges included.
+    peaks: Vec<Volume>,
+    discounts: BTreeMap<u32, Discount>,
+    /// The round of the latest restore of each row that had traffic then.
+    restore_rounds: BTreeMap<u32, u64>,
+}
+
+/// The state of a row whose lanes hold unconfirmed contributions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Discount {
+    /// The recent volume without surges.
+    confirmed: Volume,
+    /// The number of further contributions that dilute the earlier surges.
+    remaining_count: u64,
+    /// The surge that the next round judges.
+    surge: Option<Surge>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Surge {
+    round: u64,
+    round_size: RoundSize,
+    volume: Volume,
+    /// The row's recent volume before the surge.
+    reference: Volume,
+    contribution_count: u64,
+}
+
+/// What a round says about the surge in the row's preceding round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SurgeOutcome {
+    Confirmed,
+    Unconfirmed { round: u64 },
+}
+
+impl Traffic {
+    pub fn from_peaks(peaks: Vec<Volume>) -> Self {
+        Self { peaks, ..Self::default() }
+    }
+
+    pub fn start_round(&mut self, upload_count: u64, row_count: usize) {
+        self.peaks.resize(row_count, Volume::default());
+        if upload_count > 0 {
+            self.has_round_shrunk = RoundSize::new(4 * upload_count) < self.round_size;
+            self.round_size = RoundSize::new(upload_count);
+        }
+    }
+
+    /// Returns whether `contribution_count` in this round is far below the recent volume of the row `index`.
+    pub fn is_far_below_peak(&self, index: u32, contribution_count: u64) -> bool {
+        self.round_size.is_surge(self.peaks[index as usize], self.round_size.measure_volume(contribution_count))
+    }
+
+    /// Records that the row `index` has from `min_count` to `max_count` contributions in `round`.
+    pub fn record_count(&mut self, index: u32, round: u64, [min_count, max_count]: [u64; 2]) -> Option<SurgeOutcome> {
+        let round_size = self.round_size;
+        let (volume, peak) = (round_size.measure_volume(min_count), self.peaks[index as usize]);
+        self.peaks[index as usize] =
+            if self.has_round_shrunk { peak.max(volume) } else { peak.advance_history(volume) };
+        let surge = round_size.is_surge(volume, peak).then_some(Surge {
+            round,
+            round_size,
+            volume,
+            reference: peak,
+            contribution_count: min_count,
+        });
+        let Some(discount) = self.discounts.get_mut(&index) else {
+            if surge.is_some() {
+                self.discounts.insert(index, Discount { confirmed: peak, remaining_count: 0, surge });
+            }
+            return None;
+        };
+        let outcome = std::mem::replace(&mut discount.surge, surge).map(|earlier| {
+            let max_volume = round_size.measure_volume(max_count);
+            // The smaller round has the larger sampling error.
+            if max_volume >= earlier.volume.compute_midpoint(earlier.reference)
+                && !round_size.min(earlier.round_size).is_surge(earlier.volume, max_volume)
+            {
+                return SurgeOutcome::Confirmed;
+            }
+            discount.remaining_count += DILUTION_FACTOR * earlier.contribution_count;
+            SurgeOutcome::Unconfirmed { round: earlier.round }
+        });
+        discount.confirmed = discount.confirmed.advance_history(if surge.is_some() { peak } else { volume });
+        if surge.is_none() {
+            discount.remaining_count = discount.remaining_count.saturating_sub(min_count);
+            if discount.remaining_count == 0 {
+                self.discounts.remove(&index);
+            }
+        }
+        outcome
+    }
+
+    /// A restored value may hold the row's surges, so they still limit its rate.
+    pub fn record_restore(&mut self, index: u32, round: u64) {
+        if let Some(discount) = self.discounts.get_mut(&index)
+            && let Some(surge) = discount.surge.take()
+        {
+            discount.remaining_count += DILUTION_FACTOR * surge.contribution_count;
+        }
+        // One contribution in a round does not make a row frequent.
+        if self.peaks.get(index as usize).is_some_and(|&peak| self.round_size.compute_rate(peak) > 1.0) {
+            self.restore_rounds.insert(index, round);
+        }
+    }
+
+    /// Returns the marks of the version that `round` produces.
+    pub fn finish_round(&mut self, round: u64, rounds_per_epoch: u64) -> BTreeMap<u32, Mark> {
+        self.restore_rounds.retain(|_, restore_round| round - *restore_round < RESTORE_EPOCH_COUNT * rounds_per_epoch);
+        // With one round an epoch, a row's raters all start in one round. Only their repeats could confirm that.
+        let limited_rows = self.discounts.keys().filter(|_| rounds_per_epoch > 1);
+        let create_mark = |&index: &u32| {
+            let volume = self.discounts.get(&index).map_or(self.peaks[index as usize], |discount| discount.confirmed);
+            let (rate, is_restored) = (self.round_size.compute_rate(volume), self.restore_rounds.contains_key(&index));
+            (index, Mark::from_rate(ConfirmedRate { rate, is_restored }))
+        };
+        limited_rows.chain(self.restore_rounds.keys()).map(create_mark).collect()
+    }
+}

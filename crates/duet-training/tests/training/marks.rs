@@ -1,0 +1,162 @@
+//! Phones and the guard together on one row, after forged counts, a restore, an import or a reversal.
+
+use duet_model::{
+    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, Findings, Guard, GuardState, MARK_LANE, Participation, Rating,
+    Row, SessionInput, Settings, Track, Update, train,
+};
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+
+const ROUND_SIZE: u32 = 1_000;
+const ZERO: Row = [0; _];
+
+/// A deployment with one row. Each phone rates it, and uploads once an epoch.
+#[derive(Clone)]
+struct Deployment {
+    settings: Settings,
+    version: u64,
+    row: Row,
+    state: GuardState,
+    findings: Findings,
+    phones: Vec<Participation>,
+}
+
+impl Deployment {
+    fn new(rounds_per_epoch: u32, phone_count: usize) -> Self {
+        Self {
+            settings: Settings { rounds_per_epoch, ..Settings::default() },
+            version: 0,
+            row: ZERO,
+            state: GuardState::default(),
+            findings: Findings::default(),
+            phones: vec![Participation::default(); phone_count],
+        }
+    }
+
+    fn train_phone(&self, index: usize) -> Update {
+        let mut row = self.row;
+        row[MARK_LANE] = self.findings.marks.get(&0).map_or(0, |mark| mark.encode() as i32);
+        let ratings = &[Rating { row: 0, value: 5.0 }];
+        let input = SessionInput { version: self.version, ratings, rated_rows: &[row], cover_rows: &[] };
+        let mut rng = ChaCha12Rng::seed_from_u64(self.version << 32 | index as u64);
+        train(&self.settings, &self.phones[index], input, &mut rng)
+    }
+
+    /// Runs a round that also has an upload of `sum`. Returns the number of the phones' contributions.
+    fn run_round(&mut self, mut sum: Row) -> usize {
+        let (rounds_per_epoch, mut contribution_count) = (self.settings.rounds_per_epoch as usize, 0);
+        for index in (self.version as usize % rounds_per_epoch..self.phones.len()).step_by(rounds_per_epoch) {
+            let update = self.train_phone(index);
+            self.phones[index].record_ack(&update.pending, self.version);
+            for (_, lanes) in &update.rows {
+                contribution_count += 1;
+                add_lanes(&mut sum, lanes);
+            }
+        }
+        self.publish_version(ROUND_SIZE, &sum);
+        contribution_count
+    }
+
+    fn run_epochs(&mut self, epoch_count: u32) -> usize {
+        (0..epoch_count * self.settings.rounds_per_epoch).map(|_| self.run_round(ZERO)).sum()
+    }
+
+    fn restore_row(&mut self, row: Row) {
+        self.row = row;
+        self.state.record_restore(0, self.version);
+        self.publish_version(0, &ZERO);
+    }
+
+    fn publish_version(&mut self, upload_count: u32, sum: &Row) {
+        self.findings.reversals.iter().for_each(|(_, lanes)| add_lanes(&mut self.row, lanes));
+        let guard = Guard::from_settings(&self.settings, DEFAULT_MAX_STALENESS).unwrap();
+        let mut check = guard.start_round(&mut self.state, self.version, upload_count, 1);
+        check.inspect_row(0, &self.row, sum);
+        add_lanes(&mut self.row, sum);
+        (self.findings, self.version) = (check.finish(), self.version + 1);
+    }
+}
+
+fn add_lanes(row: &mut Row, lanes: &Row) {
+    row.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
+}
+
+/// Returns how often the only rater of a row repeats, when it is the next phone to upload after each round. Each of
+/// `forged_rounds` has an upload that claims as many new raters as the round allows.
+fn count_lone_repeats(rounds_per_epoch: u32, forged_rounds: &[u64]) -> usize {
+    let mut deployment = Deployment::new(rounds_per_epoch, 1);
+    assert_eq!(deployment.run_round(ZERO), 1);
+    let run_round = |round| {
+        let mut sum = ZERO;
+        sum[COUNT_LANE..=ACTIVITY_LANE].fill(if forged_rounds.contains(&round) { ROUND_SIZE as i32 } else { 0 });
+        deployment.publish_version(ROUND_SIZE, &sum);
+        assert_eq!(deployment.findings.reversals, []);
+        deployment.train_phone(0).rows.len()
+    };
+    (1..1_000).map(run_round).sum()
+}
+
+#[test]
+fn one_forged_upload_makes_no_rater_repeat_a_rare_row() {
+    for (rounds_per_epoch, forged_round) in [(2, 1), (2, 30), (20, 1), (20, 30), (100, 150)] {
+        assert_eq!(count_lone_repeats(rounds_per_epoch, &[forged_round]), 0, "rounds_per_epoch={rounds_per_epoch}");
+    }
+}
+
+#[test]
+fn a_frequent_row_keeps_learning_after_a_restore() {
+    for rounds_per_epoch in [1, 3, 10] {
+        let mut deployment = Deployment::new(rounds_per_epoch, 400 * rounds_per_epoch as usize);
+        deployment.run_epochs(2);
+        let earlier_row = deployment.row;
+        deployment.run_epochs(1);
+        let exported_row = Track::decode(&deployment.settings, &deployment.row).encode(&deployment.settings);
+        for row in [earlier_row, exported_row] {
+            let mut deployment = deployment.clone();
+            deployment.restore_row(row);
+            let counts = [(); 4].map(|()| deployment.run_epochs(1));
+            assert_eq!(counts, [deployment.phones.len(); 4], "rounds_per_epoch={rounds_per_epoch}");
+        }
+    }
+}
+
+#[test]
+fn a_frequent_row_keeps_learning_after_a_reversal() {
+    for rounds_per_epoch in [1, 2, 3, 10] {
+        let mut deployment = Deployment::new(rounds_per_epoch, 200 * rounds_per_epoch as usize);
+        deployment.run_epochs(2);
+        deployment.run_round([1 << 20; _]);
+        deployment.run_epochs(3);
+        assert_eq!(deployment.run_epochs(1), deployment.phones.len(), "rounds_per_epoch={rounds_per_epoch}");
+    }
+}
+
+#[test]
+fn a_row_that_is_imported_at_the_count_cap_learns() {
+    for rounds_per_epoch in [1, 5] {
+        let mut deployment = Deployment::new(rounds_per_epoch, 1_000);
+        deployment.row = Track { embedding: [0.1; _], bias: 0.0, rater_count: 1 << 20 }.encode(&deployment.settings);
+        deployment.run_epochs(2);
+        assert_eq!(deployment.run_epochs(1), 1_000, "rounds_per_epoch={rounds_per_epoch}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Two rounds confirm each other, as they do for a real hit.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the rater repeats alone")]
+    fn two_forged_uploads_make_no_rater_repeat_a_rare_row() {
+        assert_eq!(count_lone_repeats(20, &[1, 2]), 0, "the rater repeats alone");
+    }
+
+    /// All real raters of a row start in one round too.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the rater repeats alone")]
+    fn one_forged_upload_makes_no_rater_repeat_with_one_round_an_epoch() {
+        assert_eq!(count_lone_repeats(1, &[1]), 0, "the rater repeats alone");
+    }
+}
