@@ -21,7 +21,10 @@ mod scheduler;
 mod timing;
 
 pub use clock::ClockEstimate;
-pub use cosigning::{ApprovalSummary, ChangeStatus, Cosigner, PeerStatus, WorkerShortage};
+pub use cosigning::{
+    ApprovalSummary, ChangeStatus, Cosigner, Decision, Objection, PeerStatus, WithdrawalError, WorkerShortage,
+    check_agreement, check_pause, check_withdrawal, list_block_blobs,
+};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};

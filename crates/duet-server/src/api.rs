@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
-    AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, PeerStatus, Progress, Registration, Session,
-    WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
+    AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, Objection, PeerStatus, Progress, Registration,
+    Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
@@ -101,8 +101,8 @@ define_methods! {
     /// Executes a gateway's batch. A [`PollCommands`] call in it is answered at once.
     Primary ExecuteCalls { calls: Vec<Call> } -> Replies, callers: [WORKER];
 
-    /// Helper: commits and signs the leader's next block.
-    Primary Cosign { proposal: Proposal } -> CosignReply, callers: [PEER_COORDINATOR];
+    /// Helper: commits and signs the leader's next block. After an objection the leader proposes an empty one instead.
+    Primary Cosign { proposal: Proposal } -> Result<CosignReply, Objection>, callers: [PEER_COORDINATOR];
     /// Helper: exchanges the two primaries' states.
     Primary ExchangeStatus { status: PeerStatus } -> PeerStatus, callers: [PEER_COORDINATOR];
     /// Returns the number of co-signed blocks to an operator that is about to discard its own ledger.
@@ -124,6 +124,8 @@ define_methods! {
     Primary GetLedgerStatus {} -> LedgerStatus, callers: [WORKER, COORDINATOR, ADMIN];
     /// Changes a setting.
     Primary Configure { change: Change } -> (), callers: [ADMIN];
+    /// Ends the drain of a worker that has stopped. It returns `false` and changes nothing while the worker may be running.
+    Primary RemoveWorker { address: String } -> bool, callers: [ADMIN];
     /// Leader: seals `round` if it has the minimum size. It has no effect if that round is already sealed.
     Primary SealRound { round: Round } -> (), callers: [ADMIN];
 

@@ -35,10 +35,17 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
     let (hash, deadline) = (approval.compute_hash(), Instant::now() + PUBLICATION_TIMEOUT);
     // The other operator's approval may still be on its way.
     sleep(2 * TIMING.exchange_interval).await;
+    let mut is_agreed = false;
     loop {
         let status = admin.get_ledger_status().await?;
         let changes = &status.changes;
-        let is_agreed = changes.agreed_count > approval.sequence_number;
+        // An operator signs only the change that it approves, so an approval that is still the latest is the agreed one.
+        ensure!(
+            is_agreed || changes.latest_approval_hash == Some(hash),
+            "another command has withdrawn or replaced the approval ({}); see `duet status`",
+            approval.change
+        );
+        is_agreed = changes.agreed_count > approval.sequence_number;
         if changes.is_published(approval.sequence_number) {
             println!("Both operators have approved the change, and it is published.");
             return Ok(());

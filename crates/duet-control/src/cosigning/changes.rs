@@ -8,6 +8,7 @@ use duet_protocol::{Digest, MutableParameters, Round, Signed};
 use serde::Serialize;
 
 use super::Cosigner;
+use super::pending::find_proposed_change;
 use crate::Scheduler;
 
 /// One operator's pending approval.
@@ -30,6 +31,10 @@ pub struct ChangeStatus {
     pub parameters: MutableParameters,
     /// This operator's approval of the next change.
     pub own_approval: Option<ApprovalSummary>,
+    /// Leader: whether a block that awaits the helper's signature holds that change, which then cannot be withdrawn.
+    pub is_proposed: bool,
+    /// The hash of this operator's latest approval, pending or used, unless it was withdrawn.
+    pub latest_approval_hash: Option<Digest>,
     /// The other operator's approval of the next change.
     pub peer_approval: Option<ApprovalSummary>,
     /// The agreed change that is not yet published, in words.
@@ -93,6 +98,8 @@ impl Cosigner {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
             own_approval: ApprovalSummary::find(ledger, scheduler),
+            is_proposed: find_proposed_change(ledger).is_some(),
+            latest_approval_hash: ledger.get_settings().approval.as_ref().map(|approval| approval.compute_hash()),
             peer_approval: peer
                 .filter(|peer| peer.change_count == chain.get_change_count())
                 .and_then(|peer| peer.approval.clone()),

@@ -6,6 +6,8 @@
 
 mod changes;
 mod mismatch;
+mod pending;
+mod review;
 mod status;
 
 use std::sync::Arc;
@@ -15,6 +17,9 @@ pub use changes::{ApprovalSummary, ChangeStatus};
 use duet_ledger::{Attestation, Chain, Endorsement, Ledger, Policy, Publication, Settings};
 use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
+pub use pending::{Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs};
+pub use review::Decision;
+use review::ReviewState;
 pub use status::{PeerStatus, WorkerShortage};
 
 use crate::{Conditions, KeyWindow, Scheduler, TIMING, WorkerDirectory};
@@ -34,6 +39,7 @@ pub struct Cosigner {
     pending_since: Option<Duration>,
     is_synchronized: bool,
     mismatch_detector: MismatchDetector,
+    review: ReviewState,
 }
 
 impl Cosigner {
@@ -49,6 +55,7 @@ impl Cosigner {
             pending_since: None,
             is_synchronized: false,
             mismatch_detector: MismatchDetector::default(),
+            review: ReviewState::default(),
         }
     }
 
@@ -150,7 +157,7 @@ impl Cosigner {
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
             peer_builds: last_status.map(|status| status.next_builds.clone()).unwrap_or_default(),
-            approval: ledger.get_approval().cloned(),
+            proposed_blobs: pending::list_proposed_blobs(ledger).chain(self.review.blobs.iter().copied()).collect(),
             draining_addresses: settings.draining_addresses.clone(),
         }
     }

@@ -1,11 +1,11 @@
-//! The blobs of restores on which the operators have not agreed yet.
+//! The blobs that an approval or a block needs before both operators have signed it.
 //!
-//! The chain cannot tell whether such a blob is garbage, because an administrator stores it before approving its restore,
-//! and may withdraw the approval.
+//! The chain cannot tell whether a blob of the next restore is garbage, because an administrator stores it before
+//! approving the restore, and may withdraw the approval.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use duet_ledger::{Approval, BlobId, EPOCHS_PER_HOUR};
+use duet_ledger::{BlobId, EPOCHS_PER_HOUR};
 
 /// A blob that no approval names is deleted after this time. That is longer than an administrator takes to store a whole
 /// model, and than an endorsement stays valid.
@@ -13,7 +13,7 @@ const UNAPPROVED_EPOCH_COUNT: u64 = EPOCHS_PER_HOUR;
 
 #[derive(Default)]
 pub(super) struct ProposedBlobs {
-    /// The blobs of this operator's pending approval.
+    /// See [`Conditions::proposed_blobs`](super::Conditions::proposed_blobs).
     pub(super) approved: BTreeSet<BlobId>,
     /// The epoch since which each other blob has been stored without an approval.
     start_epochs: BTreeMap<BlobId, u64>,
@@ -25,14 +25,14 @@ impl ProposedBlobs {
         self.start_epochs.remove(blob);
     }
 
-    /// Records the pending `approval`, and returns those of the `stored` blobs that are to be deleted in `epoch`.
+    /// Records the `proposed` blobs, and returns those of the `stored` blobs that are to be deleted in `epoch`.
     pub(super) fn find_expired(
         &mut self,
         epoch: u64,
-        approval: Option<&Approval>,
+        proposed: &[BlobId],
         stored: impl Iterator<Item = BlobId>,
     ) -> BTreeSet<BlobId> {
-        self.approved = approval.into_iter().flat_map(Approval::list_blobs).collect();
+        self.approved = proposed.iter().copied().collect();
         let unapproved = stored.filter(|blob| !self.approved.contains(blob));
         self.start_epochs = unapproved.map(|blob| (blob, *self.start_epochs.get(&blob).unwrap_or(&epoch))).collect();
         let expired = self.start_epochs.iter().filter(|(_, start)| epoch >= *start + UNAPPROVED_EPOCH_COUNT);
@@ -42,7 +42,7 @@ impl ProposedBlobs {
 
 #[cfg(test)]
 mod tests {
-    use duet_ledger::CosignedChange;
+    use duet_ledger::{Approval, CosignedChange};
     use duet_protocol::Digest;
 
     use super::*;
@@ -52,8 +52,9 @@ mod tests {
         let change = CosignedChange::Restore { row_count: 1, parts: [(0, Digest::default())].into() };
         let approval = Approval { sequence_number: 0, change };
         let (mut blobs, blob) = (ProposedBlobs::default(), approval.list_blobs()[0]);
-        let is_expired = |blobs: &mut ProposedBlobs, hour, approval| {
-            blobs.find_expired(hour * EPOCHS_PER_HOUR, approval, [blob].into_iter()).contains(&blob)
+        let is_expired = |blobs: &mut ProposedBlobs, hour, approval: Option<&Approval>| {
+            let proposed = approval.map(Approval::list_blobs).unwrap_or_default();
+            blobs.find_expired(hour * EPOCHS_PER_HOUR, &proposed, [blob].into_iter()).contains(&blob)
         };
         assert!(!is_expired(&mut blobs, 0, None));
         assert!(!is_expired(&mut blobs, 5, Some(&approval)));

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregation::Aggregation;
-use duet_ledger::{Approval, BlobId, Chain, Manifest, Policy};
+use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Party, Round, SealingKeys, Version};
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
@@ -62,8 +62,9 @@ pub struct Conditions {
     pub peer_loaded_version: Option<Version>,
     /// The other operator's [`Scheduler::list_next_builds`], if it has sent them.
     pub peer_builds: Arc<Vec<ShardBuild>>,
-    /// This operator's pending approval, whose blobs need their copies.
-    pub approval: Option<Arc<Approval>>,
+    /// The blobs that need their copies although the chain does not require them: those of this operator's approval, and
+    /// of the block that awaits the helper's signature.
+    pub proposed_blobs: Vec<BlobId>,
     /// The addresses of the workers to drain.
     pub draining_addresses: BTreeSet<String>,
 }
@@ -223,7 +224,7 @@ impl Scheduler {
         if is_registration_complete {
             self.distribute_model(chain);
             self.distribute_release(chain);
-            self.scan_blobs(now, chain, conditions.approval.as_deref());
+            self.scan_blobs(now, chain, &conditions.proposed_blobs);
             self.aggregation.build.set_peer_builds(&conditions.peer_builds);
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
@@ -272,6 +273,11 @@ impl Scheduler {
     /// Returns whether each of `blobs` has all its copies.
     pub fn stores_blobs(&self, blobs: &[BlobId]) -> bool {
         blobs.iter().all(|blob| self.storage.count_copies(blob, &self.membership) >= self.policy.copy_count)
+    }
+
+    /// Returns whether a registered worker has a copy of `blob` that is not known to be damaged.
+    pub fn has_intact_copy(&self, blob: &BlobId) -> bool {
+        !self.storage.get_holders(blob).is_empty()
     }
 
     /// Returns the workers that store `blob`, and then those that have a damaged copy.
@@ -344,13 +350,13 @@ impl Scheduler {
         self.record_wrong_results(now, wrong_builders);
     }
 
-    fn scan_blobs(&mut self, now: Duration, chain: &Chain, approval: Option<&Approval>) {
+    fn scan_blobs(&mut self, now: Duration, chain: &Chain, proposed_blobs: &[BlobId]) {
         let position = (chain.get_open_round(), chain.get_next_version());
         let batch_interval_count = if self.storage.is_repair_expected() { 1 } else { BATCH_INTERVALS_PER_IDLE_SCAN };
         let interval = SCAN_INTERVAL.max(batch_interval_count * self.get_batch_interval());
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
-            self.storage.collect_garbage(chain, approval, &mut self.membership);
+            self.storage.collect_garbage(chain, proposed_blobs, &mut self.membership);
             self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }
     }

@@ -41,11 +41,21 @@ impl Scheduler {
         workers.into_iter().for_each(|id| self.record_fault(now, id, id, Fault::WrongResult));
     }
 
+    /// Returns whether no worker runs at `address`. A new primary knows that only after one session timeout.
+    pub fn has_worker_stopped(&self, now: Duration, address: &str) -> bool {
+        now >= self.get_registration_deadline().max(self.start_time + self.get_session_timeout())
+            && self.membership.workers.values().all(|worker| worker.info.address != address)
+    }
+
+    /// In a large cluster reports are rarer, and a worker may first have to replace its gateway.
+    fn get_session_timeout(&self) -> Duration {
+        self.policy.worker_timeout.max(12 * self.get_batch_interval())
+    }
+
     pub(super) fn remove_silent_workers(&mut self, now: Duration) {
-        // In a large cluster reports are rarer, and a worker may first have to replace its gateway.
-        let slack = 4 * self.get_batch_interval();
+        let (slack, session_timeout) = (4 * self.get_batch_interval(), self.get_session_timeout());
         let is_silent = |worker: &Worker| {
-            now >= worker.report_time + self.policy.worker_timeout.max(3 * slack)
+            now >= worker.report_time + session_timeout
                 || worker.disconnect_time.is_some_and(|time| now >= time + TIMING.reconnect_timeout + slack)
         };
         let silent = self.membership.workers.iter().filter(|(_, worker)| is_silent(worker));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use duet_ledger::{Approval, BlobId, Chain};
+use duet_ledger::{BlobId, Chain};
 use duet_protocol::{Digest, Round, UpdateOrigin, Version};
 
 use super::approvals::ProposedBlobs;
@@ -143,9 +143,9 @@ impl Storage {
         self.holders.range(get_first_part(0)..get_first_part(u32::MAX)).map(|(blob, _)| *blob)
     }
 
-    pub(super) fn collect_garbage(&mut self, chain: &Chain, approval: Option<&Approval>, membership: &mut Membership) {
+    pub(super) fn collect_garbage(&mut self, chain: &Chain, proposed_blobs: &[BlobId], membership: &mut Membership) {
         let proposed_parts = Vec::from_iter(self.list_update_parts(UpdateOrigin::Restore(chain.get_change_count())));
-        let expired = self.proposed.find_expired(chain.get_epoch(), approval, proposed_parts.into_iter());
+        let expired = self.proposed.find_expired(chain.get_epoch(), proposed_blobs, proposed_parts.into_iter());
         let is_garbage = |blob: &BlobId| chain.is_garbage(blob) || expired.contains(blob);
         // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
         let oldest = chain.get_listed_versions().start;

@@ -12,6 +12,7 @@ mod health;
 mod key_schedule;
 mod leadership;
 mod passes;
+mod pending;
 mod repair;
 mod roles;
 mod scheduler;

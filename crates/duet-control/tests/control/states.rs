@@ -59,3 +59,16 @@ fn a_second_process_gets_an_address_only_after_the_first_has_disconnected() {
     harness.scheduler.handle_disconnect(harness.now, harness.workers[&0].session);
     assert_eq!(register_second(&mut harness), None);
 }
+
+#[test]
+fn a_new_primary_takes_an_absent_worker_for_stopped_only_after_a_session_timeout() {
+    let mut harness = Harness::new(0);
+    let has_stopped = |harness: &Harness| {
+        [0, 1].map(|number| harness.scheduler.has_worker_stopped(harness.now, &format!("worker-{number}")))
+    };
+    harness.run_for(SETTLING_MS);
+    assert_eq!(has_stopped(&harness), [false, false]);
+    harness.add_holder(0, &[]);
+    harness.run_for(SETTLING_MS);
+    assert_eq!(has_stopped(&harness), [false, true]);
+}

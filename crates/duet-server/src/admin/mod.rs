@@ -20,7 +20,7 @@ pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{
     Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, ListModels,
-    LocateBlob, ReadBlob, SealRound, StoreBlob,
+    LocateBlob, ReadBlob, RemoveWorker, SealRound, StoreBlob,
 };
 
 /// For queries that are polled.
@@ -192,6 +192,11 @@ impl Admin {
     /// Changes a setting.
     pub async fn configure(&self, change: Change) -> Result<()> {
         Ok(self.primary.call_with_retry(Configure { change }, CALL_TIMEOUT).await?)
+    }
+
+    /// Ends the drain of the worker at `address` if that worker is known to have stopped, and returns whether it is.
+    pub async fn remove_worker(&self, address: &str) -> Result<bool> {
+        Ok(self.primary.call_with_retry(RemoveWorker { address: address.into() }, CALL_TIMEOUT).await?)
     }
 
     /// Asks the leader to seal `round`, unless it is already sealed. It fails if the round is below the minimum size.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use duet_control::TIMING;
-use duet_ledger::{Block, Checkpoint, Command, CosignReply, NextBlock, Proposal, SubmissionResult};
+use anyhow::{Context, Result, ensure};
+use duet_control::{Objection, TIMING, check_agreement};
+use duet_ledger::{Block, BlockBody, Checkpoint, Command, CosignReply, NextBlock, Proposal, SubmissionResult};
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
@@ -100,9 +100,33 @@ impl PrimaryState {
         Ok(BlockResponders { height, responders })
     }
 
+    /// Returns the helper's reply to the pending `proposal`. If that block must be voided, it first has the helper sign an
+    /// empty block of the same height. The helper commits one block for each height, and this ledger then follows it.
+    async fn request_signature(&self, proposal: &Proposal) -> Result<CosignReply> {
+        let coordinator = &self.coordinator;
+        let send_proposal = |proposal| coordinator.peer.call(Cosign { proposal }, TIMING.cosign_timeout);
+        // Earlier releases accepted the withdrawal of a change that was in the pending block.
+        let reply = match coordinator.read_ledger(|ledger| check_agreement(ledger, &proposal.body)) {
+            Ok(()) => send_proposal(proposal.clone()).await?,
+            Err(objection) => Err(objection),
+        };
+        let Err(objection) = reply else { return Ok(reply?) };
+        let height = proposal.header.value.height;
+        tracing::warn!(height, %objection, "voiding the pending block");
+        // The helper's status may have changed, and the next block must not repeat the refused entries.
+        self.exchange_signal.notify_one();
+        let body = BlockBody { round_size: proposal.body.round_size, ..BlockBody::default() };
+        let header = coordinator.read_chain(|chain| chain.execute(&body).header);
+        ensure!(header.height == height, "block {height} is no longer pending");
+        Ok(match send_proposal(Proposal { body, header: self.sign_statement(header) }).await?? {
+            CosignReply::Signed(_) => CosignReply::LeaderIsBehind,
+            reply => reply,
+        })
+    }
+
     async fn cosign_block(&self, proposal: &Proposal, block: &Block, responders: &mut BlockResponders) -> Result<()> {
         let coordinator = &self.coordinator;
-        match coordinator.peer.call(Cosign { proposal: proposal.clone() }, TIMING.cosign_timeout).await? {
+        match self.request_signature(proposal).await? {
             CosignReply::Signed(signature) => {
                 let deployment = &coordinator.deployment;
                 deployment.get_profile(Party::Helper).keys.identity.verify(
@@ -112,15 +136,16 @@ impl PrimaryState {
                 )?;
                 let head = proposal.attach_signature(signature);
                 self.check_block_releases(|| Command::Commit(Box::new(head.clone()))).await?;
-                // Both ledgers hold the block now, so its acks need not wait for the third commit.
                 let results = block.list_results(&head);
+                // No ack precedes this commit, so a pending block can be voided even if a ledger that the helper has lost
+                // held it.
+                self.commit_command(Command::Commit(Box::new(head))).await?;
+                self.cosigner.lock().handle_cosigned_block();
                 for (responder, result) in
                     std::mem::take(responders).into_responders(block.header.height).into_iter().zip(results)
                 {
                     let _ = responder.send(Ok(result));
                 }
-                self.commit_command(Command::Commit(Box::new(head))).await?;
-                self.cosigner.lock().handle_cosigned_block();
             }
             CosignReply::HelperIsBehind => {
                 tracing::warn!("the helper's ledger is behind; sending it the co-signed checkpoint");
@@ -152,14 +177,26 @@ impl PrimaryState {
         self.commit_command(adoption).await
     }
 
-    pub(super) async fn handle_cosign(self: Arc<Self>, Cosign { proposal }: Cosign) -> Result<CosignReply> {
+    pub(super) async fn handle_cosign(self: Arc<Self>, request: Cosign) -> Result<Result<CosignReply, Objection>> {
+        let objection = match self.sign_proposal(request.proposal).await {
+            Ok(reply) => return Ok(Ok(reply)),
+            Err(error) => error.downcast::<Objection>()?,
+        };
+        self.wait_for_releases().await;
+        ensure!(self.has_releases(), "a worker has shown that a lost ledger held the block; send it again");
+        Ok(Err(objection))
+    }
+
+    async fn sign_proposal(&self, proposal: Proposal) -> Result<CosignReply> {
         let header = proposal.header.value.clone();
         let get_reply = || self.coordinator.read_ledger(|ledger| ledger.get_cosign_reply(&header));
         match get_reply() {
             None => {
                 self.check_block_releases(|| Command::Append(Box::new(proposal.clone()))).await?;
+                self.wait_for_blobs(&proposal).await?;
                 self.proposal_guard.lock().check_proposal(self.get_time(), &proposal)?;
                 self.commit_command(Command::Append(Box::new(proposal))).await?;
+                self.cosigner.lock().record_append(self.get_time());
             }
             Some(_) => self.coordinator.replica.confirm_primary().await?,
         }

@@ -1,6 +1,7 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
 mod backfill;
+mod commands;
 mod cosigning;
 pub(crate) mod embedded;
 mod gateways;
@@ -12,6 +13,7 @@ mod queries;
 mod quorum;
 mod refusal;
 mod releases;
+mod review;
 mod scheduling;
 mod sealing_keys;
 mod term;
@@ -140,6 +142,7 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_get_operator_updates))
             .merge(self.route(PrimaryState::handle_get_ledger_status))
             .merge(self.route(PrimaryState::handle_configure))
+            .merge(self.route(PrimaryState::handle_remove_worker))
             .merge(match self.party {
                 Party::Leader => {
                     self.route(PrimaryState::handle_submit).merge(self.route(PrimaryState::handle_seal_round))

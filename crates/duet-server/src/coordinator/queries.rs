@@ -78,6 +78,10 @@ impl PrimaryState {
             }
             change => tracing::info!(?change, "an administrator changed a setting"),
         }
+        if let Change::SetDraining { is_draining: true, .. } = change {
+            // A drain is judged by the workers that have registered.
+            self.wait_for_releases().await;
+        }
         self.commit_command(Command::Configure(change)).await
     }
 

@@ -9,12 +9,13 @@ use super::term::PrimaryState;
 impl PrimaryState {
     /// Fails unless the ledger holds every reported release now, or would after `create_command()`.
     pub(super) async fn check_block_releases(&self, create_command: impl FnOnce() -> Command) -> Result<()> {
-        let has_releases = {
-            let scheduler = self.scheduler.lock();
-            self.coordinator
-                .read_chain(|chain| scheduler.get_releases().iter().all(|release| release.is_in_chain(chain)))
-        };
-        if has_releases { Ok(()) } else { self.check_releases(vec![create_command()]).await }
+        if self.has_releases() { Ok(()) } else { self.check_releases(vec![create_command()]).await }
+    }
+
+    /// Returns whether the ledger holds every reported release.
+    pub(super) fn has_releases(&self) -> bool {
+        let scheduler = self.scheduler.lock();
+        self.coordinator.read_chain(|chain| scheduler.get_releases().iter().all(|release| release.is_in_chain(chain)))
     }
 
     /// Waits until the running workers have reported their releases.

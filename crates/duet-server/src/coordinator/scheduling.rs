@@ -116,7 +116,7 @@ impl PrimaryState {
         }
     }
 
-    fn sign_statement<T: Signable>(&self, statement: T) -> Signed<T> {
+    pub(super) fn sign_statement<T: Signable>(&self, statement: T) -> Signed<T> {
         Signed::new(&self.coordinator.secret.derive_identity_key(), self.coordinator.deployment.get_id(), statement)
     }
 

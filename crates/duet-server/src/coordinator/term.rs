@@ -23,6 +23,8 @@ pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
 pub(super) struct PrimaryState {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
+    /// Held from the validation of a command until it is applied.
+    command_lock: Arc<tokio::sync::Mutex<()>>,
     pub(super) scheduler: Mutex<Scheduler>,
     pub(super) proposer: Mutex<Proposer<Responder>>,
     pub(super) proposal_guard: Mutex<ProposalGuard>,
@@ -42,6 +44,7 @@ impl PrimaryState {
     pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
         Self {
             start_time: Instant::now(),
+            command_lock: Arc::default(),
             scheduler: Mutex::new(Scheduler::new(coordinator.party, coordinator.policy.clone(), Duration::ZERO)),
             proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO)),
             proposal_guard: Mutex::default(),
@@ -70,12 +73,20 @@ impl PrimaryState {
         self.start_time.elapsed()
     }
 
-    /// Validates, commits and applies `command`. A replica stops at a logged command that is invalid.
+    /// Validates, commits and applies `command`, one at a time. A replica stops at a logged command that is invalid.
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
+        let guard = self.command_lock.clone().lock_owned().await;
         let coordinator = self.coordinator.clone();
         let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
         let command = duet_consensus::spawn_blocking(validate).await??;
-        self.coordinator.replica.propose(command.into()).await??;
+        self.check_command(&command)?;
+        // A command whose caller has gone is still committed, so the lock must outlast this future.
+        let replica = self.coordinator.replica.clone();
+        let commit = tokio::spawn(async move {
+            let _guard = guard;
+            replica.propose(command.into()).await
+        });
+        commit.await???;
         self.scheduler_signal.notify_one();
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{WorkerState, WorkerStatus};
+use duet_control::WorkerStatus;
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
 
@@ -38,9 +38,10 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
     runtime::block_on(async {
         let admin = config.open_admin()?;
         if cancel {
-            return cancel_drain(&admin, &address).await;
+            check_draining(&admin, &address).await?;
+            return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
-        start_drain(&admin, &address, config.open()?.get_config().policy.copy_count).await?;
+        admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await?;
         wait_until_drained(&admin, &address).await
     })?;
     if cancel {
@@ -51,23 +52,11 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Deletes the mark that `duet drain` put on `address`.
-pub async fn cancel_drain(admin: &Admin, address: &str) -> Result<()> {
+/// Fails unless `address` has the mark of `duet drain`.
+pub async fn check_draining(admin: &Admin, address: &str) -> Result<()> {
     let draining_addresses = admin.get_ledger_status().await?.draining_addresses;
     ensure!(draining_addresses.iter().any(|other| other == address), "{address} is not being drained");
-    admin.configure(Change::SetDraining { address: address.into(), is_draining: false }).await
-}
-
-async fn start_drain(admin: &Admin, address: &str, copy_count: usize) -> Result<()> {
-    let workers = admin.get_ledger_status().await?.workers;
-    ensure!(workers.iter().any(|worker| worker.info.address == address), "no worker has the address {address}");
-    let is_active = |worker: &&WorkerStatus| !worker.is_draining && worker.state == WorkerState::Active;
-    let other_count = workers.iter().filter(is_active).filter(|worker| worker.info.address != address).count();
-    ensure!(
-        other_count >= copy_count,
-        "the drain would leave {other_count} active workers, and copy_count={copy_count}; start another worker first"
-    );
-    admin.configure(Change::SetDraining { address: address.into(), is_draining: true }).await
+    Ok(())
 }
 
 async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {

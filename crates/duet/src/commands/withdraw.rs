@@ -1,7 +1,6 @@
 //! `duet withdraw`.
 
 use anyhow::{Context, Result, ensure};
-use duet_control::TIMING;
 use duet_server::Change;
 
 use crate::operator::ConfigArgument;
@@ -15,8 +14,7 @@ pub fn run(config: &ConfigArgument) -> Result<()> {
             "this operator has no pending approval; a change that both operators have agreed on cannot be withdrawn",
         )?;
         admin.configure(Change::SetApproval(None)).await?;
-        // The leader's primary may act on the helper's approval until the next exchange.
-        tokio::time::sleep(2 * TIMING.exchange_interval).await;
+        // The ledger has withdrawn whichever approval was pending, which is a later one if this one was used meanwhile.
         ensure!(
             admin.get_ledger_status().await?.changes.agreed_count == changes.agreed_count,
             "both operators agreed on the change ({}) before the withdrawal took effect",

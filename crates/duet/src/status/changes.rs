@@ -13,6 +13,10 @@ pub fn list_change_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
     ] {
         facts.extend(approval.as_ref().map(|approval| (name, describe_approval(approval, other.as_ref(), other_name))));
     }
+    if ledger.changes.is_proposed {
+        facts
+            .push(("Proposed change", "it awaits the helper's signature, and this operator cannot withdraw it".into()));
+    }
     if let Some(change) = scheduled_change {
         let LedgerStatus { open_round, min_round_size, .. } = ledger;
         let state = match scheduled_round {

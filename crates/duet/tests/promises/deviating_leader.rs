@@ -100,7 +100,7 @@ impl DeviatingLeader {
     pub async fn commit_block(&mut self, submissions: Vec<Submission>) -> anyhow::Result<Vec<Verdict>> {
         let (mut ledger, proposal) = self.propose_block(submissions);
         let reply = self.call_primary(Cosign { proposal: proposal.clone() }).await?;
-        let CosignReply::Signed(signature) = reply else { anyhow::bail!("the helper answered {reply:?}") };
+        let Ok(CosignReply::Signed(signature)) = reply else { anyhow::bail!("the helper answered {reply:?}") };
         let verdicts = ledger.get_pending().unwrap().1.verdicts.concat();
         ledger.apply(Command::Commit(Box::new(proposal.attach_signature(signature))))?;
         self.ledger = ledger;
@@ -226,7 +226,7 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
     leader.commit_block(list_submissions(&uploads[2..3])).await.unwrap();
     leader.assert_total(&uploads[..3]).await;
 
-    assert_eq!(leader.call_primary(Cosign { proposal: rival }).await, Ok(CosignReply::LeaderIsBehind));
+    assert_eq!(leader.call_primary(Cosign { proposal: rival }).await, Ok(Ok(CosignReply::LeaderIsBehind)));
     let (identity_key, deployment_id) = (
         leader.cluster.load_secret(Party::Leader).derive_identity_key(),
         leader.cluster.nodes.get_deployment().get_id(),
@@ -296,7 +296,7 @@ async fn the_helper_signs_no_epochs_faster_than_its_own_clock() {
         _ = leader.ledger.apply(Command::Propose(BlockBody { advances_epoch: true, ..BlockBody::default() }));
         let proposal = leader.ledger.get_pending().unwrap().0.clone();
         match leader.call_primary(Cosign { proposal: proposal.clone() }).await {
-            Ok(CosignReply::Signed(signature)) => {
+            Ok(Ok(CosignReply::Signed(signature))) => {
                 leader.ledger.apply(Command::Commit(Box::new(proposal.attach_signature(signature)))).unwrap();
             }
             result => assert_failure(result, "ends an epoch after"),

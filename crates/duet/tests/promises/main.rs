@@ -12,6 +12,7 @@ mod forged_devices;
 mod isolated_worker;
 mod late_retry;
 mod old_checkpoint;
+mod pending_block;
 mod phone_restart;
 mod privacy;
 mod raw_http;

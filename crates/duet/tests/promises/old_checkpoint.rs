@@ -43,7 +43,7 @@ async fn a_recovered_helper_refuses_a_checkpoint_that_omits_or_contradicts_a_rel
     // An honest leader may not have received the signature of the sealing block. That block must then come next.
     offer(Some(sealing.clone())).await.unwrap();
     assert_failure(leader.call_primary(Cosign { proposal: rival }).await, REFUSAL);
-    leader.call_primary(Cosign { proposal: sealing }).await.unwrap();
+    leader.call_primary(Cosign { proposal: sealing }).await.unwrap().unwrap();
     leader.assert_total(&uploads[..3]).await;
 }
 

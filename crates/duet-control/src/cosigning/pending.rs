@@ -1,0 +1,94 @@
+//! The block that the leader has committed and the helper has not signed: what it needs, and what excludes it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::{Approval, BlobId, Block, BlockBody, Chain, CosignedChange, Ledger, Verdict};
+
+/// Why an operator does not sign a valid block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum Objection {
+    #[error("{0} of the block's files cannot be copied")]
+    MissingBlobs(u32),
+    #[error("the block's change is no longer approved")]
+    Unapproved,
+    #[error("the rounds are paused")]
+    Paused,
+}
+
+/// Why an approval cannot be withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
+pub enum WithdrawalError {
+    #[error("both operators have agreed on the change ({0}), so it can no longer be withdrawn")]
+    Agreed(CosignedChange),
+    #[error(
+        "the change ({0}) is in a block that the helper may already have signed, so the approval cannot be withdrawn; \
+         the change takes effect unless the helper's administrator withdraws it first"
+    )]
+    Proposed(CosignedChange),
+}
+
+/// Returns the blobs that `chain` may require after its next `block`, which has `body`, and that no coordinator can compute.
+pub fn list_block_blobs(chain: &Chain, body: &BlockBody, block: &Block) -> Vec<BlobId> {
+    let may_add_upload =
+        |verdict: &Verdict| matches!(verdict, Verdict::Included(round) if *round >= chain.get_open_round());
+    let submissions = body.submissions.iter().zip(&block.verdicts);
+    let segments = submissions
+        .filter(|(_, verdicts)| verdicts.iter().any(may_add_upload))
+        .map(|(submission, _)| submission.receipt.value.segment)
+        .filter(|segment| segment.epoch <= chain.get_epoch());
+    let mut blobs: Vec<BlobId> = segments.map(BlobId::Segment).collect();
+    blobs.extend(find_change(chain, body).into_iter().flat_map(|approval| approval.list_blobs()));
+    if let Some(publication) = &body.publication {
+        let (version, manifest) = (chain.get_next_version(), &publication.manifest);
+        blobs.extend(BlobId::list_shards(version, &manifest.shards));
+        blobs.extend(manifest.list_serving_shards(version));
+        blobs.extend(manifest.get_reversal(version).iter().flat_map(BlobId::list_update_parts));
+    }
+    blobs
+}
+
+/// Returns the blobs that the approval and the pending block of `ledger` need. Its chain does not require them yet.
+pub(super) fn list_proposed_blobs(ledger: &Ledger) -> impl Iterator<Item = BlobId> {
+    let approved = ledger.get_approval().map(|approval| approval.list_blobs());
+    let pending = ledger.get_pending().map(|pending| list_block_blobs(ledger.get_chain(), &pending.0.body, &pending.1));
+    approved.into_iter().chain(pending).flatten()
+}
+
+/// Returns the change in the pending block of `ledger`, if there is one.
+pub(super) fn find_proposed_change(ledger: &Ledger) -> Option<&Arc<Approval>> {
+    find_change(ledger.get_chain(), &ledger.get_pending()?.0.body)
+}
+
+/// Fails if `body` holds a change that this operator does not approve now, whatever it has endorsed before.
+pub fn check_agreement(ledger: &Ledger, body: &BlockBody) -> Result<(), Objection> {
+    let is_approved = find_change(ledger.get_chain(), body).is_none_or(|change| ledger.get_approval() == Some(change));
+    if is_approved { Ok(()) } else { Err(Objection::Unapproved) }
+}
+
+/// Fails if `body` has an entry that this operator's own pause holds back. Agreed changes and reversals proceed.
+pub fn check_pause(ledger: &Ledger, body: &BlockBody) -> Result<(), Objection> {
+    let chain = ledger.get_chain();
+    let is_change_waiting = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
+    let is_held_back =
+        !body.submissions.is_empty() || body.seal.is_some() && !is_change_waiting && !chain.has_reversal_only();
+    if ledger.get_settings().is_paused && is_held_back { Err(Objection::Paused) } else { Ok(()) }
+}
+
+/// Fails unless withdrawing this operator's approval keeps its change from being applied. A repeated withdrawal succeeds.
+pub fn check_withdrawal(ledger: &Ledger) -> Result<(), WithdrawalError> {
+    match &ledger.get_settings().approval {
+        Some(approval) if ledger.get_approval().is_none() => Err(WithdrawalError::Agreed(approval.change.clone())),
+        Some(approval) if find_proposed_change(ledger) == Some(approval) => {
+            Err(WithdrawalError::Proposed(approval.change.clone()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the change that `body` can schedule as the next block of `chain`.
+fn find_change<'a>(chain: &Chain, body: &'a BlockBody) -> Option<&'a Arc<Approval>> {
+    Some(&body.agreement.as_ref()?.approval).filter(|approval| approval.sequence_number == chain.get_change_count())
+}

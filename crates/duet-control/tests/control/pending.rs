@@ -1,0 +1,127 @@
+//! The block that awaits the helper's signature.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use duet_control::{
+    Cosigner, Decision, Event, Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal,
+};
+use duet_ledger::{
+    Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCH_DURATION, Endorsement, Ledger,
+};
+use duet_protocol::{OperatorSecret, Party, Round, Secret, Signed};
+
+use crate::fixture::{LedgerPair, create_digest, create_upload};
+use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_restores};
+
+fn sign_key(ledger: &Ledger) -> Signed<duet_protocol::SealingKey> {
+    OperatorSecret::from_root(Secret([1; 32]))
+        .sign_sealing_key(ledger.get_chain().get_deployment(), Default::default())
+        .unwrap()
+}
+
+fn list_proposed_blobs(cosigner: &Cosigner, ledger: &Ledger) -> Vec<BlobId> {
+    cosigner.get_conditions(Duration::ZERO, ledger, &sign_key(ledger), Default::default()).proposed_blobs
+}
+
+#[test]
+fn a_drain_waits_for_the_segments_of_the_pending_block() {
+    let mut harness = Harness::new(0);
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
+    harness.add_worker(2, create_registration(2));
+    let submission = harness.pair.create_submission(&[create_upload(0, 0)]);
+    let segment = BlobId::Segment(submission.receipt.value.segment);
+    [1, 2].into_iter().for_each(|number| harness.report_events(number, vec![Event::Stored(segment)]));
+    let body = BlockBody { submissions: vec![submission], ..harness.pair.create_body() };
+    harness.pair.leader.apply(Command::Propose(body)).unwrap();
+    let cosigner = Cosigner::new(Party::Leader, &harness.pair.policy);
+    harness.conditions.proposed_blobs = list_proposed_blobs(&cosigner, &harness.pair.leader);
+
+    harness.conditions.draining_addresses.insert("worker-2".into());
+    let is_drained = |harness: &Harness| harness.scheduler.list_workers().iter().any(|worker| worker.is_drained);
+    assert_eq!(list_restores(&harness.run_for(2 * SETTLING_MS)), [(0, segment)]);
+    assert!(!is_drained(&harness));
+    harness.report_events(0, vec![Event::Stored(segment)]);
+    harness.run_for(SETTLING_MS);
+    assert!(is_drained(&harness));
+}
+
+#[test]
+fn the_helper_copies_the_files_of_a_late_block_or_refuses_it() {
+    let mut harness = Harness::new(0);
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
+    let submissions = vec![harness.pair.create_submission(&[create_upload(0, 0)])];
+    harness.pair.leader.apply(Command::Propose(BlockBody { submissions, ..harness.pair.create_body() })).unwrap();
+    let mut helper = Cosigner::new(Party::Helper, &harness.pair.policy);
+    let (header, blobs) = (
+        harness.pair.leader.get_pending().unwrap().1.header.clone(),
+        list_proposed_blobs(&helper, &harness.pair.leader),
+    );
+    let status =
+        helper.create_status(harness.now, &harness.scheduler, &harness.pair.leader, sign_key(&harness.pair.leader));
+    assert!(helper.needs_review(harness.now));
+    let review = |helper: &mut Cosigner, harness: &Harness| {
+        helper.handle_peer_status(harness.now, status.clone());
+        helper.review_blobs(harness.now, &header, &blobs, &harness.scheduler)
+    };
+    assert_eq!(review(&mut helper, &harness), Decision::Wait);
+    harness.conditions.proposed_blobs = list_proposed_blobs(&helper, &harness.pair.helper);
+    assert_eq!(list_restores(&harness.run_for(2 * SETTLING_MS))[0].1, blobs[0]);
+    assert_eq!(review(&mut helper, &harness), Decision::Wait);
+    harness.run_for(2 * SETTLING_MS);
+    assert_eq!(review(&mut helper, &harness), Decision::Refuse(Objection::MissingBlobs(1)));
+    harness.report_events(0, vec![Event::Stored(blobs[0])]);
+    assert_eq!(review(&mut helper, &harness), Decision::Sign);
+
+    helper.record_append(harness.now);
+    assert_eq!(list_proposed_blobs(&helper, &harness.pair.helper), []);
+    assert_eq!([1, 2].map(|count| helper.needs_review(harness.now + count * EPOCH_DURATION)), [false, true]);
+}
+
+/// Has both operators approve a restore, and returns the body that holds their agreement.
+fn approve_restore(pair: &mut LedgerPair) -> BlockBody {
+    let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(5))].into() };
+    let approval = Arc::new(Approval { sequence_number: 0, change });
+    for ledger in [&mut pair.leader, &mut pair.helper] {
+        ledger.apply(Command::Configure(Change::SetApproval(Some(approval.clone())))).unwrap();
+    }
+    let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch: 0 };
+    let endorsement =
+        Signed::new(pair.keys.get_identity_key(Party::Helper), pair.keys.deployment.get_id(), endorsement);
+    BlockBody { agreement: Some(Box::new(Agreement { approval, endorsement })), ..pair.create_body() }
+}
+
+#[test]
+fn a_withdrawal_succeeds_only_if_it_keeps_the_change_from_being_signed() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let body = approve_restore(&mut pair);
+    assert_eq!((check_withdrawal(&pair.leader), check_agreement(&pair.helper, &body)), (Ok(()), Ok(())));
+    pair.leader.apply(Command::Propose(body.clone())).unwrap();
+    assert!(matches!(check_withdrawal(&pair.leader), Err(WithdrawalError::Proposed(_))));
+
+    let mut helper = pair.helper.clone();
+    check_withdrawal(&helper).unwrap();
+    helper.apply(Command::Configure(Change::SetApproval(None))).unwrap();
+    assert_eq!((check_withdrawal(&helper), check_agreement(&helper, &body)), (Ok(()), Err(Objection::Unapproved)));
+
+    pair.cosign_pending_block();
+    assert!(
+        [&pair.leader, &pair.helper]
+            .iter()
+            .all(|ledger| matches!(check_withdrawal(ledger), Err(WithdrawalError::Agreed(_))))
+    );
+}
+
+#[test]
+fn a_pause_forbids_uploads_and_seals_unless_a_change_waits() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    pair.submit_uploads(&[create_upload(0, 0)]);
+    let upload = BlockBody { submissions: vec![pair.create_submission(&[create_upload(1, 0)])], ..pair.create_body() };
+    let bodies = [upload, BlockBody { seal: Some(Round(0)), ..pair.create_body() }, approve_restore(&mut pair)];
+    let check_bodies = |pair: &LedgerPair| bodies.each_ref().map(|body| check_pause(&pair.helper, body).is_ok());
+    assert_eq!(check_bodies(&pair), [true; 3]);
+    pair.helper.apply(Command::Configure(Change::SetPaused(true))).unwrap();
+    assert_eq!(check_bodies(&pair), [false, false, true]);
+    pair.commit_block(bodies[2].clone());
+    assert_eq!(check_bodies(&pair), [false, true, true]);
+}

@@ -1,0 +1,54 @@
+//! The checks of a command that depend on an administrator's settings, on the pending block or on the workers.
+//!
+//! [`PrimaryState::commit_command`] logs no other command between such a check and the command's effect.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use duet_control::{check_agreement, check_pause, check_withdrawal};
+use duet_ledger::{Change, Command, Ledger};
+
+use super::term::PrimaryState;
+use crate::api::{Configure, RemoveWorker};
+
+impl PrimaryState {
+    pub(super) fn check_command(&self, command: &Command) -> Result<()> {
+        let coordinator = &self.coordinator;
+        match command {
+            Command::Propose(body) => coordinator.read_ledger(|ledger| check_agreement(ledger, body))?,
+            // A release that the ledger lacks shows that a lost ledger held this block, which must be signed again.
+            Command::Append(proposal) if self.has_releases() => coordinator.read_ledger(|ledger| {
+                check_agreement(ledger, &proposal.body).and_then(|()| check_pause(ledger, &proposal.body))
+            })?,
+            Command::Configure(Change::SetApproval(None)) => coordinator.read_ledger(check_withdrawal)?,
+            Command::Configure(Change::SetDraining { address, is_draining: true }) => self.check_drain(address)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_remove_worker(self: Arc<Self>, RemoveWorker { address }: RemoveWorker) -> Result<bool> {
+        let has_stopped = self.scheduler.lock().has_worker_stopped(self.get_time(), &address);
+        if has_stopped {
+            self.handle_configure(Configure { change: Change::SetDraining { address, is_draining: false } }).await?;
+        }
+        Ok(has_stopped)
+    }
+
+    /// The scheduler learns of a drain a moment later than the ledger, so only the ledger's list counts.
+    fn check_drain(&self, address: &str) -> Result<()> {
+        let (workers, copy_count) = (self.scheduler.lock().list_workers(), self.coordinator.policy.copy_count);
+        ensure!(workers.iter().any(|worker| worker.info.address == address), "no worker has the address {address}");
+        let count_others = |ledger: &Ledger| {
+            let in_service = workers.iter().filter(|worker| worker.state.get_fault().is_none());
+            let addresses = in_service.map(|worker| &worker.info.address).filter(|other| *other != address);
+            addresses.filter(|other| !ledger.get_settings().draining_addresses.contains(*other)).count()
+        };
+        let other_count = self.coordinator.read_ledger(count_others);
+        ensure!(
+            other_count >= copy_count,
+            "the drain would leave {other_count} active workers, and copy_count={copy_count}; start another worker first"
+        );
+        Ok(())
+    }
+}

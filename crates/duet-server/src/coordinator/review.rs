@@ -1,0 +1,45 @@
+//! Keeps the helper from signing a block whose files its workers lack.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use duet_control::{Decision, list_block_blobs};
+use duet_ledger::{Command, Proposal};
+use tokio::time::{Instant, sleep};
+
+use super::term::PrimaryState;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The leader repeats a call that ends without a decision.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl PrimaryState {
+    /// Returns once the helper may sign `proposal`. The error is an [`Objection`](duet_control::Objection) if it never may.
+    pub(super) async fn wait_for_blobs(&self, proposal: &Proposal) -> Result<()> {
+        if !self.cosigner.lock().needs_review(self.get_time()) {
+            return Ok(());
+        }
+        let (coordinator, copy) = (self.coordinator.clone(), proposal.clone());
+        let list_blobs = move || {
+            coordinator.read_ledger(|ledger| {
+                ledger.validate(&Command::Append(Box::new(copy.clone())))?;
+                let chain = ledger.get_chain();
+                anyhow::Ok(list_block_blobs(chain, &copy.body, &chain.execute(&copy.body)))
+            })
+        };
+        let blobs = duet_consensus::spawn_blocking(list_blobs).await??;
+        let (header, deadline) = (&proposal.header.value, Instant::now() + DECISION_TIMEOUT);
+        loop {
+            let decision = {
+                let scheduler = self.scheduler.lock();
+                self.cosigner.lock().review_blobs(self.get_time(), header, &blobs, &scheduler)
+            };
+            match decision {
+                Decision::Refuse(objection) if self.has_releases() => return Err(objection.into()),
+                Decision::Sign | Decision::Refuse(_) => return Ok(()),
+                Decision::Wait => sleep(POLL_INTERVAL).await,
+            }
+            ensure!(Instant::now() < deadline, "the helper is still copying the files of block {}", header.height);
+        }
+    }
+}
