@@ -47,10 +47,12 @@ impl World {
             }
         }
         disks.iter().find_map(|(id, files)| {
-            let name = files
-                .contents
-                .keys()
-                .find(|name| !checkers.storage.is_needed(name) && !name.starts_with(RELEASE_FILE_PREFIX))?;
+            // A cordoned worker keeps its damaged copy of a needed file, and so that copy's marker.
+            let is_needed = |name: &str| {
+                let name = name.strip_prefix("damaged-").unwrap_or(name);
+                checkers.storage.is_needed(name) && files.contents.contains_key(name)
+            };
+            let name = files.contents.keys().find(|name| !is_needed(name) && !name.starts_with(RELEASE_FILE_PREFIX))?;
             Some(format!("{id:?} has not deleted {name}"))
         })
     }
