@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain, Manifest};
+use duet_model::Rule;
 use duet_protocol::{UpdateOrigin, Version};
 
 use super::deadline::PeerDeadline;
@@ -60,12 +61,15 @@ impl Build {
         let manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
         let Some((sealed_round, manifest)) = sealed_round.zip(manifest) else { return self.bases.clear() };
         let (updates, learning) = (chain.list_next_updates(), chain.get_published_parameters().learning);
+        // An upload under `Rules::V1` was acked before there was a guard, whatever rule had computed it.
+        let is_legacy = self.version.get_source_round().is_some_and(|round| chain.holds_legacy_uploads(round));
+        let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
         let create_base = |(index, &hash): (u32, _)| BaseShard {
             hash,
             serving_hash: manifest.serving_shards.get(index as usize).copied(),
             list_hash: sealed_round.summary.hash,
             upload_count: sealed_round.summary.upload_count,
-            rule: learning.rule,
+            rule,
             rounds_per_epoch: learning.rounds_per_epoch,
             reversal_hash: manifest.reversal_parts.get(&index).copied(),
             restore: updates.iter().find_map(|update| match update.origin {

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use duet_control::aggregation::AggregationEvent;
 use duet_control::{Event, ShardBuild, Task};
-use duet_ledger::{BlobId, BlockBody, Manifest};
+use duet_ledger::{BlobId, BlockBody, Manifest, Policy, Rules};
+use duet_model::Rule;
 use duet_protocol::{Round, UpdateOrigin, Version};
 
-use crate::fixture::create_digest;
+use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, list_builds};
 
 /// Returns a harness with two workers that are building two shards, and a result of each build.
@@ -73,6 +74,23 @@ fn a_manifest_needs_two_copies_of_the_list_and_of_each_blob_of_each_build() {
         assert_eq!(find_manifest(&harness), None);
         harness.report_events(1, vec![Event::Stored(blob)]);
         assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+    }
+}
+
+#[test]
+fn a_round_with_an_upload_from_before_the_guard_is_built_without_it() {
+    for (rules, expected) in [(Rules::V1, Rule::AppSupplied), (Rules::LATEST, Rule::BuiltIn)] {
+        let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
+        pair.commit_block(BlockBody { rules, publication: pair.create_publication(), ..pair.create_body() });
+        let submissions = vec![pair.create_submission(&[create_upload(0, 0)])];
+        pair.commit_block(BlockBody { rules, submissions, ..pair.create_body() });
+        pair.fill_round();
+        let mut harness = Harness { pair, ..Harness::new(1) };
+        harness.add_holder(0, &[0, 1]);
+        harness.add_holder(1, &[]);
+        let get_rule = |(_, task)| if let Task::Build { base: Some(base), .. } = task { Some(base.rule) } else { None };
+        let actual = Vec::from_iter(list_builds(&harness.run_for(SETTLING_MS)).into_iter().filter_map(get_rule));
+        assert_eq!(actual, [expected; 2], "{rules:?}");
     }
 }
 
