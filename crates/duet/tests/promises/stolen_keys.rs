@@ -84,3 +84,60 @@ async fn a_revoked_credential_loses_its_access_and_its_open_connections() {
     wait_for_access(&worker, false).await;
     cluster.complete_round(0, &[]).await;
 }
+
+mod known_issues {
+    use std::time::{Duration, SystemTime};
+
+    use duet_local::NodeId;
+    use duet_server::api::CheckIn;
+
+    use super::*;
+
+    /// It takes the five epochs after which a primary knows that no round needs the expired keys.
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "an upload was acked under a deleted key")]
+    async fn a_key_that_was_deleted_under_fast_clocks_is_refused() {
+        let cluster = TestCluster::start(2, |_| {}).await;
+        let outbox = cluster.create_upload(&cluster.create_device(), 0).await;
+        let first_expiry = outbox.request.get_key_id(Party::Helper).get_expiry().unwrap().add_days(1);
+        let address = &cluster.nodes.get_deployment().get_profile(Party::Helper).coordinators[0];
+        let worker = cluster.nodes.get_rpc_client(Party::Helper, Role::Worker).unwrap();
+        // These readings are the majority of the helper's clocks.
+        let set_clocks = async |offset: Duration| -> Result<()> {
+            for index in 0..8 {
+                let unix_time_ms = (SystemTime::UNIX_EPOCH.elapsed()? + offset).as_millis() as u64;
+                let request = CheckIn { address: format!("clock-{index}"), unix_time_ms, was_answered: false };
+                worker.call(Side::Own, address, request, TIMEOUT).await?;
+            }
+            Ok(())
+        };
+        let (admin, offset) = (cluster.nodes.get_admin(Party::Helper).unwrap(), Duration::from_hours(4 * 24));
+        cluster.nodes.stop_all().unwrap();
+        let primary = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
+        cluster.nodes.start(primary).unwrap();
+        wait_until_ok(async || set_clocks(offset).await).await;
+        for node in cluster.nodes.list_nodes().iter().filter(|node| node.id != primary) {
+            cluster.nodes.start(node.id).unwrap();
+        }
+        wait_until_ok(async || {
+            set_clocks(offset).await?;
+            ensure!(
+                admin.get_ledger_status().await?.first_needed_key_expiry >= Some(first_expiry),
+                "the key is needed"
+            );
+            Ok(())
+        })
+        .await;
+
+        // The command rewrites the administrator's root.key, and the coordinator restarts with the old one.
+        let root_key_path = cluster.nodes.get_config_path(Party::Helper).with_file_name("keys/root.key");
+        let old_root_key = fs::read(&root_key_path).unwrap();
+        cluster.nodes.get_operator(Party::Helper).delete_sealing_keys(first_expiry).unwrap();
+        fs::write(root_key_path, old_root_key).unwrap();
+        cluster.nodes.stop_all().unwrap();
+        cluster.start_nodes().await;
+        let result = cluster.send_request(&outbox.token, &outbox.request).await;
+        assert!(result.is_err(), "an upload was acked under a deleted key");
+    }
+}
