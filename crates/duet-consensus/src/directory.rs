@@ -1,6 +1,6 @@
 //! A replica's directory, and the offline commands that create a group in it.
 //!
-//! `store/` holds the identity, log and snapshot. The file `recreate` asks the next start to create a new group.
+//! `store/` holds the identity, log and snapshot. The file `recreate` asks for a new group.
 //! Stores that are set aside have the reason and the time in their name. They are never read, and only the newest
 //! are kept.
 
@@ -17,10 +17,7 @@ use anyhow::{Context, Result, ensure};
 use crate::{
     Options, is_initialized,
     options::Slot,
-    storage::{
-        Store,
-        record::{self, Corrupt},
-    },
+    storage::{Store, record::Corrupt},
     types::{GroupId, Identity, Membership, NodeId},
 };
 
@@ -45,25 +42,14 @@ pub fn initialize_group(options: &Options) -> Result<()> {
     directory.create_store(GroupId::default(), get_node_id(directory.slot.index), Some(voters))
 }
 
-/// Abandons a group that has lost its quorum, and prepares a new one with the initial state.
+/// Requests a new group in place of one that has lost its quorum. It changes no store.
 ///
-/// Run it on one stopped member. Once that member runs and reaches a majority of the addresses, it creates the group.
-/// The other members then set their stores aside and join, with no restart.
+/// Run it on one stopped member. Once all members run, the one with the newest log continues that log in a new group, and
+/// the others set their stores aside and join. The request is dropped if the group turns out to have a quorum.
 pub fn recreate_group(options: &Options) -> Result<()> {
     let directory = DataDirectory::lock(options)?;
-    // The old store is often unreadable, and its term is only one of three lower bounds for the new group's.
-    let old_term = Store::open(&directory.get_store_path()).map_or(0, |store| store.log.get_term());
-    let group = GroupId { first_term: (old_term + 1).max(get_unix_time().as_secs()), nonce: rand::random() };
-    record::write_file(&directory.path.join(RECREATE_FILE), &record::encode(&group)?)?;
-    directory.supersede_store()
-}
-
-/// What a directory holds at startup.
-pub(crate) enum Disk {
-    Empty,
-    /// A request to create this group. Its first term is still a lower bound.
-    Recreate(GroupId),
-    Store(Store),
+    File::create(directory.path.join(RECREATE_FILE))?.sync_all()?;
+    Ok(duet_io::sync_directory(&directory.path)?)
 }
 
 /// A directory that this process has locked.
@@ -87,25 +73,21 @@ impl DataDirectory {
         Ok(Self { path, slot, _lock: lock })
     }
 
-    pub(crate) fn load(&self) -> Result<Disk> {
+    /// Returns the store, if there is an intact one.
+    pub(crate) fn load(&self) -> Result<Option<Store>> {
         let disk = match self.read_disk() {
             Err(error) if error.is::<Corrupt>() => {
                 tracing::error!(error = format!("{error:#}"), "the store is corrupt; joining as a new member");
-                self.set_store_aside(CORRUPT_PREFIX).and_then(|()| self.remove_recreate_request()).map(|()| Disk::Empty)
+                self.set_store_aside(CORRUPT_PREFIX).map(|()| None)
             }
             result => result,
         };
         disk.with_context(|| format!("cannot read the store in {}", self.path.display()))
     }
 
-    fn read_disk(&self) -> Result<Disk> {
-        if let Some(record) = record::read_file(&self.path.join(RECREATE_FILE))? {
-            // A store beside the request is left from an interrupted attempt, and has never been used since.
-            self.supersede_store()?;
-            return Ok(Disk::Recreate(record::decode(&record)?));
-        }
+    fn read_disk(&self) -> Result<Option<Store>> {
         if !self.get_store_path().try_exists()? {
-            return Ok(Disk::Empty);
+            return Ok(None);
         }
         let store = self.open_store()?;
         let (stored, configured) = (store.identity.slot, self.slot);
@@ -117,7 +99,7 @@ impl DataDirectory {
             configured.index,
             configured.count
         );
-        Ok(Disk::Store(store))
+        Ok(Some(store))
     }
 
     pub(crate) fn open_store(&self) -> Result<Store> {
@@ -137,8 +119,16 @@ impl DataDirectory {
         }
         Store::create(&new_path, Identity { group, node_id, slot: self.slot }, voters.map(Membership::from))?;
         fs::rename(new_path, self.get_store_path())?;
-        duet_io::sync_directory(&self.path)?;
-        self.remove_recreate_request()
+        Ok(duet_io::sync_directory(&self.path)?)
+    }
+
+    /// Makes `node_id` the only voter of the new `group`, which continues the log of the closed store if there is one.
+    pub(crate) fn create_group(&self, group: GroupId, node_id: NodeId) -> Result<()> {
+        let voters = BTreeMap::from([(node_id, self.slot.index)]);
+        if !self.get_store_path().try_exists()? {
+            return self.create_store(group, node_id, Some(voters));
+        }
+        Store::move_to_group(&self.get_store_path(), Identity { group, node_id, slot: self.slot }, voters.into())
     }
 
     /// Renames the store of a group that a newer one supersedes.
@@ -173,7 +163,11 @@ impl DataDirectory {
         stores.into_values().rev().skip(kept_count).try_for_each(fs::remove_dir_all)
     }
 
-    fn remove_recreate_request(&self) -> Result<()> {
+    pub(crate) fn has_recreate_request(&self) -> io::Result<bool> {
+        self.path.join(RECREATE_FILE).try_exists()
+    }
+
+    pub(crate) fn remove_recreate_request(&self) -> Result<()> {
         let path = self.path.join(RECREATE_FILE);
         if path.try_exists()? {
             fs::remove_file(path)?;
@@ -187,7 +181,7 @@ impl DataDirectory {
     }
 }
 
-fn get_unix_time() -> Duration {
+pub(crate) fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

@@ -27,6 +27,11 @@ pub fn is_initialized(directory: &Path) -> bool {
     [STORE_DIRECTORY, RECREATE_FILE].iter().any(|name| directory.join(name).exists())
 }
 
+/// Returns whether `directory` holds a store.
+pub fn has_store(directory: &Path) -> bool {
+    directory.join(STORE_DIRECTORY).exists()
+}
+
 /// Reads the store in `directory`. It fails if the store is missing or corrupt.
 pub fn read_stored_state<S: StateMachine>(directory: &Path) -> Result<StoredState<S>> {
     let (snapshot, entries) = Store::read(&directory.join(STORE_DIRECTORY))?;

@@ -3,7 +3,10 @@
 use std::{
     mem,
     ops::Range,
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
 };
 
 use anyhow::{Context, Result, ensure};
@@ -39,6 +42,8 @@ pub(crate) struct Member {
     pub(crate) resigned_term: Mutex<Option<u64>>,
     /// The bytes applied since the last snapshot.
     pub(crate) uncompacted_bytes: Arc<AtomicUsize>,
+    /// Whether the group has replaced an entry that this member has applied, as after a restore of all other members.
+    pub(crate) has_diverged: AtomicBool,
     incoming_snapshot: Mutex<Vec<u8>>,
     applier_dropped: Mutex<Option<oneshot::Receiver<()>>>,
 }
@@ -85,6 +90,7 @@ impl Member {
             log_floor,
             resigned_term: Mutex::default(),
             uncompacted_bytes,
+            has_diverged: AtomicBool::new(false),
             incoming_snapshot,
             applier_dropped,
         })
@@ -124,7 +130,17 @@ impl Member {
         Ok(())
     }
 
+    /// Fails once a primary's `log_ids` have contradicted a commit. openraft would confirm entries that it cannot apply.
+    fn check_history(&self, vote: Vote, mut log_ids: impl Iterator<Item = LogId>) -> Result<()> {
+        let has_conflict = log_ids.any(|log_id| self.store.log.contradicts_commit(vote.leader_id.term, log_id));
+        let had_diverged = self.has_diverged.fetch_or(has_conflict, Ordering::Relaxed);
+        ensure!(!has_conflict && !had_diverged, "this member has committed entries that the primary's log contradicts");
+        Ok(())
+    }
+
     pub(crate) async fn handle_append(&self, request: AppendEntries) -> Result<AppendReply> {
+        let entry_ids = request.entries.0.iter().map(|entry| entry.log_id);
+        self.check_history(request.vote.0, request.previous_log_id.0.into_iter().chain(entry_ids))?;
         let request = AppendEntriesRequest {
             vote: request.vote.0,
             prev_log_id: request.previous_log_id.0,
@@ -188,6 +204,7 @@ impl Member {
             mem::take(&mut *received)
         };
         let snapshot = spawn_blocking(move || Snapshot::parse(record)).await??;
+        self.check_history(chunk.vote.0, snapshot.meta.last_log_id.into_iter())?;
         let response = self.raft.install_full_snapshot(chunk.vote.0, snapshot.into_raft_snapshot()).await?;
         Ok(Encoded(Some(response.vote)))
     }

@@ -1,6 +1,9 @@
 //! The state that a replica's handle, its supervisor and its RPC handlers share.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use anyhow::{Result, bail, ensure};
 use duet_transport::{Client, Router};
@@ -21,8 +24,6 @@ use crate::{
 pub(crate) enum Phase {
     /// There is no store. The replica joins the newest group that a peer reports.
     Empty,
-    /// There is no store. The replica creates this group once a majority of the addresses answer.
-    Recreating(GroupId),
     /// The store may be an old copy. The replica only answers requests for reports.
     Restarting(Store),
     Running(Arc<Member>),
@@ -34,7 +35,7 @@ impl Phase {
         match self {
             Self::Restarting(store) => Some(store),
             Self::Running(member) => Some(&member.store),
-            Self::Empty | Self::Recreating(_) | Self::Stopped => None,
+            Self::Empty | Self::Stopped => None,
         }
     }
 }
@@ -46,6 +47,8 @@ pub(crate) struct Node {
     pub(crate) phase: RwLock<Phase>,
     /// Held while the term of a store without openraft changes, and while openraft starts on it.
     pub(crate) term_lock: Mutex<()>,
+    /// Whether the directory holds a request for a recovery.
+    pub(crate) requests_recovery: AtomicBool,
     /// The supervisor's latest round.
     pub(crate) reports: RwLock<Reports>,
     pub(crate) primary_term: watch::Sender<Option<u64>>,
@@ -65,16 +68,17 @@ impl Node {
 
     /// Returns `None` once the replica has stopped: its disk is then unknown, not empty.
     pub(crate) fn build_report(&self) -> Option<Report> {
+        let requests_recovery = self.requests_recovery.load(Ordering::Relaxed);
         let (store, is_running, log_floor) = match self.get_phase() {
             Phase::Stopped => return None,
-            Phase::Empty | Phase::Recreating(_) => return Some(Report::Empty),
+            Phase::Empty => return Some(Report { store: None, requests_recovery }),
             Phase::Restarting(store) => (store, false, None),
             Phase::Running(member) => (member.store.clone(), true, member.get_log_floor()),
         };
         // The term is read before the log, so the log includes all that was accepted in earlier terms.
         let vote = store.log.get_vote();
         let term = vote.map_or(0, |vote| vote.leader_id.term);
-        Some(Report::Store(StoreReport {
+        let store = StoreReport {
             identity: store.identity,
             term,
             was_elected: vote == Some(Vote::new_committed(term, store.identity.node_id)),
@@ -82,7 +86,8 @@ impl Node {
             last_log_id: Encoded(store.get_last_log_id()),
             log_floor: Encoded(log_floor),
             membership: Encoded(store.get_membership()),
-        }))
+        };
+        Some(Report { store: Some(store), requests_recovery })
     }
 
     pub(crate) fn build_router(self: &Arc<Self>) -> Router {
@@ -141,7 +146,7 @@ impl Node {
         match phase {
             Phase::Running(member) => member.raise_term(term).await,
             Phase::Restarting(store) => Ok(store.log.raise_term(term).await?),
-            Phase::Empty | Phase::Recreating(_) | Phase::Stopped => Ok(()),
+            Phase::Empty | Phase::Stopped => Ok(()),
         }
     }
 }

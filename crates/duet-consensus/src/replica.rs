@@ -16,13 +16,13 @@ use crate::{
     Options, ReplicaStatus, StateMachine,
     application::Application,
     blocking::spawn_blocking,
-    directory::{DataDirectory, Disk},
+    directory::DataDirectory,
     member::Member,
     node::{Node, Phase},
     report::Reports,
     status::{build_status, find_primary_address},
     supervisor::Supervisor,
-    types::Command,
+    types::{Command, LogId},
 };
 
 /// The size limit of a serialized command. The rest of a bulk message is room for the entries sent with it.
@@ -86,22 +86,20 @@ impl<S: StateMachine> Replica<S> {
         compaction_threshold_bytes: usize,
     ) -> anyhow::Result<(Self, Router)> {
         let (slot, addresses) = (options.get_slot()?, options.addresses.as_slice().into());
-        let (directory, disk) = spawn_blocking(move || {
+        let (directory, store, requests_recovery) = spawn_blocking(move || {
             let directory = DataDirectory::lock(&options)?;
-            directory.load().map(|disk| (Arc::new(directory), disk))
+            let (store, requests_recovery) = (directory.load()?, directory.has_recreate_request()?);
+            anyhow::Ok((Arc::new(directory), store, requests_recovery))
         })
         .await??;
-        let phase = match disk {
-            Disk::Empty => Phase::Empty,
-            Disk::Recreate(group) => Phase::Recreating(group),
-            Disk::Store(store) => Phase::Restarting(store),
-        };
+        let phase = store.map_or(Phase::Empty, Phase::Restarting);
         let node = Arc::new(Node {
             slot,
             addresses,
             client,
             phase: RwLock::new(phase),
             term_lock: tokio::sync::Mutex::default(),
+            requests_recovery: requests_recovery.into(),
             reports: RwLock::new(Reports(vec![None; slot.count])),
             primary_term: watch::Sender::new(None),
         });
@@ -194,6 +192,16 @@ impl<S: StateMachine> Replica<S> {
     /// Returns the address of the primary, if this replica has heard from one recently.
     pub fn get_primary_address(&self) -> Option<String> {
         find_primary_address(&self.node, &self.node.get_member()?.get_metrics())
+    }
+
+    /// Returns the term and the index of the last entry in this replica's log.
+    pub fn get_last_log_id(&self) -> Option<(u64, u64)> {
+        self.node.get_phase().get_store()?.get_last_log_id().map(|log_id| (log_id.leader_id.term, log_id.index))
+    }
+
+    /// Returns whether this replica's log is known to lack an entry that [`Self::get_last_log_id`] has returned on any replica.
+    pub fn lacks_entry(&self, (term, index): (u64, u64)) -> bool {
+        self.node.get_phase().get_store().is_some_and(|store| store.log.lacks_entry(LogId::new_term_index(term, index)))
     }
 
     /// Returns this replica's view of the group, without any I/O.

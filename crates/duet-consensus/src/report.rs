@@ -27,10 +27,11 @@ pub(crate) struct GetReport {
 define_method!(GetReport, Report, is_bulk = false);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Report {
-    /// The member has no store.
-    Empty,
-    Store(StoreReport),
+pub(crate) struct Report {
+    /// `None` if the member has no store.
+    pub(crate) store: Option<StoreReport>,
+    /// Whether the member's directory holds a request of [`recreate_group`](crate::recreate_group).
+    pub(crate) requests_recovery: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -76,46 +77,54 @@ impl Reports {
         Self(join_all(calls).await)
     }
 
-    pub(crate) fn count_answers(&self) -> usize {
-        self.0.iter().flatten().count()
+    pub(crate) fn iter_answers(&self) -> impl Iterator<Item = &Report> {
+        self.0.iter().flatten()
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        self.count_answers() == self.0.len()
+        self.0.iter().all(Option::is_some)
     }
 
     pub(crate) fn iter_stores(&self) -> impl Iterator<Item = &StoreReport> {
-        self.0.iter().filter_map(|report| match report {
-            Some(Report::Store(store)) => Some(store),
-            Some(Report::Empty) | None => None,
-        })
+        self.iter_answers().filter_map(|report| report.store.as_ref())
     }
 
     pub(crate) fn iter_group(&self, group: GroupId) -> impl Iterator<Item = &StoreReport> {
         self.iter_stores().filter(move |store| store.identity.group == group)
     }
 
-    pub(crate) fn get_newest_group(&self) -> Option<GroupId> {
-        self.iter_stores().map(|store| store.identity.group).max()
+    /// Returns the group with the greatest ID, unless only old copies have that ID and a majority runs in another group. A
+    /// wrong clock can have given the copies' group the greater ID.
+    pub(crate) fn get_current_group(&self) -> Option<GroupId> {
+        let running = || self.iter_stores().filter(|store| store.is_running);
+        let has_majority = |group: &GroupId| {
+            running().filter(|store| store.identity.group == *group && store.is_voter()).count()
+                >= get_majority(self.0.len())
+        };
+        let running_group = running().map(|store| store.identity.group).max().filter(has_majority);
+        running_group.or_else(|| self.iter_stores().map(|store| store.identity.group).max())
     }
 
+    /// Returns the newest log of a voter. A learner's counts for no commit, and it cannot be elected with it.
     pub(crate) fn get_newest_log_id(&self, group: GroupId) -> Option<LogId> {
-        self.iter_group(group).filter_map(|store| store.last_log_id.0).max()
+        self.iter_group(group).filter(|store| store.is_voter()).filter_map(|store| store.last_log_id.0).max()
     }
 
-    /// Returns the membership in the newest log of the newest group.
+    /// Returns the membership in the newest log of the current group.
     pub(crate) fn get_newest_membership(&self) -> Option<&Membership> {
-        let stores = self.iter_group(self.get_newest_group()?).filter(|store| store.last_log_id.0.is_some());
+        let stores = self.iter_group(self.get_current_group()?).filter(|store| store.last_log_id.0.is_some());
         stores.max_by_key(|store| store.last_log_id.0).map(|store| &store.membership.0)
     }
 
     /// Whether so many voters' addresses answer with another disk that the rest are no majority.
     pub(crate) fn is_quorum_lost(&self) -> bool {
-        let Some(group) = self.get_newest_group() else { return false };
+        let Some(group) = self.get_current_group() else { return false };
         let Some(membership) = self.get_newest_membership() else { return self.is_complete() };
         let may_return = |id: &&NodeId| match membership.get_node(id).and_then(|index| self.0.get(*index)) {
-            Some(Some(Report::Store(store))) => (store.identity.group, store.identity.node_id) == (group, **id),
-            Some(Some(Report::Empty)) | None => false,
+            Some(Some(Report { store: Some(store), .. })) => {
+                (store.identity.group, store.identity.node_id) == (group, **id)
+            }
+            Some(Some(Report { store: None, .. })) | None => false,
             Some(None) => true,
         };
         let lacks_majority =

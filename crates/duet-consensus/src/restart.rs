@@ -68,6 +68,10 @@ mod tests {
         }
     }
 
+    fn create_answer(store: impl Into<Option<StoreReport>>) -> Report {
+        Report { store: store.into(), requests_recovery: false }
+    }
+
     fn decide_for_first(reports: Vec<Option<Report>>, fence_term: Option<u64>) -> Decision {
         decide_restart(&create_report(0, reports.len(), 0, 0).identity, &Reports(reports), fence_term)
     }
@@ -82,7 +86,7 @@ mod tests {
                     let get_report = |index: usize| {
                         let (term, last_index) = if index > 0 && quorum >> index & 1 == 1 { (2, 9) } else { (1, 3) };
                         let report = StoreReport { was_elected: true, ..create_report(index, count, term, last_index) };
-                        (heard >> index & 1 == 1).then_some(Report::Store(report))
+                        (heard >> index & 1 == 1).then_some(create_answer(report))
                     };
                     let expected = match (count, heard.count_ones() - 1) {
                         (2, 1) | (3 | 4, 2..) | (5 | 6, 3..) | (7, 4..) => {
@@ -99,7 +103,7 @@ mod tests {
     #[test]
     fn silent_primary_is_fenced_first() {
         let create_reports = |terms: [u64; 4]| {
-            let reports = (0..4).map(|index| Some(Report::Store(create_report(index, 5, terms[index], 3))));
+            let reports = (0..4).map(|index| Some(create_answer(create_report(index, 5, terms[index], 3))));
             reports.chain([None]).collect()
         };
         assert_eq!(decide_for_first(create_reports([1, 4, 4, 3]), None), Decision::Fence { term: 5 });
@@ -110,13 +114,38 @@ mod tests {
 
     #[test]
     fn new_disk_counts_only_if_all_peers_answer() {
-        let voter = |index| Some(Report::Store(StoreReport { was_elected: true, ..create_report(index, 5, 1, 3) }));
+        let voter = |index| Some(create_answer(StoreReport { was_elected: true, ..create_report(index, 5, 1, 3) }));
         let mut learner = create_report(3, 5, 1, 3);
         learner.identity.node_id = 1000;
-        for new_disk in [Report::Empty, Report::Store(learner)] {
+        for new_disk in [create_answer(None), create_answer(learner)] {
             let create_reports = |last| vec![voter(0), voter(1), voter(2), Some(new_disk.clone()), last];
             assert_eq!(decide_for_first(create_reports(None), None), Decision::Wait);
             assert!(matches!(decide_for_first(create_reports(voter(4)), None), Decision::Start { .. }));
+        }
+    }
+
+    /// A primary sends an entry before it has synced it, so after a crash a learner can be ahead of the only voter.
+    #[test]
+    fn log_of_a_learner_sets_no_floor() {
+        let membership = Encoded(Membership::from(std::collections::BTreeMap::from([(1, 0)])));
+        let create_member = |index, last_index| {
+            Some(create_answer(StoreReport {
+                membership: membership.clone(),
+                ..create_report(index, 3, 1, last_index)
+            }))
+        };
+        let decision = decide_for_first(vec![create_member(0, 1), create_member(1, 2), create_member(2, 0)], None);
+        assert_eq!(decision, Decision::Start { term: 1, log_floor: Some(LogId::new_term_index(1, 1)) });
+    }
+
+    #[test]
+    fn old_copy_with_a_greater_group_id_supersedes_no_running_majority() {
+        let group = GroupId { first_term: 9, nonce: 0 };
+        for (is_running, expected) in [(false, GroupId::default()), (true, group)] {
+            let mut stores = [0, 1, 2].map(|index| create_report(index, 3, 1, 3));
+            (stores[2].identity.group, stores[2].is_running) = (group, is_running);
+            let reports = Reports(stores.map(|store| Some(create_answer(store))).into());
+            assert_eq!(reports.get_current_group(), Some(expected));
         }
     }
 }

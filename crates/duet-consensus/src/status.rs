@@ -84,7 +84,7 @@ pub(crate) fn build_status(node: &Node) -> ReplicaStatus {
     let phase = node.get_phase();
     let metrics = node.get_member().map(|member| member.get_metrics());
     let role = match (&phase, metrics.as_ref().map(|metrics| metrics.state)) {
-        (Phase::Empty | Phase::Recreating(_), _) => ReplicaRole::Empty,
+        (Phase::Empty, _) => ReplicaRole::Empty,
         (Phase::Restarting(_), _) => ReplicaRole::Restarting,
         (Phase::Stopped, _) | (_, None | Some(ServerState::Shutdown)) => ReplicaRole::Stopped,
         (_, Some(ServerState::Leader)) if node.primary_term.borrow().is_some() => ReplicaRole::Primary,
@@ -109,7 +109,7 @@ pub(crate) fn build_status(node: &Node) -> ReplicaStatus {
             Problem::QuorumLost
         } else if !silent_addresses.is_empty() {
             Problem::Unreachable(silent_addresses)
-        } else if matches!(phase, Phase::Empty) && reports.get_newest_group().is_none() {
+        } else if matches!(phase, Phase::Empty) && reports.get_current_group().is_none() {
             Problem::NoGroup
         } else {
             Problem::Electing

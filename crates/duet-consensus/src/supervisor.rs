@@ -2,7 +2,7 @@
 
 use std::{
     mem,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -15,13 +15,13 @@ use tokio::{
 use crate::{
     application::Application,
     blocking::spawn_blocking,
-    directory::DataDirectory,
+    directory::{DataDirectory, get_unix_time},
     member::Member,
     membership::reconcile_membership,
     monitor::run_monitor,
     network::{Network, VOTE_TIMEOUT},
     node::{Node, Phase},
-    options::get_majority,
+    recovery::{self, decide_recovery},
     report::Reports,
     restart::{self, Decision},
     storage::Store,
@@ -62,8 +62,9 @@ impl Supervisor {
                 _ = stop_request.wait_for(|is_requested| *is_requested) => return Ok(()),
             };
             match transition {
-                Transition::Join(group) => self.create_member(group, false).await?,
-                Transition::Create(group) => self.create_member(group, true).await?,
+                Transition::Join(group) => self.join_group(group).await?,
+                Transition::Create { first_term } => self.create_group(first_term).await?,
+                Transition::DropRequest => self.drop_request().await?,
                 Transition::Resume { store, term, log_floor } => self.start_member(store, term, log_floor).await?,
                 Transition::Abandon => self.abandon_group().await?,
             }
@@ -73,7 +74,6 @@ impl Supervisor {
     async fn wait_for_transition(&self) -> Result<Transition> {
         Ok(match self.node.get_phase() {
             Phase::Empty => self.wait_for_group().await,
-            Phase::Recreating(group) => self.wait_for_majority(group).await,
             Phase::Restarting(store) => self.wait_for_restart_rule(store).await,
             Phase::Running(member) => tokio::select! {
                 transition = self.maintain_group(&member) => transition,
@@ -87,27 +87,28 @@ impl Supervisor {
 
     async fn wait_for_group(&self) -> Transition {
         loop {
-            if let Some(group) = self.collect_reports(None).await.get_newest_group() {
-                return Transition::Join(group);
+            let reports = self.collect_reports(None).await;
+            if let Some(transition) = self.find_recovery(&reports).or(reports.get_current_group().map(Transition::Join))
+            {
+                return transition;
             }
             sleep(REPORT_INTERVAL).await;
         }
     }
 
-    /// Every group that has served had a majority of the addresses, so a majority's terms bound those of all of them.
-    async fn wait_for_majority(&self, group: GroupId) -> Transition {
-        loop {
-            let reports = self.collect_reports(None).await;
-            // An old copy of the directory can repeat a request that has been carried out.
-            if let Some(store) = reports.iter_stores().find(|store| store.identity.group.nonce == group.nonce) {
-                return Transition::Join(store.identity.group);
+    fn find_recovery(&self, reports: &Reports) -> Option<Transition> {
+        match decide_recovery(self.node.slot.index, reports) {
+            recovery::Decision::Wait => None,
+            recovery::Decision::DropRequest => {
+                self.node.requests_recovery.load(Ordering::Relaxed).then_some(Transition::DropRequest)
             }
-            if reports.count_answers() >= get_majority(self.node.slot.count) {
-                let terms = reports.iter_stores().map(|store| store.term.max(store.identity.group.first_term) + 1);
-                return Transition::Create(GroupId { first_term: terms.fold(group.first_term, u64::max), ..group });
-            }
-            sleep(REPORT_INTERVAL).await;
+            recovery::Decision::CreateGroup { first_term } => Some(Transition::Create { first_term }),
         }
+    }
+
+    /// Returns how a member of `group` must leave it, if it must. A recovery goes first, because it may need this store.
+    fn find_group_change(&self, group: GroupId, reports: &Reports) -> Option<Transition> {
+        self.find_recovery(reports).or((reports.get_current_group() != Some(group)).then_some(Transition::Abandon))
     }
 
     async fn wait_for_restart_rule(&self, store: Store) -> Transition {
@@ -117,14 +118,19 @@ impl Supervisor {
             // Before this, a silent peer may still be collecting votes in an election that the disk has forgotten.
             let has_outlasted_votes = started_at.elapsed() > VOTE_TIMEOUT;
             let reports = self.collect_reports(fence_term.map(|term| (identity.group, term))).await;
-            if reports.get_newest_group() > Some(identity.group) {
-                return Transition::Abandon;
+            if let Some(transition) = self.find_group_change(identity.group, &reports) {
+                return transition;
             }
             if reports.is_complete() || has_outlasted_votes {
                 match restart::decide_restart(&identity, &reports, fence_term) {
                     Decision::Wait => {}
                     Decision::Fence { term } => fence_term = Some(term),
-                    Decision::Start { term, log_floor } => return Transition::Resume { store, term, log_floor },
+                    Decision::Start { term, log_floor } => {
+                        // Every disk may be an old copy. The terms of later copies must not be used a second time.
+                        let is_group_running = reports.iter_group(identity.group).any(|store| store.is_running);
+                        let term = if is_group_running { term } else { term.max(get_unix_time().as_secs()) };
+                        return Transition::Resume { store, term, log_floor };
+                    }
                 }
             }
             sleep(REPORT_INTERVAL).await;
@@ -135,7 +141,10 @@ impl Supervisor {
         let group = member.store.identity.group;
         loop {
             let reports = self.collect_reports(None).await;
-            if reports.get_newest_group() > Some(group) {
+            if let Some(transition) = self.find_group_change(group, &reports) {
+                return transition;
+            }
+            if member.has_diverged.load(Ordering::Relaxed) {
                 return Transition::Abandon;
             }
             if reports.is_complete() {
@@ -160,14 +169,29 @@ impl Supervisor {
     }
 
     /// A new ID has promised nothing, so the restart rule does not apply to it.
-    async fn create_member(&self, group: GroupId, is_first_member: bool) -> Result<()> {
-        let node_id = rand::random_range(RANDOM_NODE_IDS);
-        tracing::info!(?group, node_id, is_first_member, "creating a store");
-        let voters = is_first_member.then(|| [(node_id, self.node.slot.index)].into());
+    async fn join_group(&self, group: GroupId) -> Result<()> {
+        let (node_id, directory) = (rand::random_range(RANDOM_NODE_IDS), self.directory.clone());
+        tracing::info!(?group, node_id, "creating a store");
+        let create_store = move || directory.create_store(group, node_id, None).and_then(|()| directory.open_store());
+        self.start_member(spawn_blocking(create_store).await??, 0, None).await
+    }
+
+    /// The Unix time orders the group after those of which no disk is left.
+    async fn create_group(&self, first_term: u64) -> Result<()> {
+        let group = GroupId { first_term: first_term.max(get_unix_time().as_secs()), nonce: rand::random() };
+        let (node_id, directory) = (rand::random_range(RANDOM_NODE_IDS), self.directory.clone());
+        tracing::warn!(?group, node_id, "creating a new group, which continues this coordinator's log");
+        self.reset_application().await?;
+        let create_store = move || directory.create_group(group, node_id).and_then(|()| directory.open_store());
+        self.start_member(spawn_blocking(create_store).await??, 0, None).await
+    }
+
+    async fn drop_request(&self) -> Result<()> {
+        tracing::info!("the group has a quorum; dropping the request for a recovery");
         let directory = self.directory.clone();
-        let create_store = move || directory.create_store(group, node_id, voters).and_then(|()| directory.open_store());
-        let store = spawn_blocking(create_store).await??;
-        self.start_member(store, 0, None).await
+        spawn_blocking(move || directory.remove_recreate_request()).await??;
+        self.node.requests_recovery.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     async fn start_member(&self, store: Store, term: u64, log_floor: Option<LogId>) -> Result<()> {
@@ -183,14 +207,19 @@ impl Supervisor {
     }
 
     async fn abandon_group(&self) -> Result<()> {
-        tracing::warn!("a newer group supersedes this coordinator's group; joining it as a new member");
-        self.close_store().await?;
-        let (directory, application, state) =
-            (self.directory.clone(), self.application.clone(), self.initial_state.clone());
-        spawn_blocking(move || directory.supersede_store().and_then(|()| application.restore_snapshot(&state)))
-            .await??;
+        tracing::warn!("the group has superseded this coordinator's log; joining it as a new member");
+        self.reset_application().await?;
+        let directory = self.directory.clone();
+        spawn_blocking(move || directory.supersede_store()).await??;
         *self.node.phase.write() = Phase::Empty;
         Ok(())
+    }
+
+    /// Closes the store, and returns the application to its initial state.
+    async fn reset_application(&self) -> Result<()> {
+        self.close_store().await?;
+        let (application, state) = (self.application.clone(), self.initial_state.clone());
+        spawn_blocking(move || application.restore_snapshot(&state)).await?
     }
 
     async fn close_store(&self) -> Result<()> {
@@ -209,10 +238,12 @@ impl Supervisor {
 enum Transition {
     /// Join this group as a learner with a new ID.
     Join(GroupId),
-    /// Create this group as its only voter.
-    Create(GroupId),
+    /// Create a group as its only voter, with the log that this member has.
+    Create { first_term: u64 },
+    /// Delete this member's request for a recovery.
+    DropRequest,
     /// Take part again, within the limits of the restart rule.
     Resume { store: Store, term: u64, log_floor: Option<LogId> },
-    /// Set the store aside, because its group is superseded.
+    /// Set the store aside, because its group or its log is superseded.
     Abandon,
 }

@@ -38,12 +38,12 @@ pub(crate) type NodeId = u64;
 /// No node has this ID. A vote for it uses up a term without electing anyone.
 pub(crate) const NO_NODE: NodeId = 0;
 
-/// Identifies a group. A greater ID supersedes a lesser one; the default is that of a deployment's first group.
+/// Identifies a group. A greater ID usually supersedes a lesser one; the default is that of a deployment's first group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GroupId {
     /// The group's terms start here, above those of the groups that it supersedes.
     pub(crate) first_term: u64,
-    /// Chosen at random by `recreate_group`.
+    /// Chosen at random by the member that creates the group.
     pub(crate) nonce: u64,
 }
 

@@ -91,7 +91,7 @@ fn measure_scans(chain: &Chain, policy: &Policy) {
         let now = Duration::from_secs(2) + index * Duration::from_millis(250);
         sessions.iter().for_each(|session| scheduler.handle_report(now, *session, load, Vec::new()).unwrap());
         let start_time = Instant::now();
-        scheduler.step(now, chain, &Conditions::default());
+        scheduler.step(now, chain, &Conditions { is_synchronized: true, ..Conditions::default() });
         start_time.elapsed()
     };
     let mut durations: Vec<Duration> = (0..SCAN_COUNT).map(run_scan).collect();

@@ -131,6 +131,10 @@ pub enum WorkerCommand {
 /// What workers know of the ledger and of the other operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RoundStatus {
+    /// Whether the ledger is known to have caught up. Otherwise the other fields may come from an old copy.
+    pub is_synchronized: bool,
+    /// What each worker keeps on its disk.
+    pub ledger_record: Arc<crate::LedgerRecord>,
     /// The epoch that new segments name.
     pub epoch: u64,
     /// The round that takes uploads.

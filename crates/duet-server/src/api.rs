@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
-    AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, Objection, PeerStatus, Progress, Registration,
-    Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
+    AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, LedgerRecord, Objection, PeerStatus, Progress,
+    Registration, Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
@@ -80,8 +80,8 @@ define_methods! {
     Coordinator GetFitness {} -> (Fitness, u64), callers: [COORDINATOR];
 
     /// Starts a worker's session. It is bulk because a worker can store hundreds of thousands of lists.
-    Primary Register { registration: Registration } -> Result<(Admission, WorkerSecrets), AddressInUse>,
-        callers: [WORKER], bulk: true;
+    Primary Register { registration: Registration, record: LedgerRecord }
+        -> Result<(Admission, WorkerSecrets), AddressInUse>, callers: [WORKER], bulk: true;
     /// Sends a worker's events, and shows that it is alive.
     Primary Report { session: Session, load: WorkerLoad, events: Vec<Event> } -> (), callers: [WORKER];
     /// Returns a worker's next commands as soon as some are due, or none after a few seconds.
@@ -105,7 +105,7 @@ define_methods! {
     Primary Cosign { proposal: Proposal } -> Result<CosignReply, Objection>, callers: [PEER_COORDINATOR];
     /// Helper: exchanges the two primaries' states.
     Primary ExchangeStatus { status: PeerStatus } -> PeerStatus, callers: [PEER_COORDINATOR];
-    /// Returns the number of co-signed blocks to an operator that is about to discard its own ledger.
+    /// Returns the number of co-signed blocks to an operator whose own ledger is lost or behind.
     Primary GetHeight {} -> u64, callers: [PEER_COORDINATOR];
     /// Helper: returns the co-signed state to a leader that is behind.
     Primary GetCheckpoint {} -> Checkpoint, callers: [PEER_COORDINATOR], bulk: true;
@@ -114,6 +114,8 @@ define_methods! {
     /// Returns some of the latest records in `versions`, newest first.
     Primary GetRecords { versions: Range<Version> } -> Vec<Arc<SignedVersion>>, callers: [PEER_COORDINATOR];
 
+    /// Succeeds if a quorum confirms this primary during the call.
+    Primary ConfirmQuorum {} -> (), callers: [COORDINATOR];
     /// Returns the latest published version, confirmed by a quorum during the call.
     Primary GetHead {} -> Option<SignedVersion>, callers: [ADMIN];
     /// Returns the record and the manifest of a retained model.
@@ -174,6 +176,8 @@ define_methods! {
     Worker SetMemoryFault { fault: Option<MemoryFault> } -> u64, callers: [ADMIN];
     /// Returns the number of bits that a worker which allows memory faults has flipped.
     Worker CountBitFlips {} -> u64, callers: [ADMIN];
+    /// Stores the later facts of `record` durably on this worker.
+    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> (), callers: [COORDINATOR];
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.
@@ -247,6 +251,8 @@ impl From<anyhow::Error> for SumError {
 /// The state of one operator, as its primary sees it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct LedgerStatus {
+    /// Whether the ledger is known to have caught up. Otherwise it may be an old copy.
+    pub is_synchronized: bool,
     /// The number of co-signed blocks.
     pub height: u64,
     /// The epoch that new segments name.

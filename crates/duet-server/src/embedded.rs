@@ -4,4 +4,6 @@
 //! [`run_coordinator`](crate::run_coordinator). This module is not a stable interface.
 
 pub use crate::coordinator::embedded::EmbeddedCoordinator;
-pub use crate::worker::embedded::{Disk, RELEASE_FILE_PREFIX, Worker as EmbeddedWorker, format_blob_name};
+pub use crate::worker::embedded::{
+    Disk, LEDGER_RECORD_FILE, RELEASE_FILE_PREFIX, Worker as EmbeddedWorker, format_blob_name,
+};

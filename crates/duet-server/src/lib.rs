@@ -26,7 +26,7 @@ mod worker;
 
 pub use admin::{Admin, ClusterStatus, CoordinatorStatus, MissingVersionError, Restore};
 pub use coordinator::{bind_coordinator_directory, run_coordinator};
-pub use duet_ledger::{Approval, Change, CosignedChange, Policy};
+pub use duet_ledger::{Approval, Change, CosignedChange, Policy, RetainedModel};
 pub use failure::Failure;
 pub use monitor::Monitor;
 pub use options::{NodeOptions, Resources, WorkerOptions};

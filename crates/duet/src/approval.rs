@@ -37,7 +37,7 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
     sleep(2 * TIMING.exchange_interval).await;
     let mut is_agreed = false;
     loop {
-        let status = admin.get_ledger_status().await?;
+        let status = admin.get_synchronized_status().await?;
         let changes = &status.changes;
         // An operator signs only the change that it approves, so an approval that is still the latest is the agreed one.
         ensure!(

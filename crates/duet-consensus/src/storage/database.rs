@@ -1,6 +1,11 @@
 //! The redb database. It is read once, when it is opened; after that it is only written.
 
-use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{ErrorKind, Read},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -20,6 +25,9 @@ const PURGED_KEY: &str = "purged";
 
 /// The cache only has to hold the tree's branch pages and one transaction's writes.
 const CACHE_BYTES: usize = 32 << 20;
+
+/// The format version in each of the file's two commit slots.
+pub(super) const VERSION_OFFSETS: [usize; 2] = [64, 192];
 
 /// Everything in the database except the identity.
 #[derive(Default)]
@@ -48,7 +56,15 @@ pub(super) fn create(path: &Path, writes: Vec<Write>) -> Result<()> {
 }
 
 pub(super) fn open(path: &Path) -> Result<(Database, Identity, Contents)> {
-    read_contents(configure_database().open(path).map_err(classify_error)?)
+    let database = configure_database().open(path).map_err(classify_error);
+    if database.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(redb::Error::UpgradeRequired(_)))) {
+        // redb reads the versions before it verifies their checksums. A file of an older format has two equal ones.
+        let mut header = [0; VERSION_OFFSETS[1] + 1];
+        File::open(path)?.read_exact(&mut header)?;
+        let [first, second] = VERSION_OFFSETS.map(|offset| header[offset]);
+        ensure!(first == second, Corrupt(format!("the commit slots have the format versions {first} and {second}")));
+    }
+    read_contents(database?)
 }
 
 /// Reads a copy in memory, because redb repairs a file that was not closed when it opens it.

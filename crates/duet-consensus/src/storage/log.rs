@@ -52,6 +52,8 @@ struct State {
     memberships: BTreeMap<u64, (LogId, Membership)>,
     /// The start and end of the latest write of a vote. The end is `None` during the write.
     vote_write: Option<(Instant, Option<Instant>)>,
+    /// The term of the latest vote, durable or not.
+    latest_term: u64,
 }
 
 type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -69,7 +71,8 @@ impl Log {
         let (requests, receiver) = mpsc::unbounded_channel();
         spawn_thread("raft-log", run_writer(database, receiver))?;
         let entries = mem::take(&mut contents.entries);
-        let mut state = State { contents, memberships: BTreeMap::new(), vote_write: None };
+        let latest_term = contents.vote.map_or(0, |vote| vote.leader_id.term);
+        let mut state = State { contents, memberships: BTreeMap::new(), vote_write: None, latest_term };
         state.insert_entries(entries.into_values());
         Ok(Self { state: Arc::new(Mutex::new(state)), syncs: Arc::default(), requests })
     }
@@ -98,6 +101,27 @@ impl Log {
     pub(super) fn get_last_log_id(&self) -> Option<LogId> {
         let contents = &self.state.lock().contents;
         contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
+    }
+
+    /// Returns whether the primary of `term`, whose log has `log_id`, has another entry in place of a committed one.
+    pub(crate) fn contradicts_commit(&self, term: u64, log_id: LogId) -> bool {
+        let State { contents, latest_term, .. } = &*self.state.lock();
+        let committed = contents.committed.max(contents.purged).filter(|committed| log_id.index <= committed.index);
+        // The primary of an earlier term can have entries that were never committed.
+        let Some(committed) = committed.filter(|_| term >= *latest_term) else { return false };
+        // Between the installation of a snapshot and the purge, the log can still hold uncommitted entries.
+        let is_retained = contents.entries.get(&committed.index).is_some_and(|entry| entry.log_id == committed);
+        let own = contents.entries.get(&log_id.index).filter(|_| is_retained);
+        own.map_or(log_id > committed, |entry| entry.log_id != log_id)
+    }
+
+    /// Returns whether the log ends before `log_id`, or has another entry there. A purged entry counts as present.
+    pub(crate) fn lacks_entry(&self, log_id: LogId) -> bool {
+        let contents = &self.state.lock().contents;
+        match contents.purged {
+            Some(purged) if log_id.index <= purged.index => log_id > purged,
+            _ => contents.entries.get(&log_id.index).is_none_or(|entry| entry.log_id != log_id),
+        }
     }
 
     pub(super) fn get_last_membership(&self) -> Option<(LogId, Membership)> {
@@ -192,7 +216,10 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let started_at = Instant::now();
-        self.state.lock().vote_write = Some((started_at, None));
+        {
+            let mut state = self.state.lock();
+            (state.vote_write, state.latest_term) = (Some((started_at, None)), vote.leader_id.term);
+        }
         self.send(Request::Write(Write::Vote(*vote)))?;
         self.wait_for(Request::Sync).await?;
         // Only a durable vote is reported to peers.

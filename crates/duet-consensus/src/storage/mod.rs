@@ -42,6 +42,21 @@ impl Store {
         Ok(duet_io::sync_directory(path)?)
     }
 
+    /// Gives the closed store at `path` a new `identity`, and appends the first `membership` of its group, atomically.
+    pub(crate) fn move_to_group(path: &Path, identity: Identity, membership: Membership) -> Result<()> {
+        let snapshot_log_id = SnapshotFile::open(path.join(SNAPSHOT_FILE))?.get_meta().last_log_id;
+        let (database, _, contents) = database::open(&path.join(DATABASE_FILE))?;
+        let last_log_id = contents.entries.values().next_back().map(|entry| entry.log_id).max(contents.purged);
+        // The log must have no gap, and a crash can leave it behind an installed snapshot.
+        let purge = snapshot_log_id.filter(|log_id| Some(*log_id) > last_log_id).map(Write::Purge);
+        let index = last_log_id.max(snapshot_log_id).map_or(0, |log_id| log_id.index + 1);
+        let term = identity.group.first_term;
+        let entry = Entry { log_id: LogId::new_term_index(term, index), payload: EntryPayload::Membership(membership) };
+        let writes = [Write::Identity(identity), Write::Vote(Vote::new(term + 1, NO_NODE)), Write::Append(vec![entry])];
+        database::commit(&database, purge.into_iter().chain(writes).collect())?;
+        Ok(database.close()?)
+    }
+
     /// Reads and verifies the whole store. The error is [`Corrupt`] if any part of it is damaged or missing.
     pub(crate) fn open(path: &Path) -> Result<Self> {
         // A snapshot whose rename was never synced must be durable before the log is purged up to it.
@@ -162,17 +177,28 @@ mod tests {
 
     #[tokio::test]
     async fn database_of_an_older_format_is_not_corrupt() {
-        /// The format version in each of the file's two commit slots.
-        const VERSION_OFFSETS: [usize; 2] = [64, 192];
-
         let (_directory, path, store) = create_store();
         store.log.close().await.unwrap();
         let mut bytes = fs::read(path.join(DATABASE_FILE)).unwrap();
-        VERSION_OFFSETS.into_iter().for_each(|offset| bytes[offset] = 2);
+        database::VERSION_OFFSETS.into_iter().for_each(|offset| bytes[offset] = 2);
         fs::write(path.join(DATABASE_FILE), &bytes).unwrap();
         let error = Store::open(&path).err().unwrap();
         assert!(matches!(error.downcast_ref(), Some(redb::Error::UpgradeRequired(2))), "{error:#}");
         assert!(fs::read(path.join(DATABASE_FILE)).unwrap() == bytes);
+    }
+
+    #[tokio::test]
+    async fn flipped_bit_in_a_format_version_is_corruption() {
+        let (_directory, path, store) = create_store();
+        store.log.close().await.unwrap();
+        let original = fs::read(path.join(DATABASE_FILE)).unwrap();
+        for (offset, bit) in database::VERSION_OFFSETS.into_iter().flat_map(|offset| [(offset, 1), (offset, 2)]) {
+            let mut bytes = original.clone();
+            bytes[offset] ^= bit;
+            fs::write(path.join(DATABASE_FILE), bytes).unwrap();
+            let error = Store::open(&path).err().unwrap();
+            assert!(error.is::<Corrupt>(), "{error:#}");
+        }
     }
 
     #[tokio::test]

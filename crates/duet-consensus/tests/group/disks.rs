@@ -1,6 +1,6 @@
 //! Restarts on intact, old, empty and corrupt disks.
 
-use std::fs;
+use std::{fs, time::UNIX_EPOCH};
 
 use duet_consensus::{Problem, ReplicaRole, initialize_group};
 
@@ -90,6 +90,40 @@ async fn whole_group_restarts_with_one_disk_wiped() {
     group.start(first).await;
     group.start(second).await;
     group.wait_for_agreement().await;
+}
+
+#[tokio::test]
+async fn later_copy_of_a_restored_group_is_set_aside() {
+    let mut group = Group::launch(3).await;
+    let mut backups = Vec::new();
+    for index in 0..3 {
+        group.stop(index).await;
+        backups.push(group.back_up(index));
+    }
+    let committed_count = group.committed.len();
+    for index in 0..3 {
+        group.start(index).await;
+    }
+    group.commit(5).await;
+    group.wait_for_agreement().await;
+    let later_term = group.get_status(0).term;
+    for index in 0..3 {
+        group.stop(index).await;
+    }
+    let later_backup = group.back_up(0);
+
+    group.wait_until("a later time", |_| UNIX_EPOCH.elapsed().unwrap().as_secs() > later_term).await;
+    group.committed.truncate(committed_count);
+    for (index, backup) in backups.iter().enumerate() {
+        group.restore(index, backup);
+        group.start(index).await;
+    }
+    group.wait_for_agreement().await;
+    group.stop(0).await;
+    group.restore(0, &later_backup);
+    group.start(0).await;
+    group.wait_for_agreement().await;
+    assert_eq!(group.count_stores_set_aside(0, "superseded"), 1);
 }
 
 #[tokio::test]

@@ -22,10 +22,8 @@ async fn two_wiped_members_start_no_history_until_the_group_is_recreated() {
     recreate_group(&group.options[first]).unwrap();
     let backup = group.back_up(first);
     group.start(first).await;
-    group.committed.clear();
     group.wait_for_agreement().await;
-    assert_eq!(group.committed[0].0, 0, "the new group starts from the initial state");
-    assert_eq!(group.count_stores_set_aside(survivor, "superseded"), 1);
+    assert_eq!(group.count_stores_set_aside(survivor, "superseded"), 0);
     assert!(group.get_status(survivor).term > old_term);
 
     // An old copy with the request does not recreate the group a second time.
@@ -50,17 +48,58 @@ async fn empty_disks_wait_for_a_group_to_be_recreated() {
 }
 
 #[tokio::test]
+async fn recovery_waits_for_every_address_and_continues_the_newest_log() {
+    let mut group = Group::launch(5).await;
+    let [newest, lagging, lost @ ..] = group.order_members::<5>().await;
+    group.stop(lagging).await;
+    // The log is compacted meanwhile.
+    group.commit(40).await;
+    group.stop(newest).await;
+    for index in lost {
+        group.wipe(index).await;
+    }
+    recreate_group(&group.options[lagging]).unwrap();
+    for index in lost.into_iter().chain([lagging]) {
+        group.start(index).await;
+    }
+    group.assert_invariant("no primary", |group| group.find_primary().is_none()).await;
+    group.start(newest).await;
+    group.wait_for_agreement().await;
+    assert_eq!(group.count_stores_set_aside(lagging, "superseded"), 1);
+}
+
+#[tokio::test]
+async fn request_is_dropped_if_the_group_has_a_quorum() {
+    let mut group = Group::launch(3).await;
+    let [_, follower, _] = group.order_members().await;
+    group.stop(follower).await;
+    recreate_group(&group.options[follower]).unwrap();
+    group.start(follower).await;
+    group
+        .wait_until("the end of the request", |group| !group.options[follower].directory.join("recreate").exists())
+        .await;
+    group.wait_for_agreement().await;
+    assert!((0..3).all(|index| group.count_stores_set_aside(index, "superseded") == 0));
+}
+
+#[tokio::test]
 async fn member_of_a_superseded_group_joins_the_new_group_when_it_returns() {
     let mut group = Group::launch(3).await;
     group.stop(0).await;
-    group.stop(1).await;
-    group.wipe(2).await;
+    let backup = group.back_up(0);
+    group.start(0).await;
+    for index in 0..3 {
+        group.wipe(index).await;
+    }
     recreate_group(&group.options[2]).unwrap();
-    group.start(2).await;
-    group.start(1).await;
+    for index in 0..3 {
+        group.start(index).await;
+    }
     group.committed.clear();
-    group.commit(2).await;
+    group.wait_for_agreement().await;
     assert_eq!(group.committed[0].0, 0, "the new group starts from the initial state");
+    group.stop(0).await;
+    group.restore(0, &backup);
     group.start(0).await;
     group.wait_for_agreement().await;
     assert_eq!(group.count_stores_set_aside(0, "superseded"), 1);

@@ -151,6 +151,8 @@ impl Cosigner {
             Party::Helper => SealingKeys { leader: status.sealing_key.clone(), helper: own_key.clone() },
         };
         Conditions {
+            is_synchronized: self.is_synchronized,
+            ledger_record: Arc::default(),
             unavailability: self.is_paused(settings).then_some("rounds are paused").or(outage),
             sealing_keys: last_status.map(get_keys),
             key_window,

@@ -39,6 +39,8 @@ impl Scheduler {
         let storing_count =
             self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
         let status = Arc::new(RoundStatus {
+            is_synchronized: conditions.is_synchronized,
+            ledger_record: conditions.ledger_record.clone(),
             epoch: chain.get_epoch(),
             open_round: chain.get_open_round(),
             arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),

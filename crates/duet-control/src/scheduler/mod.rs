@@ -50,6 +50,10 @@ const BATCH_INTERVALS_PER_IDLE_SCAN: u32 = 4;
 /// What the scheduler is told besides the chain.
 #[derive(Clone, Debug, Default)]
 pub struct Conditions {
+    /// Whether the chain is known to have caught up. Until then nothing is deleted, and no drain ends.
+    pub is_synchronized: bool,
+    /// What each worker must keep on its disk.
+    pub ledger_record: Arc<crate::LedgerRecord>,
     /// Why uploads must be refused, if they must.
     pub unavailability: Option<&'static str>,
     /// Both operators' current sealing keys, once the other operator has been reached.
@@ -102,6 +106,8 @@ pub struct Scheduler {
     distributed_version: Option<Version>,
     /// The time of the last scan, and the chain's open round and next version then.
     last_scan: Option<(Duration, (Round, Version))>,
+    /// Whether the chain of the last scan had caught up. An older one does not name every required blob.
+    is_scan_synchronized: bool,
 }
 
 impl Scheduler {
@@ -124,6 +130,7 @@ impl Scheduler {
             peer_directory: None,
             distributed_version: None,
             last_scan: None,
+            is_scan_synchronized: false,
         }
     }
 
@@ -224,7 +231,7 @@ impl Scheduler {
         if is_registration_complete {
             self.distribute_model(chain);
             self.distribute_release(chain);
-            self.scan_blobs(now, chain, &conditions.proposed_blobs);
+            self.scan_blobs(now, chain, conditions);
             self.aggregation.build.set_peer_builds(&conditions.peer_builds);
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
@@ -350,13 +357,14 @@ impl Scheduler {
         self.record_wrong_results(now, wrong_builders);
     }
 
-    fn scan_blobs(&mut self, now: Duration, chain: &Chain, proposed_blobs: &[BlobId]) {
+    fn scan_blobs(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) {
         let position = (chain.get_open_round(), chain.get_next_version());
         let batch_interval_count = if self.storage.is_repair_expected() { 1 } else { BATCH_INTERVALS_PER_IDLE_SCAN };
         let interval = SCAN_INTERVAL.max(batch_interval_count * self.get_batch_interval());
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
-            self.storage.collect_garbage(chain, proposed_blobs, &mut self.membership);
+            self.is_scan_synchronized = conditions.is_synchronized;
+            self.storage.collect_garbage(chain, conditions, &mut self.membership);
             self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }
     }

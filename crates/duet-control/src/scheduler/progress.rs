@@ -66,6 +66,7 @@ impl Scheduler {
                 remaining_blob_count,
                 is_drained: worker.is_draining
                     && is_idle
+                    && self.is_scan_synchronized
                     && remaining_blob_count == 0
                     && self.storage.is_archive_verified(),
             }

@@ -143,9 +143,18 @@ impl Storage {
         self.holders.range(get_first_part(0)..get_first_part(u32::MAX)).map(|(blob, _)| *blob)
     }
 
-    pub(super) fn collect_garbage(&mut self, chain: &Chain, proposed_blobs: &[BlobId], membership: &mut Membership) {
+    pub(super) fn collect_garbage(
+        &mut self,
+        chain: &Chain,
+        conditions: &super::Conditions,
+        membership: &mut Membership,
+    ) {
         let proposed_parts = Vec::from_iter(self.list_update_parts(UpdateOrigin::Restore(chain.get_change_count())));
-        let expired = self.proposed.find_expired(chain.get_epoch(), proposed_blobs, proposed_parts.into_iter());
+        let expired =
+            self.proposed.find_expired(chain.get_epoch(), &conditions.proposed_blobs, proposed_parts.into_iter());
+        if !conditions.is_synchronized {
+            return;
+        }
         let is_garbage = |blob: &BlobId| chain.is_garbage(blob) || expired.contains(blob);
         // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
         let oldest = chain.get_listed_versions().start;

@@ -55,7 +55,7 @@ impl Harness {
         Self {
             pair,
             scheduler,
-            conditions: Conditions::default(),
+            conditions: Conditions { is_synchronized: true, ..Conditions::default() },
             now: Duration::ZERO,
             workers: BTreeMap::new(),
             wrong_workers: Vec::new(),

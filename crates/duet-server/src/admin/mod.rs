@@ -106,6 +106,20 @@ impl Admin {
         Ok(self.primary.call_with_retry(GetLedgerStatus {}, QUERY_TIMEOUT).await?)
     }
 
+    /// Returns the primary's view once its ledger has caught up. A command must not act on any other, or report from it.
+    pub async fn get_synchronized_status(&self) -> Result<LedgerStatus> {
+        let deadline = tokio::time::Instant::now() + CALL_TIMEOUT;
+        loop {
+            let status = self.get_ledger_status().await?;
+            if status.is_synchronized {
+                return Ok(status);
+            }
+            let cause = status.refusal.unwrap_or_default();
+            ensure!(tokio::time::Instant::now() < deadline, "the ledger may be out of date: {cause}");
+            tokio::time::sleep(duet_control::TIMING.exchange_interval).await;
+        }
+    }
+
     /// Returns the `host:port` of the primary, confirmed by a quorum during the call.
     pub async fn find_primary(&self) -> Result<String> {
         self.get_head().await?;

@@ -1,6 +1,7 @@
 //! Copies the old records that an adopted checkpoint omitted from the other operator, in the background.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -18,8 +19,12 @@ impl PrimaryState {
     pub(super) async fn run_backfill(&self) {
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
-            if let Err(error) = self.backfill_records().await {
-                tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator");
+            let is_synchronized = self.is_synchronized();
+            match self.backfill_records().await {
+                Ok(()) => self.is_backfilled.store(is_synchronized, Ordering::Relaxed),
+                Err(error) => {
+                    tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator")
+                }
             }
         }
     }

@@ -26,7 +26,7 @@ const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 /// Without it a small cluster under load has a block for nearly every segment.
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(20);
 /// A checkpoint at full scale has about 60 MB.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl PrimaryState {
     pub(super) async fn handle_submit(self: Arc<Self>, request: Submit) -> Result<Result<SubmissionResult, Failure>> {
@@ -165,7 +165,7 @@ impl PrimaryState {
     }
 
     /// The helper can have acted on a block that the leader has not committed, so the releases in `pending` count too.
-    async fn adopt_checkpoint(&self, checkpoint: Checkpoint, pending: Option<Proposal>) -> Result<()> {
+    pub(super) async fn adopt_checkpoint(&self, checkpoint: Checkpoint, pending: Option<Proposal>) -> Result<()> {
         tracing::warn!(
             height = checkpoint.get_height(),
             "this ledger is behind; adopting the other operator's checkpoint"

@@ -1,9 +1,11 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
+mod acks;
 mod backfill;
 mod commands;
 mod cosigning;
 pub(crate) mod embedded;
+mod gate;
 mod gateways;
 mod leadership;
 mod monitoring;
@@ -16,6 +18,7 @@ mod releases;
 mod review;
 mod scheduling;
 mod sealing_keys;
+mod settings;
 mod term;
 mod throughput;
 
@@ -126,37 +129,54 @@ impl Coordinator {
                 }
             })
             .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
-            .merge(self.route(PrimaryState::handle_register))
-            .merge(self.route(PrimaryState::handle_report))
-            .merge(self.route(PrimaryState::handle_poll_commands))
-            .merge(self.route(PrimaryState::handle_execute_calls))
-            .merge(self.route(PrimaryState::handle_locate_blob))
-            .merge(self.route(PrimaryState::handle_get_opening_seed))
-            .merge(self.route(PrimaryState::handle_read_list))
-            .merge(self.route(PrimaryState::handle_get_version))
+            .merge(self.route_ungated(PrimaryState::handle_register))
+            .merge(self.route_ungated(PrimaryState::handle_report))
+            .merge(self.route_ungated(PrimaryState::handle_poll_commands))
+            .merge(self.route_ungated(PrimaryState::handle_execute_calls))
+            .merge(self.route_ungated(PrimaryState::handle_locate_blob))
+            .merge(self.route_ungated(PrimaryState::handle_get_opening_seed))
+            .merge(self.route_ungated(PrimaryState::handle_read_list))
+            .merge(self.route_ungated(PrimaryState::handle_get_version))
             .merge(self.route(PrimaryState::handle_get_head))
-            .merge(self.route(PrimaryState::handle_get_height))
-            .merge(self.route(PrimaryState::handle_get_records))
-            .merge(self.route(PrimaryState::handle_get_manifest))
-            .merge(self.route(PrimaryState::handle_list_models))
+            .merge(self.route_ungated(PrimaryState::handle_get_height))
+            .merge(self.route_ungated(PrimaryState::handle_confirm_quorum))
+            .merge(self.route_ungated(PrimaryState::handle_get_records))
+            .merge(self.route_ungated(PrimaryState::handle_get_manifest))
+            .merge(self.route_ungated(PrimaryState::handle_list_models))
             .merge(self.route(PrimaryState::handle_get_operator_updates))
-            .merge(self.route(PrimaryState::handle_get_ledger_status))
-            .merge(self.route(PrimaryState::handle_configure))
-            .merge(self.route(PrimaryState::handle_remove_worker))
+            .merge(self.route_ungated(PrimaryState::handle_get_ledger_status))
+            .merge(self.route_ungated(PrimaryState::handle_configure))
+            .merge(self.route_ungated(PrimaryState::handle_remove_worker))
             .merge(match self.party {
                 Party::Leader => {
-                    self.route(PrimaryState::handle_submit).merge(self.route(PrimaryState::handle_seal_round))
+                    self.route_ungated(PrimaryState::handle_submit).merge(self.route(PrimaryState::handle_seal_round))
                 }
                 Party::Helper => self
-                    .route(PrimaryState::handle_cosign)
-                    .merge(self.route(PrimaryState::handle_exchange_status))
-                    .merge(self.route(PrimaryState::handle_get_checkpoint))
-                    .merge(self.route(PrimaryState::handle_put_checkpoint)),
+                    .route_ungated(PrimaryState::handle_cosign)
+                    .merge(self.route_ungated(PrimaryState::handle_exchange_status))
+                    .merge(self.route_ungated(PrimaryState::handle_get_checkpoint))
+                    .merge(self.route_ungated(PrimaryState::handle_put_checkpoint)),
             })
     }
 
-    /// Routes `M` to `handler` during a term. A call fails if its term ends first.
+    /// Routes `M` to `handler` while this coordinator is the primary of a ledger that has caught up.
     fn route<M: PrimaryMethod, F>(&self, handler: fn(Arc<PrimaryState>, M) -> F) -> Router
+    where
+        F: Future<Output = Result<M::Output>> + Send + 'static,
+    {
+        self.route_ungated(move |term: Arc<PrimaryState>, request: M| async move {
+            term.wait_until_synchronized().await?;
+            handler(term, request).await
+        })
+    }
+
+    /// Routes `M` to `handler` during a term. A call fails if its term ends first.
+    ///
+    /// The ledger may be an old copy, so `handler` must pass the [gate] itself before any answer that depends on that.
+    fn route_ungated<M: PrimaryMethod, F>(
+        &self,
+        handler: impl Fn(Arc<PrimaryState>, M) -> F + Copy + Send + Sync + 'static,
+    ) -> Router
     where
         F: Future<Output = Result<M::Output>> + Send + 'static,
     {

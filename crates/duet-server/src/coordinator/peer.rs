@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::{Conditions, PeerStatus, TIMING};
+use duet_control::{Conditions, LedgerRecord, PeerStatus, TIMING};
+use duet_protocol::Party;
 use tokio::time::timeout;
 
 use super::term::{PrimaryState, wait_for_signal};
@@ -44,8 +45,23 @@ impl PrimaryState {
     }
 
     pub(super) fn get_conditions(&self) -> Conditions {
+        let (is_synchronized, ledger_record) = (self.is_synchronized(), self.create_ledger_record().into());
+        let missing_acks = self.find_missing_acks().map(|_| "the ledger lacks acked uploads");
         let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());
-        self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window))
+        let conditions =
+            self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window));
+        let unavailability = missing_acks.or(conditions.unavailability);
+        Conditions { is_synchronized, ledger_record, unavailability, ..conditions }
+    }
+
+    fn create_ledger_record(&self) -> LedgerRecord {
+        let settings = self.recorded_settings.lock().clone();
+        let (mut acked_height, now) = (self.acked_height.lock(), self.get_time());
+        let acked_height = match self.coordinator.party {
+            Party::Leader => self.coordinator.read_chain(|chain| acked_height.sample_chain(now, chain)),
+            Party::Helper => 0,
+        };
+        LedgerRecord { acked_height, settings }
     }
 
     fn create_peer_status(&self) -> PeerStatus {

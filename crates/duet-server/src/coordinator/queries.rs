@@ -1,68 +1,78 @@
 //! The calls that read the ledger or change its settings.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
-use duet_control::PeerStatus;
-use duet_ledger::{Change, Command, Manifest, RetainedModel};
+use duet_control::{PeerStatus, TIMING};
+use duet_ledger::{Change, Manifest, RetainedModel};
 use duet_protocol::{OperatorUpdate, Payload, SignedVersion, encode_list};
 
 use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
 use crate::api::{
-    Configure, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOperatorUpdates, GetVersion, LedgerStatus,
-    ListModels, PeerSummary, ReadList,
+    Configure, ConfirmQuorum, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOperatorUpdates, GetVersion,
+    LedgerStatus, ListModels, PeerSummary, ReadList,
 };
 
 impl PrimaryState {
     pub(super) async fn handle_get_head(self: Arc<Self>, _: GetHead) -> Result<Option<SignedVersion>> {
-        self.check_synchronized()?;
-        self.coordinator.replica.confirm_primary().await?;
         Ok(self.coordinator.read_chain(|chain| chain.get_latest_version().map(|version| (**version).clone())))
+    }
+
+    pub(super) async fn handle_confirm_quorum(self: Arc<Self>, _: ConfirmQuorum) -> Result<()> {
+        Ok(self.coordinator.replica.confirm_primary().await?)
     }
 
     pub(super) async fn handle_get_height(self: Arc<Self>, _: GetHeight) -> Result<u64> {
         Ok(self.coordinator.read_chain(|chain| chain.get_height()))
     }
 
-    pub(super) async fn handle_get_version(self: Arc<Self>, request: GetVersion) -> Result<Option<SignedVersion>> {
-        let version = self.coordinator.read_chain(|chain| {
-            // An old model keeps its record, but not its list.
-            chain
-                .get_version(request.version)
-                .filter(|_| chain.get_listed_versions().contains(&request.version))
-                .cloned()
-        });
-        if version.is_none() {
-            self.check_synchronized()?;
+    /// A record is true in any copy of the ledger. Its absence is a claim about the latest state.
+    pub(super) async fn handle_get_version(
+        self: Arc<Self>,
+        GetVersion { version }: GetVersion,
+    ) -> Result<Option<SignedVersion>> {
+        // An old model keeps its record, but not its list.
+        let find_listed = || {
+            self.coordinator.read_chain(|chain| {
+                chain.get_listed_versions().contains(&version).then(|| chain.get_version(version).cloned())
+            })
+        };
+        if find_listed().flatten().is_none() {
+            self.confirm_synchronized().await?;
         }
-        Ok(version.map(Arc::unwrap_or_clone))
+        let (is_backfilled, listed) = (self.is_backfilled.load(Ordering::Relaxed), find_listed());
+        ensure!(
+            is_backfilled || !matches!(listed, Some(None)),
+            "the record of version {version} has not yet been copied from the other operator"
+        );
+        Ok(listed.flatten().map(Arc::unwrap_or_clone))
     }
 
     pub(super) async fn handle_get_manifest(
         self: Arc<Self>,
         GetManifest { version }: GetManifest,
     ) -> Result<Option<(Arc<SignedVersion>, Arc<Manifest>)>> {
-        let model = self
-            .coordinator
-            .read_chain(|chain| chain.get_version(version).cloned().zip(chain.get_manifest(version).cloned()));
-        if model.is_none() {
-            self.check_synchronized()?;
+        let find_model = || {
+            self.coordinator
+                .read_chain(|chain| chain.get_version(version).cloned().zip(chain.get_manifest(version).cloned()))
+        };
+        if find_model().is_none() {
+            self.wait_until_synchronized().await?;
         }
-        Ok(model)
+        Ok(find_model())
     }
 
     pub(super) async fn handle_get_operator_updates(
         self: Arc<Self>,
         request: GetOperatorUpdates,
     ) -> Result<Vec<OperatorUpdate>> {
-        self.check_synchronized()?;
         let updates = self.coordinator.read_chain(|chain| chain.get_operator_updates(request.version).cloned());
         Ok(updates.map(Arc::unwrap_or_clone).unwrap_or_default())
     }
 
     pub(super) async fn handle_list_models(self: Arc<Self>, _: ListModels) -> Result<Vec<RetainedModel>> {
-        self.check_synchronized()?;
         Ok(self.coordinator.read_chain(|chain| chain.list_retained_models().collect()))
     }
 
@@ -78,19 +88,23 @@ impl PrimaryState {
             }
             change => tracing::info!(?change, "an administrator changed a setting"),
         }
-        if let Change::SetDraining { is_draining: true, .. } = change {
-            // A drain is judged by the workers that have registered.
-            self.wait_for_releases().await;
+        // These mean the same in any state of the chain.
+        if !matches!(change, Change::SetPaused(_) | Change::SetDraining { .. } | Change::RotateSealingKey(_)) {
+            self.wait_until_synchronized().await?;
         }
-        self.commit_command(Command::Configure(change)).await
+        self.change_recorded_settings(change).await
     }
 
     pub(super) async fn handle_get_ledger_status(self: Arc<Self>, _: GetLedgerStatus) -> Result<LedgerStatus> {
+        while !self.are_settings_known() {
+            tokio::time::sleep(TIMING.retry_delay).await;
+        }
         Ok(self.get_ledger_status())
     }
 
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
         let (sealing_key, key_window) = self.update_sealing_keys();
+        let (is_synchronized, missing_acks) = (self.is_synchronized(), self.find_missing_acks());
         let scheduler = self.scheduler.lock();
         let (cosigner, now) = (self.cosigner.lock(), self.get_time());
         let peer = cosigner.get_peer_status(now).map(
@@ -106,6 +120,7 @@ impl PrimaryState {
             let (chain, settings) = (ledger.get_chain(), ledger.get_settings());
             let latest_record = chain.get_latest_version().map(|version| &version.record);
             LedgerStatus {
+                is_synchronized,
                 height: chain.get_height(),
                 epoch: chain.get_epoch(),
                 published_version: latest_record.map(|record| record.version),
@@ -129,6 +144,7 @@ impl PrimaryState {
             }
         });
         let hidden = HiddenState {
+            missing_acks: missing_acks.map(|missing| missing.to_string()),
             peer_outage: cosigner.find_outage(now),
             scheduler_refusal: scheduler.get_status().and_then(|status| Some(status.refusal.as_ref()?.1.as_str())),
             primary_address: &self.coordinator.leadership.address,
@@ -136,11 +152,5 @@ impl PrimaryState {
         };
         status.refusal = find_refusal(&status, &hidden);
         status
-    }
-
-    /// After a recovery or a restore of every disk the ledger is behind, and must not claim that a version is absent.
-    fn check_synchronized(&self) -> Result<()> {
-        ensure!(self.cosigner.lock().is_synchronized(), "this primary has not yet co-signed a block");
-        Ok(())
     }
 }

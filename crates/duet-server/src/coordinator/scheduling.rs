@@ -1,6 +1,7 @@
 //! Connects the scheduler to the workers' calls and to the clock.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -61,6 +62,10 @@ impl PrimaryState {
         self: Arc<Self>,
         request: Register,
     ) -> Result<Result<(Admission, WorkerSecrets), AddressInUse>> {
+        self.acked_height.lock().handle_registration(self.get_time(), request.record.acked_height);
+        self.registration_signal.notify_one();
+        self.restore_settings(&request.record.settings).await?;
+        self.has_registration.store(true, Ordering::Relaxed);
         let coordinator = &self.coordinator;
         let secrets = coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party);
         let mut scheduler = self.scheduler.lock();
@@ -111,6 +116,7 @@ impl PrimaryState {
     fn update_endorsement(&self, scheduler: &Scheduler) {
         let mut cosigner = self.cosigner.lock();
         let endorsement = self.coordinator.read_ledger(|ledger| cosigner.find_endorsement(ledger, scheduler));
+        let endorsement = endorsement.filter(|_| self.are_settings_known());
         if endorsement.as_ref() != cosigner.get_endorsement() {
             cosigner.set_endorsement(endorsement.map(|endorsement| self.sign_statement(endorsement)));
         }

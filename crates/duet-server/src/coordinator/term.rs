@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
+use duet_control::{Cosigner, KeySchedule, RecordedSettings, Scheduler, WorkerId};
 use duet_ledger::{Command, ProposalGuard, Proposer, SubmissionResult};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::Coordinator;
+use super::acks::AckedHeight;
 use super::throughput::Throughput;
 use crate::Failure;
 
@@ -23,12 +25,17 @@ pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
 pub(super) struct PrimaryState {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
+    /// Held while the recorded settings change. It holds whether any have been restored from a worker.
+    pub(super) settings_lock: tokio::sync::Mutex<bool>,
+    /// The latest settings that an administrator has made or a worker has reported.
+    pub(super) recorded_settings: Mutex<RecordedSettings>,
     /// Held from the validation of a command until it is applied.
     command_lock: Arc<tokio::sync::Mutex<()>>,
     pub(super) scheduler: Mutex<Scheduler>,
     pub(super) proposer: Mutex<Proposer<Responder>>,
     pub(super) proposal_guard: Mutex<ProposalGuard>,
     pub(super) cosigner: Mutex<Cosigner>,
+    pub(super) acked_height: Mutex<AckedHeight>,
     pub(super) throughput: Mutex<Throughput>,
     pub(super) key_schedule: Mutex<KeySchedule>,
     /// This operator's key, which costs a signature to derive.
@@ -38,6 +45,11 @@ pub(super) struct PrimaryState {
     pub(super) scheduler_signal: Notify,
     pub(super) proposer_signal: Notify,
     pub(super) exchange_signal: Notify,
+    pub(super) registration_signal: Notify,
+    /// Whether the record of any worker has been taken.
+    pub(super) has_registration: AtomicBool,
+    /// Whether the other operator has been asked for every record that the synchronized ledger lacks.
+    pub(super) is_backfilled: AtomicBool,
 }
 
 impl PrimaryState {
@@ -49,6 +61,9 @@ impl PrimaryState {
             proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO)),
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
+            settings_lock: tokio::sync::Mutex::default(),
+            recorded_settings: Mutex::default(),
+            acked_height: Mutex::default(),
             throughput: Mutex::default(),
             key_schedule: Mutex::default(),
             sealing_key: Mutex::default(),
@@ -56,6 +71,9 @@ impl PrimaryState {
             scheduler_signal: Notify::new(),
             proposer_signal: Notify::new(),
             exchange_signal: Notify::new(),
+            registration_signal: Notify::new(),
+            has_registration: AtomicBool::new(false),
+            is_backfilled: AtomicBool::new(false),
             coordinator,
         }
     }
@@ -63,7 +81,9 @@ impl PrimaryState {
     /// Runs the primary's loops until the future is dropped.
     pub(super) async fn run(&self) {
         match self.coordinator.party {
-            Party::Leader => _ = tokio::join!(self.run_scheduler(), self.run_cosigning(), self.run_status_exchange()),
+            Party::Leader => {
+                _ = tokio::join!(self.run_scheduler(), self.run_guarded_cosigning(), self.run_status_exchange())
+            }
             Party::Helper => self.run_scheduler().await,
         }
     }

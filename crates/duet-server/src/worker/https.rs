@@ -297,8 +297,7 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
 
 async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {
     if version == "latest" {
-        let latest = api.tables.get_announced_version();
-        return latest.map(Json).ok_or_else(|| Failure::new(ErrorCode::UnknownVersion, "no version is published yet"));
+        return find_latest_version(&api).map(Json);
     }
     let _permit = api.admission.admit_public_read().await?;
     find_version(&api, Version(parse_number(&version)?)).await.map(Json)
@@ -311,6 +310,17 @@ async fn get_list(State(api): ApiState, Path(round): Path<String>, head: Parts) 
     let list = api.storage.load_blob(BlobId::List { round, hash }, &[]).await;
     let list = list.map_err(|error| Failure::from_outage("no copy of the list is reachable", error))?;
     api.admission.admit_response(head.extensions.get(), list.0)
+}
+
+/// A status can arrive before the record of its version.
+fn find_latest_version(api: &PhoneApi) -> Result<SignedVersion, Failure> {
+    let Some(published) = api.view.get_synchronized_status()?.next_version.0.checked_sub(1).map(Version) else {
+        return Err(Failure::new(ErrorCode::UnknownVersion, "no version is published yet"));
+    };
+    let latest = api.tables.get_announced_version().filter(|latest| latest.record.version >= published);
+    latest.ok_or_else(|| {
+        Failure::new(ErrorCode::Unavailable, format!("this worker has not received version {published}"))
+    })
 }
 
 async fn find_version(api: &PhoneApi, version: Version) -> Result<SignedVersion, Failure> {

@@ -26,6 +26,7 @@ mod https;
 mod ingest;
 mod key_lookups;
 mod keyring;
+mod ledger_record;
 mod limits;
 mod memory_faults;
 mod network;
@@ -58,6 +59,7 @@ use self::health::SelfTest;
 use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
+use self::ledger_record::LedgerRecorder;
 use self::limits::Limits;
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
@@ -153,6 +155,7 @@ pub(crate) struct Shared {
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     releases: Arc<ReleaseLog>,
+    recorder: Arc<LedgerRecorder>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
@@ -213,6 +216,7 @@ impl Shared {
             view,
             events,
             releases: Arc::default(),
+            recorder: Arc::default(),
             admission: Arc::default(),
             faults: Arc::default(),
             metrics,
@@ -259,6 +263,7 @@ impl Worker {
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
+                .merge(route(&shared.recorder, LedgerRecorder::handle_store_record))
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(loader.create_router())
@@ -275,6 +280,7 @@ impl Worker {
 
         let mut loops = JoinSet::new();
         loops.spawn(shared.releases.clone().open(storage.store.clone()));
+        loops.spawn(shared.recorder.clone().run(storage.store.clone(), shared.view.clone()));
         loops.spawn(Arc::new(session).run_sessions());
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());

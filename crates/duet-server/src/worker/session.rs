@@ -22,6 +22,7 @@ use super::compute::Compute;
 use super::events::EventQueue;
 use super::fetch::ServingTables;
 use super::keyring::Keyring;
+use super::ledger_record::LedgerRecorder;
 use super::network::Network;
 use super::pacing::PhonePacer;
 use super::release_log::ReleaseLog;
@@ -41,6 +42,7 @@ pub(crate) struct PrimarySession {
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     releases: Arc<ReleaseLog>,
+    recorder: Arc<LedgerRecorder>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
@@ -71,6 +73,7 @@ impl PrimarySession {
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             releases: shared.releases.clone(),
+            recorder: shared.recorder.clone(),
             view: shared.view.clone(),
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
@@ -134,6 +137,7 @@ impl PrimarySession {
 
     async fn register_session(&self, session: Session) -> Result<()> {
         self.network.check_own_address().await?;
+        let record = self.recorder.get_record().await;
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         self.storage.store.report_damaged_copies();
@@ -151,7 +155,8 @@ impl PrimarySession {
             blobs: self.storage.store.list_blobs(),
             accumulators: self.aggregator.first_pass.take_reports(),
         };
-        let (admission, secrets) = self.uplink.call(Register { registration }, TIMING.session_call_timeout).await??;
+        let (admission, secrets) =
+            self.uplink.call(Register { registration, record }, TIMING.session_call_timeout).await??;
         self.keyring.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");

@@ -34,6 +34,13 @@ impl View {
         self.status.borrow().clone().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the worker is starting"))
     }
 
+    /// Returns the status, unless it may come from an old ledger or this worker has lost its primary.
+    pub(crate) fn get_synchronized_status(&self) -> Result<Arc<RoundStatus>, Failure> {
+        let status = Some(self.get_status()?).filter(|status| status.is_synchronized);
+        status
+            .ok_or_else(|| Failure::new(ErrorCode::Unavailable, "this worker's view of the ledger may be out of date"))
+    }
+
     pub(crate) fn set_directory(&self, directory: Arc<WorkerDirectory>) {
         let previous = self.directory.send_replace(directory.clone());
         let departed = previous.members.iter().filter(|member| directory.get_member(member.id).is_none());
@@ -86,7 +93,9 @@ impl View {
     pub(crate) fn set_disconnected(&self) {
         self.status.send_modify(|status| {
             if let Some(status) = status {
-                Arc::make_mut(status).refusal = Some((ErrorCode::Unavailable, "the ledger is unreachable".into()));
+                let status = Arc::make_mut(status);
+                status.is_synchronized = false;
+                status.refusal = Some((ErrorCode::Unavailable, "the ledger is unreachable".into()));
             }
         });
     }

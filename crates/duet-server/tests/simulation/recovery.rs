@@ -2,7 +2,7 @@
 
 use duet_control::Fault;
 use duet_protocol::{Party, Round};
-use duet_server::embedded::RELEASE_FILE_PREFIX;
+use duet_server::embedded::{LEDGER_RECORD_FILE, RELEASE_FILE_PREFIX};
 use duet_transport::Role;
 
 use crate::checkers::Checkers;
@@ -52,7 +52,9 @@ impl World {
                 let name = name.strip_prefix("damaged-").unwrap_or(name);
                 checkers.storage.is_needed(name) && files.contents.contains_key(name)
             };
-            let name = files.contents.keys().find(|name| !is_needed(name) && !name.starts_with(RELEASE_FILE_PREFIX))?;
+            let name = files.contents.keys().find(|name| {
+                !is_needed(name) && !name.starts_with(RELEASE_FILE_PREFIX) && *name != LEDGER_RECORD_FILE
+            })?;
             Some(format!("{id:?} has not deleted {name}"))
         })
     }

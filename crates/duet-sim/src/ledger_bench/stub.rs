@@ -112,7 +112,7 @@ impl StubWorker {
             blobs,
             accumulators: Vec::new(),
         };
-        self.primary.call(Register { registration }, CALL_TIMEOUT).await??;
+        self.primary.call(Register { registration, record: Default::default() }, CALL_TIMEOUT).await??;
         tokio::select! {
             result = self.send_reports(session) => result,
             result = self.receive_commands(session, replica, audit) => result,

@@ -83,7 +83,7 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
 }
 
 async fn find_draining_worker(admin: &Admin, address: &str) -> Result<WorkerStatus> {
-    let workers = admin.get_ledger_status().await?.workers;
+    let workers = admin.get_synchronized_status().await?.workers;
     let worker = workers.into_iter().find(|worker| worker.info.address == address && worker.is_draining);
     worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))
 }

@@ -46,7 +46,7 @@ fn parse_rule(name: &str) -> serde_json::Result<Rule> {
 pub fn run(arguments: Arguments) -> Result<()> {
     runtime::block_on(async {
         let admin = arguments.config.open_admin()?;
-        let status = admin.get_ledger_status().await?.changes;
+        let status = admin.get_synchronized_status().await?.changes;
         let current = status.parameters;
         let parameters = MutableParameters {
             min_round_size: arguments.min_round_size.unwrap_or(current.min_round_size),

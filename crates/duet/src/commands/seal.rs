@@ -38,7 +38,7 @@ pub fn run(Arguments { timeout_seconds, config }: Arguments) -> Result<()> {
 
 /// Returns the round that opens next, or the open round if it is empty.
 async fn publish_open_round(admin: &Admin) -> Result<Round> {
-    let mut status = admin.get_ledger_status().await?;
+    let mut status = admin.get_synchronized_status().await?;
     let next_round = Round(status.open_round.0 + u64::from(status.open_upload_count > 0));
     while status.published_version < Some(next_round.get_input_version()) {
         // A new primary does not know of an earlier request.
@@ -46,7 +46,7 @@ async fn publish_open_round(admin: &Admin) -> Result<Round> {
             admin.seal_round(status.open_round).await?;
         }
         sleep(POLL_INTERVAL).await;
-        status = admin.get_ledger_status().await?;
+        status = admin.get_synchronized_status().await?;
     }
     Ok(next_round)
 }

@@ -97,10 +97,15 @@ async fn a_recovered_operator_keeps_its_old_lists_and_copies_their_records() {
         &format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id),
     )
     .await;
+    // A record is not absent before the other operator has been asked for it, which starts 5 s into a term.
+    let backfill_time = std::time::Instant::now() + std::time::Duration::from_secs(5);
     cluster.start(node.id).unwrap();
+    let helper = cluster.get_admin(Party::Helper).unwrap();
+    wait_until("the helper has caught up", async || helper.get_head().await.is_ok()).await;
+    let error = helper.get_version(Version(1)).await.unwrap_err();
+    assert!(!error.is::<duet_server::MissingVersionError>() || std::time::Instant::now() >= backfill_time, "{error}");
     phones.upload().await.unwrap();
     phones.count_updates(Version(7)).await;
-    let helper = cluster.get_admin(Party::Helper).unwrap();
     assert!(helper.download_list(Round(0)).await.is_err());
 
     // The leader's log still yields every record, but only the helper's workers have the old lists.

@@ -9,6 +9,7 @@ mod local;
 mod maintenance;
 mod model;
 mod node;
+mod old_ledgers;
 mod ownership;
 mod setup;
 mod standalone;

@@ -47,7 +47,7 @@ async fn run_under_load(phones: &Phones, maintenance: impl Future<Output = ()>) 
 }
 
 /// Checks that the model and both operators' lists hold exactly the uploads of `acks`.
-async fn assert_applied_once(directory: &Path, phones: &Phones, acks: &[VerifiedAck]) {
+pub async fn assert_applied_once(directory: &Path, phones: &Phones, acks: &[VerifiedAck]) {
     let last = acks.iter().max_by_key(|ack| ack.get_round()).unwrap();
     assert_eq!(phones.count_updates(last.get_round().get_output_version()).await, acks.len());
     fs::write(directory.join("ack.bin"), last.get_ack().encode()).unwrap();
@@ -233,11 +233,15 @@ async fn recovery_is_refused_unless_the_other_operator_has_the_ledger() {
         format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id)
     };
     cluster.kill(helper.id).unwrap();
+    fs::remove_dir_all(&helper.data_directory).unwrap();
     run_duet(directory, &build_arguments(helper)).await;
     cluster.kill(leader.id).unwrap();
+    let intact_directory = leader.data_directory.with_file_name("intact");
+    fs::rename(&leader.data_directory, &intact_directory).unwrap();
     assert_failure(directory, &format!("{} --timeout-seconds 1", build_arguments(leader)), "no primary").await;
     cluster.start(helper.id).unwrap();
     assert_failure(directory, &build_arguments(leader), "that ledger is empty").await;
+    fs::rename(intact_directory, &leader.data_directory).unwrap();
     cluster.start(leader.id).unwrap();
     assert_applied_once(directory, &phones, &acks).await;
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::TIMING;
+use duet_control::{LedgerRecord, TIMING};
 use duet_ledger::{BlobId, Decline, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Ack, InclusionProof, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
@@ -32,6 +32,7 @@ impl Ingest {
             Verdict::Included(_) => {
                 let proof = result.proofs.iter().find(|proof| proof.uploads.contains(&upload_id)).cloned();
                 let proof = proof.ok_or_else(|| Failure::new(ErrorCode::NoVerdict, "the ledger sent no proof"))?;
+                self.record_ack(result.header.header.height).await?;
                 Ok(Ack { header: result.header.clone(), record: None, proof })
             }
             Verdict::Archived { end } => self.search_lists(upload_id, base_version, end).await?.ok_or_else(expired),
@@ -65,6 +66,14 @@ impl Ingest {
             .await
     }
 
+    /// Durably records that a phone gets an ack of the block at `height`, so that no ledger without it is continued.
+    async fn record_ack(&self, height: u64) -> Result<(), Failure> {
+        let result = self.recorder.store_record(&LedgerRecord { acked_height: height, ..Default::default() }).await;
+        result.map_err(|_| {
+            Failure::new(ErrorCode::NoVerdict, "the upload is saved, but this worker cannot record its ack")
+        })
+    }
+
     /// Searches the published lists from the round of `base_version` up to `end`, exclusive.
     async fn search_lists(
         &self,
@@ -92,6 +101,7 @@ impl Ingest {
             if let Some(proof) =
                 search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?
             {
+                self.record_ack(header.header.height).await?;
                 return Ok(Some(Ack { header, record: Some(record.fold_optional_fields()), proof }));
             }
         }

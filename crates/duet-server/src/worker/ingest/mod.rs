@@ -26,6 +26,7 @@ use crate::worker::aggregation::FirstPass;
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
 use crate::worker::keyring::Keyring;
+use crate::worker::ledger_record::LedgerRecorder;
 use crate::worker::memory_faults::MemoryFaults;
 use crate::worker::network::Network;
 use crate::worker::storage::Storage;
@@ -39,6 +40,7 @@ pub(crate) struct Ingest {
     evaluator: Arc<Evaluator>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
+    recorder: Arc<LedgerRecorder>,
     view: Arc<View>,
     uplink: Arc<Uplink>,
     admission: Arc<AdmissionControl>,
@@ -67,6 +69,7 @@ impl Ingest {
             evaluator: shared.evaluator.clone(),
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
+            recorder: shared.recorder.clone(),
             view: shared.view.clone(),
             uplink: shared.uplink.clone(),
             admission: shared.admission.clone(),

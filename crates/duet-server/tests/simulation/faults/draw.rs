@@ -225,9 +225,7 @@ impl World {
         let coordinators = self.topology.list_nodes(party, Role::Coordinator);
         let image_index = (kind == FaultKind::RollBackLedger).then(|| self.images.choose_group_image(party)).flatten();
         let effect = self.replace_disks(coordinators.clone(), image_index);
-        if let Some(index) = image_index {
-            self.images.discard_later_images(&coordinators, index);
-        } else {
+        if image_index.is_none() {
             duet_consensus::recreate_group(&self.nodes[&choose(&coordinators)].get_group_options(&self.topology))
                 .unwrap();
         }

@@ -45,14 +45,6 @@ impl DiskImages {
         (!indices.is_empty()).then(|| choose(indices))
     }
 
-    /// An administrator who restores a whole group must delete its later backups, whose logs conflict with the new entries.
-    pub fn discard_later_images(&mut self, coordinators: &[NodeId], index: usize) {
-        let (earlier, later) = self.images.split_at_mut(index + 1);
-        later
-            .iter_mut()
-            .for_each(|image| image.extend(coordinators.iter().map(|id| (*id, earlier[index][id].clone()))));
-    }
-
     /// Gives the stopped `node` its disk of the image `index`, or an empty one.
     pub fn restore_disk(&self, node: &Node, index: Option<usize>) {
         let disk = index.map_or_else(Disk::default, |index| self.images[index][&node.id].clone());

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{Parameters, Version};
-use duet_server::Admin;
+use duet_server::{Admin, RetainedModel};
 use duet_training::model_file::{export_embeddings, import_embeddings, read_rows};
 
 use crate::operator::ConfigArgument;
@@ -109,11 +109,19 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
 }
 
 fn list_models(config: &ConfigArgument) -> Result<()> {
-    for model in runtime::block_on(async { config.open_admin()?.list_models().await })? {
+    for model in runtime::block_on(async { list_retained_models(&config.open_admin()?).await })? {
         let age = model.age_hours.map_or("unknown".into(), |hours| format!("about {hours} h"));
         println!("version {}, age {age}", model.version);
     }
     Ok(())
+}
+
+/// This works without the other operator, because an export is what remains if that one is gone for good.
+async fn list_retained_models(admin: &Admin) -> Result<Vec<RetainedModel>> {
+    if let Err(error) = admin.get_head().await {
+        eprintln!("Later versions may exist: {error:#}.");
+    }
+    admin.list_models().await
 }
 
 async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<Vec<Row>> {
@@ -125,6 +133,6 @@ async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<
 async fn choose_version(admin: &Admin, version: Option<u64>) -> Result<Version> {
     match version {
         Some(version) => Ok(Version(version)),
-        None => Ok(admin.get_head().await?.context("no version is published yet")?.record.version),
+        None => Ok(list_retained_models(admin).await?.last().context("no version is published yet")?.version),
     }
 }

@@ -36,7 +36,7 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let rows = load_rows(&admin, &parameters, &arguments).await?;
     let selection = list.map_or_else(|| Ok(vec![true; rows.len()]), |list| parse_selection(&list, rows.len()))?;
     let restore = admin.prepare_restore(|index| selection.get(index as usize)?.then(|| rows[index as usize]))?;
-    let approval = create_approval(&admin.get_ledger_status().await?.changes, restore.get_change().clone())?;
+    let approval = create_approval(&admin.get_synchronized_status().await?.changes, restore.get_change().clone())?;
     admin.approve_restore(approval.sequence_number, &restore).await?;
     report_outcome(&admin, &approval).await
 }

@@ -1,0 +1,280 @@
+//! Ledgers that are restored or recovered, and so may lack what has been confirmed.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use duet_client::{VerifiedAck, Version};
+use duet_config::get_party_name;
+use duet_local::{LocalCluster, Node, NodeRole};
+use duet_protocol::Party;
+use duet_server::api::LedgerStatus;
+use duet_server::embedded::LEDGER_RECORD_FILE;
+use duet_server::{Change, MissingVersionError};
+use tempfile::TempDir;
+
+use crate::maintenance::assert_applied_once;
+use crate::support::phones::Phones;
+use crate::support::{TEST_TIMEOUT, assert_failure, collect_output, run_duet, start_cluster_with, wait_until};
+
+const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
+const OUT_OF_DATE: &str = "the ledger may be out of date";
+
+/// Starts a cluster that seals a round at `round_size` uploads, and no earlier.
+async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, LocalCluster) {
+    start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.round_size) = (coordinator_count, round_size);
+        options.round_deadline = 10 * TEST_TIMEOUT;
+    })
+    .await
+}
+
+fn list_nodes<'a>(cluster: &'a LocalCluster, parties: &[Party], role: NodeRole) -> Vec<&'a Node> {
+    cluster.list_nodes().iter().filter(|node| parties.contains(&node.id.party) && node.id.role == role).collect()
+}
+
+fn kill_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
+    nodes.iter().for_each(|node| cluster.kill(node.id).unwrap());
+}
+
+fn start_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
+    nodes.iter().for_each(|node| cluster.start(node.id).unwrap());
+}
+
+/// Copies the directories of the stopped `nodes` to the backup `name`.
+fn back_up_nodes(nodes: &[&Node], name: &str) {
+    for Node { data_directory, .. } in nodes {
+        let backup = data_directory.with_extension(name);
+        assert!(Command::new("cp").arg("-r").args([data_directory, &backup]).status().unwrap().success());
+    }
+}
+
+/// Gives the stopped `nodes` the directories of the backup `name`.
+fn restore_nodes(nodes: &[&Node], name: &str) {
+    for Node { data_directory, .. } in nodes {
+        fs::remove_dir_all(data_directory).unwrap();
+        fs::rename(data_directory.with_extension(name), data_directory).unwrap();
+    }
+}
+
+fn wipe_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
+    kill_nodes(cluster, nodes);
+    nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
+}
+
+fn format_recovery(node: &Node) -> String {
+    let (party, address) = (get_party_name(node.id.party), &node.rpc.advertised);
+    format!("recover --config {party}/duet.toml --address {address} --data-dir data/{}", node.id)
+}
+
+async fn wait_for_status(
+    cluster: &LocalCluster,
+    party: Party,
+    description: &str,
+    condition: impl Fn(&LedgerStatus) -> bool,
+) {
+    let admin = cluster.get_admin(party).unwrap();
+    wait_until(description, async || admin.get_ledger_status().await.is_ok_and(|status| condition(&status))).await;
+}
+
+fn count_segments(directory: &Path) -> usize {
+    let count_entry = |entry: fs::DirEntry| match entry.file_name().to_string_lossy() {
+        name if name.starts_with("blobs-") => count_segments(&entry.path()),
+        name => usize::from(name.starts_with("segment-")),
+    };
+    fs::read_dir(directory).unwrap().map(|entry| count_entry(entry.unwrap())).sum()
+}
+
+#[tokio::test]
+async fn a_restored_ledger_makes_no_claim_and_ends_no_drain_until_it_has_caught_up() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let [leader, helper] = PARTIES.map(|party| list_nodes(&cluster, &[party], NodeRole::Coordinator));
+    let workers = list_nodes(&cluster, &[Party::Helper], NodeRole::Worker);
+    kill_nodes(&cluster, &helper);
+    back_up_nodes(&helper, "old");
+    start_nodes(&cluster, &helper);
+    let mut acks = Vec::new();
+    for _ in 0..3 {
+        acks.push(phones.upload().await.unwrap());
+    }
+    phones.count_updates(Version(1)).await;
+    let get_latest =
+        async || phones.connection.get_version(Party::Helper, None).await.map(|latest| latest.record.version);
+    wait_until("the helper names version 1", async || get_latest().await.is_ok_and(|version| version == Version(1)))
+        .await;
+
+    for nodes in [&leader, &helper, &workers] {
+        kill_nodes(&cluster, nodes);
+    }
+    restore_nodes(&helper, "old");
+    start_nodes(&cluster, &[&helper[..], &workers].concat());
+    let has_old_version = |status: &LedgerStatus| {
+        status.workers.iter().filter(|worker| worker.load.loaded_version == Some(Version(0))).count() == workers.len()
+    };
+    wait_for_status(&cluster, Party::Helper, "the workers have the old version", has_old_version).await;
+    let latest = get_latest().await;
+    assert!(latest.as_ref().is_err_and(|error| error.is_transient()), "{latest:?}");
+
+    let admin = cluster.get_admin(Party::Helper).unwrap();
+    assert!(!admin.get_version(Version(1)).await.unwrap_err().is::<MissingVersionError>());
+    let address = workers[0].rpc.advertised.to_string();
+    let drain = format!("drain {address} --config helper/duet.toml");
+    tokio::join!(
+        assert_failure(directory, &drain, OUT_OF_DATE),
+        assert_failure(directory, "parameters --rounds-per-epoch 300 --config helper/duet.toml", OUT_OF_DATE),
+    );
+    assert!(admin.get_ledger_status().await.unwrap().workers.iter().all(|worker| !worker.is_drained));
+
+    start_nodes(&cluster, &leader);
+    wait_for_status(&cluster, Party::Helper, "the ledger has caught up", |status| status.is_synchronized).await;
+    run_duet(directory, &drain).await;
+    acks.push(phones.upload().await.unwrap());
+    assert_applied_once(directory, &phones, &acks).await;
+}
+
+#[tokio::test]
+async fn a_new_primary_exports_without_the_other_operator_but_seals_nothing() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let directory = directory.path();
+    kill_nodes(&cluster, &list_nodes(&cluster, &PARTIES, NodeRole::Coordinator));
+    start_nodes(&cluster, &list_nodes(&cluster, &[Party::Leader], NodeRole::Coordinator));
+    let worker_count = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker).len();
+    wait_for_status(&cluster, Party::Leader, "the workers register", |status| status.workers.len() == worker_count)
+        .await;
+
+    assert!(run_duet(directory, "model list --config leader/duet.toml").await.starts_with("version 0"));
+    let output = collect_output(directory, "model export latest.npy --config leader/duet.toml").await;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && message.contains(OUT_OF_DATE), "{message}");
+    assert_failure(directory, "seal --config leader/duet.toml", OUT_OF_DATE).await;
+}
+
+/// Restores all coordinators to a time before one ack, and waits until the leader has noticed. Returns that ack. The
+/// helper's directory with the ack is the backup `intact`.
+async fn restore_both_ledgers(cluster: &LocalCluster, phones: &Phones) -> VerifiedAck {
+    let coordinators = list_nodes(cluster, &PARTIES, NodeRole::Coordinator);
+    let nodes = Vec::from_iter(cluster.list_nodes());
+    kill_nodes(cluster, &coordinators);
+    back_up_nodes(&coordinators, "old");
+    start_nodes(cluster, &coordinators);
+    let ack = phones.upload().await.unwrap();
+
+    let has_record = |node: &&Node| {
+        let mut entries = fs::read_dir(&node.data_directory).unwrap();
+        entries.any(|entry| entry.unwrap().path().join(LEDGER_RECORD_FILE).exists())
+    };
+    let leader_workers = list_nodes(cluster, &[Party::Leader], NodeRole::Worker);
+    assert!(leader_workers.iter().any(has_record), "the ack precedes its record");
+    wait_until("every worker has the record", async || leader_workers.iter().all(has_record)).await;
+
+    // The workers restart too, so only their disks remember the ack.
+    kill_nodes(cluster, &nodes);
+    back_up_nodes(&list_nodes(cluster, &[Party::Helper], NodeRole::Coordinator), "intact");
+    restore_nodes(&coordinators, "old");
+    start_nodes(cluster, &nodes);
+    let leader_log = &list_nodes(cluster, &[Party::Leader], NodeRole::Coordinator)[0].log_file;
+    wait_until("the leader refuses the helper's ledger", async || {
+        fs::read_to_string(leader_log).unwrap().contains("the helper's ledger ends at block")
+    })
+    .await;
+    ack
+}
+
+#[tokio::test]
+async fn two_restored_ledgers_sign_nothing_until_one_has_every_acked_block() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let mut acks = vec![restore_both_ledgers(&cluster, &phones).await];
+    let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+    assert!(status.refusal.as_ref().unwrap().contains("a worker has acked uploads in block"), "{status:?}");
+    assert!(!status.is_synchronized && status.height < acks[0].get_ack().header.header.height, "{status:?}");
+    for party in PARTIES {
+        let workers = list_nodes(&cluster, &[party], NodeRole::Worker);
+        assert!(workers.iter().map(|node| count_segments(&node.data_directory)).sum::<usize>() >= 2);
+    }
+
+    let helper = list_nodes(&cluster, &[Party::Helper], NodeRole::Coordinator);
+    kill_nodes(&cluster, &helper);
+    restore_nodes(&helper, "intact");
+    start_nodes(&cluster, &helper);
+    acks.push(phones.upload().await.unwrap());
+    assert_applied_once(directory, &phones, &acks).await;
+}
+
+#[tokio::test]
+async fn both_operators_recover_from_their_surviving_replicas() {
+    let (directory, cluster) = start_cluster(3, 2).await;
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let mut acks = vec![phones.upload().await.unwrap()];
+    let mut lost_nodes = Vec::new();
+    for party in PARTIES {
+        let (admin, mut primary) = (cluster.get_admin(party).unwrap(), String::new());
+        wait_until("there is a primary", async || admin.find_primary().await.map(|address| primary = address).is_ok())
+            .await;
+        let followers = list_nodes(&cluster, &[party], NodeRole::Coordinator).into_iter();
+        lost_nodes.extend(followers.filter(|node| node.rpc.advertised.to_string() != primary));
+    }
+    wipe_nodes(&cluster, &lost_nodes);
+    for node in lost_nodes.iter().step_by(2) {
+        run_duet(directory, &format_recovery(node)).await;
+    }
+    start_nodes(&cluster, &lost_nodes);
+    acks.push(phones.upload().await.unwrap());
+    assert_applied_once(directory, &phones, &acks).await;
+}
+
+#[tokio::test]
+async fn recovery_is_refused_at_an_operator_that_has_a_quorum() {
+    let (directory, cluster) = start_cluster(3, 2).await;
+    let node = list_nodes(&cluster, &[Party::Leader], NodeRole::Coordinator)[0];
+    cluster.kill(node.id).unwrap();
+    // The others may still be electing a primary.
+    wait_until("the command is refused", async || {
+        let output = collect_output(directory.path(), &format_recovery(node)).await;
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("needs no recovery")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_pause_a_drain_and_an_approval_outlast_the_loss_of_the_ledger() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    for party in PARTIES {
+        let admin = cluster.get_admin(party).unwrap();
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[party], role));
+        let address = workers[0].rpc.advertised.to_string();
+        admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await.unwrap();
+        let (name, rounds_per_epoch) = (get_party_name(party), 300 + party as u32);
+        run_duet(
+            directory.path(),
+            &format!("parameters --rounds-per-epoch {rounds_per_epoch} --config {name}/duet.toml"),
+        )
+        .await;
+        admin.configure(Change::SetPaused(true)).await.unwrap();
+        kill_nodes(&cluster, &workers);
+        wipe_nodes(&cluster, &coordinators);
+        run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+        start_nodes(&cluster, &[&workers[..], &coordinators].concat());
+        let is_recovered = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
+        wait_for_status(&cluster, party, "the operator has recovered", is_recovered).await;
+        let status = admin.get_ledger_status().await.unwrap();
+        assert!(status.changes.own_approval.is_some());
+        assert_eq!((status.is_paused, status.draining_addresses), (true, vec![address]));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the acked upload is in no round")]
+    async fn an_ack_outlasts_the_loss_of_every_replica_of_its_block() {
+        let (directory, cluster) = start_cluster(1, 2).await;
+        restore_both_ledgers(&cluster, &Phones::open(directory.path())).await;
+        let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+        assert!(status.open_upload_count == 1, "the acked upload is in no round");
+    }
+}
