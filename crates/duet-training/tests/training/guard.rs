@@ -84,6 +84,16 @@ mod known_issues {
         assert_recovery(&plan, &PlaintextBackend::new(&plan), 0, vec![create_upload(&plan, HostileValues::Random)]);
     }
 
+    /// Hundreds of honest contributions to a row can add up to these values.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "leaves an RMSE ratio of")]
+    fn the_model_recovers_from_large_values_within_the_limits_within_5_rounds() {
+        check_trained_models(|plan, backend, round| {
+            assert_recovery(plan, backend, round, vec![create_upload(plan, HostileValues::Large(128.0))]);
+        });
+    }
+
     /// Honest phones can produce the same sums, so the guard must not reverse them.
     #[test]
     #[ignore = "known issue"]
