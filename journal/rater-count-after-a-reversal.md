@@ -9,4 +9,7 @@
 **Fix.** The ack replaces the version in the phone's record by its round. A mark is at most 2^15 rounds old, so the fetched version gives its whole round. A cover row that becomes a rated one no longer records
 a round, because that contribution does not count the phone. The stored format is unchanged.
 
+**What stays open.** An upload of random values early in a run costs more than 0.5% of test RMSE five rounds later: up to 1.23% in the tester's four cases, and 1.44% before. Its rows lose the
+honest contributions of its round, which [cannot be separated](honest-contributions-in-a-reversal.md), and those of the next. An expected failure in the training tests shows it.
+
 **Test.** `a_phone_counts_itself_again_only_if_the_round_of_its_ack_is_reversed`.

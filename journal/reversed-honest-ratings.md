@@ -16,7 +16,8 @@ would need each of those versions. The tests of history now raise an alert. The 
 The state has format version 2. Version 1 is read: its marks stay and its suspects are dropped. A reversal that a published version names is still applied.
 
 **Cost.** A plausible forgery is no longer reversed, and neither is a faulty upload whose values a row's honest contributions could add up to.
-`docs/guard.md` has the damage. The expected failure `the_model_recovers_from_a_forged_hit_within_5_rounds` shows it.
+Five rounds after an upload in round 10 of MovieLens 100K, a forged hit leaves 29.69% more test RMSE and 128 units in each lane leave 14.33%, where the former guard left at most 0.01%.
+Expected failures in the training tests show both. The state grows from 2 to 6 bytes a row.
 
 **Tests.** `no_honest_sum_is_reversed` runs real phones with arbitrary ratings, cohorts, staleness, imports, restores, parameters and noise.
 `a_decaying_hit_and_regional_cohorts_are_kept` and `a_spike_is_reported_and_kept` have the first cases.

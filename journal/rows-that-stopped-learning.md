@@ -12,4 +12,4 @@ depends on nothing in the restored file. After a reversal a phone leaves the two
 
 **Cost.** A capped row takes a phone's one rare row of a session. Phones of 0.3.0 behave as before.
 
-**Tests.** `a_row_that_is_imported_at_the_count_cap_learns`, `a_frequent_row_keeps_learning_after_a_restore` and `a_frequent_row_keeps_learning_after_a_reversal`.
+**Tests.** `a_row_that_is_imported_at_the_count_cap_learns`, `a_frequent_row_keeps_learning_after_a_restore` and `the_rounds_of_a_reversal_do_not_lower_the_measured_rate`.

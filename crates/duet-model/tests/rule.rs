@@ -228,6 +228,19 @@ fn a_phone_counts_itself_again_only_if_the_round_of_its_ack_is_reversed() {
     }
 }
 
+/// Round 3 has 9 contributions, round 4 is reversed, and phones left the row out in round 5.
+#[test]
+fn the_rounds_of_a_reversal_do_not_lower_the_measured_rate() {
+    for (mark, expected_row_count) in [(0, 0), (4 << 4 | REVERSED_MARK, 1)] {
+        let mut phone = Phone::new(Settings { rounds_per_epoch: 3, ..Settings::default() }, 1, 1);
+        let mut rows = create_rows(1);
+        rows[0][COUNT_LANE..].copy_from_slice(&[18, 18, 0]);
+        phone.run_session(3, &rows);
+        rows[0][COUNT_LANE..].copy_from_slice(&[27, 27, mark]);
+        assert_eq!(phone.run_session(6, &rows).rows.len(), expected_row_count, "mark={mark}");
+    }
+}
+
 #[test]
 fn an_ack_takes_effect_once() {
     let mut phone = Phone::new(Settings::default(), 1, 5);
