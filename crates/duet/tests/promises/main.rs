@@ -17,6 +17,7 @@ mod phone_restart;
 mod privacy;
 mod raw_http;
 mod refusals;
+mod round_deadline;
 mod shared_tree;
 mod stolen_keys;
 mod support;
