@@ -28,3 +28,6 @@ signatures of two blocks of one height, so a header that it presents is no proof
 **Tests.** `a_drain_waits_for_the_segments_of_the_pending_block` and `the_helper_copies_the_files_of_a_late_block_or_refuses_it` in
 `crates/duet-control/tests/control/pending.rs`; `a_block_whose_segment_exists_nowhere_is_voided` and `a_segment_that_only_the_leader_has_is_copied_and_listed` in
 `crates/duet/tests/promises/pending_block.rs`.
+
+With the original reproductions, the round is published after the workers are replaced or lose their disks. The one with the withdrawn restore now ends at the leader's refused withdrawal. Continued past
+that point, the leader kept the rows through its drains, the helper's withdrawal took effect, and the next rounds were published.

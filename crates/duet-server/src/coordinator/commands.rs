@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use duet_control::{check_agreement, check_pause, check_withdrawal};
-use duet_ledger::{Change, Command, Ledger};
+use duet_control::{Objection, check_agreement, check_pause, check_withdrawal};
+use duet_ledger::{BlockBody, Change, Command, Ledger};
 
 use super::term::PrimaryState;
 use crate::api::{Configure, RemoveWorker};
@@ -16,15 +16,21 @@ impl PrimaryState {
         let coordinator = &self.coordinator;
         match command {
             Command::Propose(body) => coordinator.read_ledger(|ledger| check_agreement(ledger, body))?,
-            // A release that the ledger lacks shows that a lost ledger held this block, which must be signed again.
-            Command::Append(proposal) if self.has_releases() => coordinator.read_ledger(|ledger| {
-                check_agreement(ledger, &proposal.body).and_then(|()| check_pause(ledger, &proposal.body))
-            })?,
+            Command::Append(proposal) => self.check_consent(&proposal.body)?,
             Command::Configure(Change::SetApproval(None)) => coordinator.read_ledger(check_withdrawal)?,
             Command::Configure(Change::SetDraining { address, is_draining: true }) => self.check_drain(address)?,
             _ => {}
         }
         Ok(())
+    }
+
+    /// Helper: fails if this operator's approval or its pause forbids `body`.
+    pub(super) fn check_consent(&self, body: &BlockBody) -> Result<(), Objection> {
+        // A release that the ledger lacks shows that a lost ledger held this block, which must be signed again.
+        if !self.has_releases() {
+            return Ok(());
+        }
+        self.coordinator.read_ledger(|ledger| check_agreement(ledger, body).and_then(|()| check_pause(ledger, body)))
     }
 
     pub(super) async fn handle_remove_worker(self: Arc<Self>, RemoveWorker { address }: RemoveWorker) -> Result<bool> {

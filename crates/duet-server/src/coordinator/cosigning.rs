@@ -193,6 +193,8 @@ impl PrimaryState {
         match get_reply() {
             None => {
                 self.check_block_releases(|| Command::Append(Box::new(proposal.clone()))).await?;
+                // A refused block must neither wait for its files nor count as the end of an epoch.
+                self.check_consent(&proposal.body)?;
                 self.wait_for_blobs(&proposal).await?;
                 self.proposal_guard.lock().check_proposal(self.get_time(), &proposal)?;
                 self.commit_command(Command::Append(Box::new(proposal))).await?;
