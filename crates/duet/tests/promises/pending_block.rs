@@ -51,8 +51,10 @@ async fn propose_lost_upload(
         let mut result = tokio::spawn(async move { primary.call(request, TIMEOUT).await });
         tokio::select! {
             _ = wait_for_repair_state(true) => return (segment, result),
-            // The submission has expired behind the block of a new epoch.
-            _ = &mut result => cluster.nodes.start(HELPER_COORDINATOR).unwrap(),
+            result = &mut result => {
+                assert!(matches!(result, Ok(Ok(Err(_)))), "the submission has not expired behind the block of a new epoch");
+                cluster.nodes.start(HELPER_COORDINATOR).unwrap();
+            }
         }
     }
 }
