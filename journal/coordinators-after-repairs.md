@@ -12,3 +12,5 @@
 The seeded simulation again restores later backups after it has restored a whole group.
 
 **Cost.** Terms are large numbers. If the clock is behind the terms of a later backup when a group is restored, that backup can still disturb the group.
+
+The tester's script for the fast clock now stops in its set-up, because its second recovery waits for the coordinator that is down.

@@ -18,3 +18,4 @@ answer that a version is absent takes one round of Raft heartbeats.
 
 **Tests.** `a_restored_ledger_makes_no_claim_and_ends_no_drain_until_it_has_caught_up` and
 `a_new_primary_exports_without_the_other_operator_but_seals_nothing` in `crates/duet/tests/cli/old_ledgers.rs`.
+`a_recovered_operator_keeps_its_old_lists_and_copies_their_records` covers the backfill.

@@ -17,3 +17,6 @@ has not co-signed in its term either, the leader first waits for `copy_count` wo
 without the record start more than 1.5 s before all that have it, the fork begins, and stops only if such a worker registers before the new chain has reached its height.
 
 **Test.** `two_restored_ledgers_sign_nothing_until_one_has_every_acked_block` in `crates/duet/tests/cli/old_ledgers.rs`.
+
+The tester's script still counts the 7 acks as unlisted, because it restores every replica. The leader now stops and names the missing block, and the 12 segment
+files of each operator were still there after 30 s.
