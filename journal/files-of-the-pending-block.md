@@ -31,3 +31,4 @@ signatures of two blocks of one height, so a header that it presents is no proof
 
 With the original reproductions, the round is published after the workers are replaced or lose their disks. The one with the withdrawn restore now ends at the leader's refused withdrawal. Continued past
 that point, the leader kept the rows through its drains, the helper's withdrawal took effect, and the next rounds were published.
+The one in which both operators drain while apart passed with this fix alone. It now ends at the helper's drain, which is refused because that ledger has not caught up.
