@@ -116,7 +116,7 @@ impl Ledger {
                 (Err(LedgerError::WrongParty(self.party)), true)
             }
             Stored::Format1(command) => self.apply_format_1(command),
-            Stored::Format2(command) => (self.apply_command(command), true),
+            Stored::Format2(command) | Stored::Format3(command) => (self.apply_command(command), true),
         };
         result.map_err(|error| match is_divergence && !error.is_superseded() {
             true => LedgerError::Diverged { height, cause: Box::new(error) },
@@ -128,7 +128,7 @@ impl Ledger {
     pub fn take_snapshot(&self) -> LedgerSnapshot {
         let pending = self.pending.as_ref().map(|pending| (pending.0.body.clone(), Some(pending.1.header.clone())));
         let (checkpoint, settings) = (self.chain.get_checkpoint().clone(), self.settings.clone());
-        LedgerSnapshot(Stored::Format2(Snapshot { checkpoint, pending, settings }))
+        LedgerSnapshot(Stored::Format3(Snapshot { checkpoint, pending, settings }))
     }
 
     /// Replaces the state with one of this operator's snapshots, if that matches its signed headers.

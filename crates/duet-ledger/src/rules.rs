@@ -17,11 +17,13 @@ pub enum Rules {
     V1 = 1,
     /// Adds serving shards, the hour marks and a minimum round size that follows the recent rounds. A listed upload
     /// keeps its verdict when a later submission of it fails the sparsity check.
-    #[default]
     V2 = 2,
+    /// An upload that was trained before a co-signed change enters no round after it.
+    #[default]
+    V3 = 3,
 }
 
 impl Rules {
     /// The rules of new blocks.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 }

@@ -9,7 +9,7 @@ use duet_protocol::{
 
 use super::summary::Summary;
 use super::{Chain, OPEN_EPOCH_COUNT};
-use crate::{Agreement, Approval, CosignedChange, LedgerError, Manifest};
+use crate::{Agreement, Approval, CosignedChange, LedgerError, Manifest, Rules};
 
 /// The part of the hashed state that co-signed changes produce.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -38,12 +38,15 @@ impl Summary {
 
     /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
     pub(super) fn seal_change_round(&mut self) {
-        let Summary { counters, extension, .. } = self;
+        let Summary { rules, counters, extension, extension_v3 } = self;
         if let Some(ScheduledChange { approval, round: round @ None }) = &mut extension.changes.scheduled
             && counters.open_upload_count == 0
             && !counters.are_rounds_full()
         {
             *round = Some(counters.open_round);
+            if *rules >= Rules::V3 {
+                extension_v3.min_base_version = counters.open_round.get_output_version();
+            }
             counters.open_next_round();
             if let CosignedChange::SetParameters(parameters) = approval.change {
                 extension.changes.parameters = Some(parameters);
@@ -72,6 +75,18 @@ impl Chain {
     /// Returns the agreed change that is not yet published.
     pub fn get_scheduled_change(&self) -> Option<&ScheduledChange> {
         self.state.summary.extension.changes.scheduled.as_ref()
+    }
+
+    /// Returns the version that the latest change produces, or the oldest one whose list is in the chain if that is later.
+    /// Both operators hold those records, and an upload from before the oldest is past `max_staleness` in any case.
+    pub(super) fn find_recent_change_version(&self) -> Option<Version> {
+        if let Some(round) = self.get_scheduled_change().and_then(|scheduled| scheduled.round) {
+            return Some(round.get_output_version());
+        }
+        let change_count = self.get_latest_version()?.record.changes.change_count;
+        let mut versions = self.state.lists.keys().filter_map(|round| self.get_version(round.get_output_version()));
+        let first = versions.find(|version| change_count > 0 && version.record.changes.change_count == change_count)?;
+        Some(first.record.version)
     }
 
     /// Returns the operator updates that produced the published `version`, if it has any and they are retained.

@@ -120,6 +120,9 @@ impl Execution<'_> {
                 extension.round_sizes.record_round(list.len() as u32);
             }
         }
+        if summary.rules < Rules::V3 && rules >= Rules::V3 {
+            summary.extension_v3.min_base_version = self.chain.find_recent_change_version().unwrap_or_default();
+        }
         summary.rules = summary.rules.max(rules);
     }
 
@@ -223,7 +226,10 @@ impl Execution<'_> {
         if let Some(round) = listed_round.or_else(|| self.uploads.get(&upload.id)) {
             return Some(Verdict::Included(*round));
         }
-        if self.delta.summary.counters.open_round < window.end {
+        // An update holds its base version's rows and follows its parameters. Among updates that were trained after a
+        // change, one from before it would stand out in the sum, and its base version would name the device.
+        let precedes_change = upload.base_version < self.delta.summary.extension_v3.min_base_version;
+        if self.delta.summary.counters.open_round < window.end && !precedes_change {
             return None;
         }
         let oldest_listed_round = self.chain.state.summary.counters.get_oldest_listed_round(max_staleness);

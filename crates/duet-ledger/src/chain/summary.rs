@@ -1,6 +1,7 @@
 //! The part of a chain's state that each header hashes.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
@@ -11,11 +12,12 @@ use super::round_size::{RoundSizes, compute_min_round_size};
 use crate::{Batch, EPOCHS_PER_HOUR, Rules};
 
 /// It commits to the rest of the state, which is too large to hash for each block.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Summary {
     pub(super) rules: Rules,
     pub(super) counters: Counters,
     pub(super) extension: Extension,
+    pub(super) extension_v3: ExtensionV3,
 }
 
 /// The whole summary under [`Rules::V1`].
@@ -43,6 +45,13 @@ pub(super) struct Extension {
     pub(super) changes: ChangeState,
 }
 
+/// What [`Rules::V3`] adds. Under earlier rules it keeps its default value, and is neither stored nor hashed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct ExtensionV3 {
+    /// The version that the latest co-signed change with a sealed round produces.
+    pub(super) min_base_version: Version,
+}
+
 /// The first version that was published in one hour of the ledger's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HourMark {
@@ -59,7 +68,24 @@ impl Default for Summary {
 
 impl From<Counters> for Summary {
     fn from(counters: Counters) -> Self {
-        Self { rules: Rules::V1, counters, extension: Extension::default() }
+        Self { rules: Rules::V1, counters, extension: Extension::default(), extension_v3: ExtensionV3::default() }
+    }
+}
+
+impl BorshSerialize for Summary {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rules, counters, extension, extension_v3 } = self;
+        (rules, counters, extension).serialize(writer)?;
+        if *rules >= Rules::V3 { extension_v3.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Summary {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (rules, counters, extension) = BorshDeserialize::deserialize_reader(reader)?;
+        let extension_v3 =
+            if rules >= Rules::V3 { ExtensionV3::deserialize_reader(reader)? } else { ExtensionV3::default() };
+        Ok(Self { rules, counters, extension, extension_v3 })
     }
 }
 

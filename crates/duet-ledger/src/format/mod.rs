@@ -3,6 +3,7 @@
 //! A value starts with [`VERSION_MARKER`] and its format version. Format 1 has neither, and starts with a lower byte.
 
 pub(crate) mod v1;
+mod v2;
 
 use std::io::{self, Read, Write};
 
@@ -12,15 +13,15 @@ use duet_protocol::{BlockHeader, Party};
 use crate::{BlockBody, Checkpoint, Command, Settings};
 
 const VERSION_MARKER: u8 = 0xff;
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// A command in the Raft log, in the format of any release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LogEntry(pub(crate) Stored<v1::Command, Command>);
+pub struct LogEntry(pub(crate) Stored<v1::Command, Command, Command>);
 
 /// The serializable form of a [`Ledger`](crate::Ledger), in the format of any release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, Snapshot>);
+pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, v2::Snapshot, Snapshot>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Snapshot {
@@ -31,35 +32,41 @@ pub(crate) struct Snapshot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Stored<Format1, Format2> {
+pub(crate) enum Stored<Format1, Format2, Format3> {
     Format1(Format1),
     Format2(Format2),
+    Format3(Format3),
 }
 
 impl LogEntry {
     /// Returns the only party whose log can hold this entry.
     pub fn get_author(&self) -> Option<Party> {
         match &self.0 {
-            Stored::Format1(v1::Command::Propose(_) | v1::Command::Commit(_))
-            | Stored::Format2(Command::Propose(_) | Command::Commit(_)) => Some(Party::Leader),
-            Stored::Format1(v1::Command::Append(..)) | Stored::Format2(Command::Append(_)) => Some(Party::Helper),
-            _ => None,
+            Stored::Format1(v1::Command::Propose(_) | v1::Command::Commit(_)) => Some(Party::Leader),
+            Stored::Format1(v1::Command::Append(..)) => Some(Party::Helper),
+            Stored::Format1(_) => None,
+            Stored::Format2(command) | Stored::Format3(command) => match command {
+                Command::Propose(_) | Command::Commit(_) => Some(Party::Leader),
+                Command::Append(_) => Some(Party::Helper),
+                _ => None,
+            },
         }
     }
 
     /// Returns whether the entry leaves a co-signed block in the chain if it succeeds.
     pub fn has_cosigned_block(&self) -> bool {
-        !matches!(
-            self.0,
-            Stored::Format1(v1::Command::Propose(_) | v1::Command::Configure(_))
-                | Stored::Format2(Command::Propose(_) | Command::Configure(_))
-        )
+        match &self.0 {
+            Stored::Format1(command) => !matches!(command, v1::Command::Propose(_) | v1::Command::Configure(_)),
+            Stored::Format2(command) | Stored::Format3(command) => {
+                !matches!(command, Command::Propose(_) | Command::Configure(_))
+            }
+        }
     }
 }
 
 impl From<Command> for LogEntry {
     fn from(command: Command) -> Self {
-        Self(Stored::Format2(command))
+        Self(Stored::Format3(command))
     }
 }
 
@@ -67,28 +74,35 @@ impl LedgerSnapshot {
     pub(crate) fn into_current(self) -> Snapshot {
         match self.0 {
             Stored::Format1(snapshot) => snapshot.into(),
-            Stored::Format2(snapshot) => snapshot,
+            Stored::Format2(snapshot) => snapshot.into(),
+            Stored::Format3(snapshot) => snapshot,
         }
     }
 }
 
-impl<Format1: BorshSerialize, Format2: BorshSerialize> BorshSerialize for Stored<Format1, Format2> {
+impl<Format1: BorshSerialize, Format2: BorshSerialize, Format3: BorshSerialize> BorshSerialize
+    for Stored<Format1, Format2, Format3>
+{
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Format1(value) => value.serialize(writer),
-            Self::Format2(value) => (VERSION_MARKER, FORMAT_VERSION, value).serialize(writer),
+            Self::Format2(value) => (VERSION_MARKER, 2u8, value).serialize(writer),
+            Self::Format3(value) => (VERSION_MARKER, FORMAT_VERSION, value).serialize(writer),
         }
     }
 }
 
-impl<Format1: BorshDeserialize, Format2: BorshDeserialize> BorshDeserialize for Stored<Format1, Format2> {
+impl<Format1: BorshDeserialize, Format2: BorshDeserialize, Format3: BorshDeserialize> BorshDeserialize
+    for Stored<Format1, Format2, Format3>
+{
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = u8::deserialize_reader(reader)?;
         if first_byte != VERSION_MARKER {
             return Format1::deserialize_reader(&mut [first_byte].chain(reader)).map(Self::Format1);
         }
         match u8::deserialize_reader(reader)? {
-            FORMAT_VERSION => Format2::deserialize_reader(reader).map(Self::Format2),
+            2 => Format2::deserialize_reader(reader).map(Self::Format2),
+            FORMAT_VERSION => Format3::deserialize_reader(reader).map(Self::Format3),
             version => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!("the ledger's format version is {version}, expected 1 to {FORMAT_VERSION}"),

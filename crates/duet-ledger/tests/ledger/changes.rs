@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use duet_ledger::{
     Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCHS_PER_HOUR, Endorsement, LedgerError,
-    Manifest, Policy, Proposer, Verdict,
+    Manifest, Policy, Proposer, Rules, Verdict,
 };
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
@@ -88,6 +88,43 @@ fn the_leader_cannot_make_alter_repeat_or_delay_a_change() {
     assert!(!commit_change(&mut pair, create_restore()), "the first change is not yet published");
     pair.publish_version();
     assert!(!commit_agreement(&mut pair, valid));
+}
+
+#[test]
+fn an_upload_from_before_a_change_expires_unless_it_is_listed() {
+    for is_restore in [true, false] {
+        let mut pair = LedgerPair::new(Keys::new(1, 8), Policy::new(4));
+        pair.publish_version();
+        let (listed, late) = (create_upload(0, 0), create_upload(1, 0));
+        pair.submit_uploads(std::slice::from_ref(&listed));
+        let change = if is_restore { create_restore() } else { create_size_change(&pair, 1, 8) };
+        assert!(commit_change(&mut pair, change) && request_seal(&mut pair));
+        for _ in 0..2 {
+            pair.publish_version();
+            let verdicts = pair.submit_uploads(&[listed.clone(), late.clone(), create_upload(2, 1)]);
+            assert_eq!(verdicts, [Verdict::Included(Round(0)), Verdict::Expired, Verdict::Expired]);
+        }
+        assert_eq!(pair.submit_uploads(&[create_upload(3, 2)]), [Verdict::Included(Round(2))]);
+    }
+}
+
+#[test]
+fn a_change_under_the_second_rules_expires_earlier_uploads_after_the_upgrade() {
+    for is_published in [false, true] {
+        let mut pair = LedgerPair::new(Keys::new(1, 8), Policy::new(1));
+        let create_body = |pair: &LedgerPair| BlockBody { rules: Rules::V2, ..pair.create_body() };
+        let publish_version = |pair: &mut LedgerPair| {
+            pair.commit_block(BlockBody { publication: pair.create_publication(), ..create_body(pair) });
+        };
+        publish_version(&mut pair);
+        // The change is in round 0, so no earlier list shows the number of changes before it.
+        let agreement = Some(sign_agreement(&pair, create_restore(), Party::Helper));
+        pair.commit_block(BlockBody { agreement, ..create_body(&pair) });
+        if is_published {
+            publish_version(&mut pair);
+        }
+        assert_eq!(pair.submit_uploads(&[create_upload(0, 0)]), [Verdict::Expired]);
+    }
 }
 
 #[test]

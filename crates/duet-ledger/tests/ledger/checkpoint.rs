@@ -13,16 +13,18 @@ use rayon::prelude::*;
 use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, create_populated_pair};
 
+pub type ExtensionV3 = Version;
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
-/// The fields of a [`Checkpoint`], as a deviating operator can write them.
+/// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is `()` under earlier rules.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointFields {
+pub struct CheckpointFields<T = ExtensionV3> {
     pub head: Option<CosignedHeader>,
     pub rules: Rules,
     pub counters: (u64, Round, u32, Version, Digest),
     pub running_hashes: [BTreeMap<u64, Digest>; 2],
     pub extension: (Round, [u32; 2], Digest, ChangeState),
+    pub extension_v3: T,
     batches: BTreeMap<Round, Vec<Batch>>,
     pub segments: BTreeMap<u64, Vec<Digest>>,
     lists: BTreeMap<Round, Vec<UploadId>>,
@@ -62,7 +64,7 @@ fn a_removed_added_or_reordered_element_is_refused() {
         ("history", |fields| fields.history.get_mut(&Version(1)).unwrap().record.list.upload_count += 1),
         ("history", |fields| _ = fields.history.insert(Version(0), fields.history[&Version(1)].clone())),
         ("hour marks", |fields| fields.hour_marks.clear()),
-        ("summary", |fields| fields.rules = Rules::V1),
+        ("summary", |fields| fields.extension_v3 = Version(1)),
         ("manifests", |fields| fields.manifests.get_mut(&Version(3)).unwrap().serving_shards.push(Digest::default())),
         ("lists", |fields| _ = fields.history.remove(&Version(2))),
         ("lists", |fields| _ = fields.lists.pop_first()),
@@ -88,6 +90,20 @@ fn a_removed_added_or_reordered_element_is_refused() {
         let error = ledger.restore_snapshot(borsh::from_slice(&altered).unwrap()).unwrap_err();
         assert!(matches!(error, LedgerError::Diverged { .. }), "alteration {index}: {error}");
         assert_eq!(ledger.get_chain().get_height(), 0);
+    }
+}
+
+#[test]
+fn a_return_to_earlier_rules_is_refused() {
+    let pair = create_populated_pair();
+    let bytes = encode(pair.get_chain().get_checkpoint());
+    let fields: CheckpointFields = decode(&bytes).unwrap();
+    let start = (&fields.head, fields.rules, fields.counters, &fields.running_hashes, &fields.extension);
+    let rest = &bytes[encode(&(start, fields.extension_v3)).len()..];
+    for rules in [Rules::V1, Rules::V2] {
+        let altered = [&encode(&(start.0, rules, start.2, start.3, start.4)), rest].concat();
+        let error = decode::<Checkpoint>(&altered).unwrap().verify(&pair.keys.deployment).unwrap_err();
+        assert!(matches!(error, LedgerError::Checkpoint("summary")), "{rules:?}: {error}");
     }
 }
 

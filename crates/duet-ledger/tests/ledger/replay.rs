@@ -166,7 +166,7 @@ fn a_later_format_is_refused_by_its_version() {
     let mut bytes = borsh::to_vec(&LogEntry::from(Command::Configure(Change::SetPaused(true)))).unwrap();
     bytes[1] += 1;
     let error = borsh::from_slice::<LogEntry>(&bytes).unwrap_err();
-    assert_eq!(error.to_string(), "the ledger's format version is 3, expected 1 to 2");
+    assert_eq!(error.to_string(), "the ledger's format version is 4, expected 1 to 3");
 }
 
 #[test]

@@ -37,7 +37,8 @@ fn create_pair(min_round_size: u32, rules: Rules) -> LedgerPair {
 
 /// Plays a leader that asks for the smallest round after each upload, and returns the size that it gets.
 fn seal_smallest_round(pair: &mut LedgerPair) -> u32 {
-    let (min_round_size, body) = (pair.get_chain().get_min_round_size(), create_body(pair, Rules::LATEST, 0));
+    let rules = pair.get_chain().get_rules();
+    let (min_round_size, body) = (pair.get_chain().get_min_round_size(), create_body(pair, rules, 0));
     let body = BlockBody { seal: Some(pair.get_chain().get_open_round()), ..body };
     assert_eq!(add_uploads(pair, body.clone(), min_round_size - 1), None);
     add_uploads(pair, BlockBody { publication: None, ..body }, 1).unwrap()
@@ -57,16 +58,16 @@ fn small_rounds_do_not_lower_the_minimum() {
 /// The sizes and the hash are part of the released rules. The recorded logs are too short to cover hours and days.
 #[test]
 fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
-    let mut pair = create_pair(1000, Rules::LATEST);
-    let sizes = [(); 8].map(|()| {
-        skip_epochs(&mut pair, EPOCHS_PER_DAY);
-        seal_smallest_round(&mut pair)
+    let [second_rules_hash, _] = [Rules::V2, Rules::LATEST].map(|rules| {
+        let mut pair = create_pair(1000, rules);
+        let sizes = [(); 8].map(|()| {
+            skip_epochs(&mut pair, EPOCHS_PER_DAY);
+            seal_smallest_round(&mut pair)
+        });
+        assert_eq!(sizes, [2000, 1750, 1532, 1340, 1173, 1026, 1000, 1000]);
+        pair.get_chain().get_head().unwrap().header.state_hash.to_string()
     });
-    assert_eq!(sizes, [2000, 1750, 1532, 1340, 1173, 1026, 1000, 1000]);
-    assert_eq!(
-        pair.get_chain().get_head().unwrap().header.state_hash.to_string(),
-        "e783be28d8abe85e4c174314c84789173c9799ae45e4c8818c3f6980cc7b61d5"
-    );
+    assert_eq!(second_rules_hash, "e783be28d8abe85e4c174314c84789173c9799ae45e4c8818c3f6980cc7b61d5");
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use duet_ledger::{BlockBody, Checkpoint, Command, EPOCHS_PER_HOUR, NextBlock, ProposalGuard, Proposer};
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::{BlockBody, Checkpoint, Command, EPOCHS_PER_HOUR, NextBlock, ProposalGuard, Proposer, Rules};
 use duet_protocol::{Domain, decode, encode, hash_value};
 
-use crate::checkpoint::CheckpointFields;
+use crate::checkpoint::{CheckpointFields, ExtensionV3};
 use crate::fixture::{LedgerPair, PARTIES};
 
 pub const EPOCHS_PER_DAY: u64 = 24 * EPOCHS_PER_HOUR;
@@ -13,21 +14,29 @@ pub const EPOCHS_PER_DAY: u64 = 24 * EPOCHS_PER_HOUR;
 /// Has both ledgers adopt the state that `epoch_count` empty epochs lead to. Only the last epoch is executed, so no other
 /// may start a day if the round sizes matter.
 pub fn skip_epochs(pair: &mut LedgerPair, epoch_count: u64) {
-    let mut fields: CheckpointFields = decode(&encode(pair.get_chain().get_checkpoint())).unwrap();
+    let rules = pair.get_chain().get_rules();
+    let checkpoint = match rules {
+        Rules::V1 | Rules::V2 => sign_later_checkpoint::<()>(pair, epoch_count),
+        Rules::V3 => sign_later_checkpoint::<ExtensionV3>(pair, epoch_count),
+    };
+    for ledger in [&mut pair.leader, &mut pair.helper] {
+        ledger.apply(Command::Adopt(Box::new(checkpoint.clone()))).unwrap();
+    }
+    pair.commit_block(BlockBody { rules, advances_epoch: true, ..pair.create_body() });
+}
+
+fn sign_later_checkpoint<T: BorshSerialize + BorshDeserialize>(pair: &LedgerPair, epoch_count: u64) -> Checkpoint {
+    let mut fields: CheckpointFields<T> = decode(&encode(pair.get_chain().get_checkpoint())).unwrap();
     fields.counters.0 += epoch_count - 1;
     fields.segments.clear();
     fields.running_hashes[1].clear();
-    let summary = (fields.rules, fields.counters, &fields.running_hashes, &fields.extension);
+    let summary = (fields.rules, fields.counters, &fields.running_hashes, &fields.extension, &fields.extension_v3);
     let head = fields.head.as_mut().unwrap();
     (head.header.height, head.header.state_hash) =
         (head.header.height + 1, hash_value(Domain::VersionedLedgerState, &summary));
     [head.leader_signature, head.helper_signature] =
         PARTIES.map(|party| pair.keys.get_identity_key(party).sign(pair.keys.deployment.get_id(), &head.header));
-    let checkpoint: Checkpoint = decode(&encode(&fields)).unwrap();
-    for ledger in [&mut pair.leader, &mut pair.helper] {
-        ledger.apply(Command::Adopt(Box::new(checkpoint.clone()))).unwrap();
-    }
-    pair.advance_epoch();
+    decode(&encode(&fields)).unwrap()
 }
 
 /// Runs both primaries for 1,000 s of the helper's clock. Returns the epoch, and the number of refused proposals.

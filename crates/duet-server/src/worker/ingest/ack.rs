@@ -24,8 +24,9 @@ impl Ingest {
     ) -> Result<Ack, Failure> {
         let expired = || {
             let max_staleness = self.identity.deployment.get_parameters().max_staleness;
-            let detail =
-                format!("the upload is in no round, and version {base_version} is past max_staleness={max_staleness}");
+            let detail = format!(
+                "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes a restore or a change of parameters"
+            );
             Failure::new(ErrorCode::Expired, detail)
         };
         match verdict {

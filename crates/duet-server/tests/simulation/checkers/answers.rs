@@ -9,6 +9,7 @@ use duet_protocol::{Ack, Round, UploadId};
 
 use super::Upload;
 use super::chain::ChainChecker;
+use super::changes::ChangeChecker;
 use crate::system::get_time;
 use crate::topology::Topology;
 use crate::trace::count_occurrence;
@@ -55,6 +56,7 @@ impl AnswerChecker {
         answer: &Answer,
         uploads: &BTreeMap<UploadId, Upload>,
         chain: &ChainChecker,
+        changes: &ChangeChecker,
     ) {
         let Attempt { id, start_time, .. } = self.attempts[index];
         match answer {
@@ -74,7 +76,8 @@ impl AnswerChecker {
                 if code.get_outcome() == Outcome::Rejected {
                     let max_staleness = self.topology.deployment.get_parameters().max_staleness;
                     let end_round = Round(uploads[&id].base_version.0 + u64::from(max_staleness));
-                    let has_expired = *code == ErrorCode::Expired && end_round <= chain.open_round;
+                    let precedes_change = changes.has_change_between(uploads[&id].base_version, chain.open_round);
+                    let has_expired = *code == ErrorCode::Expired && (end_round <= chain.open_round || precedes_change);
                     assert!(
                         has_expired || !uploads[&id].is_valid,
                         "P1: the valid upload {id} was rejected as {code:?}"

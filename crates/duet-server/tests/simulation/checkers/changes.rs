@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use duet_dpf::Row;
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::{Digest, MutableParameters, OperatorUpdate, Payload, Round, UpdatePart, VersionRecord, hash_bytes};
+use duet_protocol::{
+    Digest, MutableParameters, OperatorUpdate, Payload, Round, UpdatePart, Version, VersionRecord, hash_bytes,
+};
 
 use crate::changes::ChangeKind;
 use crate::system::get_time;
@@ -46,6 +48,11 @@ impl ChangeChecker {
     /// Returns whether every planned change has its round.
     pub fn is_plan_complete(&self) -> bool {
         self.rounds.len() == self.topology.changes.len()
+    }
+
+    /// Returns whether a change lies between an upload's `base_version` and `round`.
+    pub fn has_change_between(&self, base_version: Version, round: Round) -> bool {
+        self.rounds.iter().any(|change_round| (base_version.0..round.0).contains(&change_round.0))
     }
 
     pub fn observe_file(&mut self, name: &str, bytes: &Payload) {

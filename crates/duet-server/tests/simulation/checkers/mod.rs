@@ -73,7 +73,7 @@ impl Checkers {
     pub fn observe_chain(&mut self, chain: &Chain) {
         let open_round = self.chain.open_round;
         let Some(batches) = self.chain.observe_chain(chain, &self.uploads) else { return };
-        for (round, batch) in batches {
+        for &(round, ref batch) in &batches {
             self.storage.observe_batch(round, BlobId::Segment(batch.segment));
             batch.uploads.iter().for_each(|(id, _)| self.answers.observe_inclusion(*id, round));
         }
@@ -82,6 +82,12 @@ impl Checkers {
             print_line(format_args!("round {round} is sealed"));
             self.changes.observe_seal(round, self.chain.count_uploads(round));
             self.progress.start_wait(Wait::Publication(round));
+        }
+        for (round, batch) in batches {
+            for (id, _) in &batch.uploads {
+                let precedes_change = self.changes.has_change_between(self.uploads[id].base_version, round);
+                assert!(!precedes_change, "P0: {id} entered round {round}, and was trained before a change");
+            }
         }
         if chain.get_next_version() != self.models.get_next_version() {
             let signed = chain.get_latest_version().expect("P2: a published version was withdrawn");
@@ -109,7 +115,7 @@ impl Checkers {
     }
 
     pub fn observe_answer(&mut self, attempt: usize, answer: &Answer) {
-        self.answers.observe_answer(attempt, answer, &self.uploads, &self.chain);
+        self.answers.observe_answer(attempt, answer, &self.uploads, &self.chain, &self.changes);
     }
 
     pub fn observe_response(&mut self, server: NodeId, request: &Message, response: &Result<Bytes, RpcError>) {

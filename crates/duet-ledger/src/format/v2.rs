@@ -1,0 +1,32 @@
+//! Format 2. Its commands are a subset of today's, and the encoding of a block or a state depends on its rules alone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{BlockHeader, SealingKeyId};
+
+use crate::{Approval, BlockBody, Checkpoint};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Snapshot {
+    checkpoint: Checkpoint,
+    pending: Option<(BlockBody, Option<BlockHeader>)>,
+    settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct Settings {
+    is_paused: bool,
+    sealing_key_id: SealingKeyId,
+    draining_addresses: BTreeSet<String>,
+    approval: Option<Arc<Approval>>,
+}
+
+impl From<Snapshot> for super::Snapshot {
+    fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
+        let Settings { is_paused, sealing_key_id, draining_addresses, approval } = settings;
+        let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, approval };
+        Self { checkpoint, pending, settings }
+    }
+}
