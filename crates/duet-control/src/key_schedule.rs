@@ -43,6 +43,8 @@ impl KeyWindow {
 pub struct KeySchedule {
     window: KeyWindow,
     retirement: Option<Retirement>,
+    /// The argument of [`Self::start_deletion`], which the ledger may not hold yet.
+    first_undeleted: Day,
 }
 
 /// Awaits the last use of the keys that expire before `first_expiry`.
@@ -58,6 +60,7 @@ impl KeySchedule {
     /// Returns the window for `today`, given that the keys before `first_derivable` are deleted. `chain` is `None` while
     /// the ledger may be an old copy.
     pub fn advance_window(&mut self, today: Day, first_derivable: Day, chain: Option<&Chain>) -> KeyWindow {
+        let first_derivable = first_derivable.max(self.first_undeleted);
         let first_accepted = today.add_days(1).max(first_derivable);
         // A clock that goes back makes keys valid again.
         self.retirement.take_if(|retirement| retirement.first_expiry > first_accepted);
@@ -70,6 +73,16 @@ impl KeySchedule {
             self.advance_retirement(chain);
         }
         self.window
+    }
+
+    /// Returns whether no round needs a key that expires before `first_expiry`. If so, none is accepted for the rest of
+    /// the term, whatever the clock does, so the answer still holds when the ledger records the deletion.
+    pub fn start_deletion(&mut self, first_expiry: Day) -> bool {
+        let is_unneeded = self.window.first_needed >= Some(first_expiry);
+        if is_unneeded {
+            self.first_undeleted = self.first_undeleted.max(first_expiry);
+        }
+        is_unneeded
     }
 
     /// Returns the last result of [`Self::advance_window`].

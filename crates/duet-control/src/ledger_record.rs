@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{Approval, Change, Settings};
-use duet_protocol::SealingKeyId;
+use duet_protocol::{Day, SealingKeyId};
 
 /// The facts that a restored or recovered ledger must not contradict. Each only ever advances.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,13 +31,16 @@ pub struct RecordedSettings {
     pub draining_addresses: BTreeSet<String>,
     /// See [`Settings::approval`].
     pub approval: Option<Arc<Approval>>,
+    /// See [`Settings::first_key_expiry`].
+    pub first_key_expiry: Day,
 }
 
 impl RecordedSettings {
     /// Returns the record of `settings`.
     pub fn new(revision: u64, log_id: (u64, u64), settings: &Settings) -> Self {
-        let Settings { is_paused, sealing_key_id, draining_addresses, approval, .. } = settings.clone();
-        Self { revision, log_id, is_paused, sealing_key_id, draining_addresses, approval }
+        let Settings { is_paused, sealing_key_id, draining_addresses, approval, first_key_expiry, .. } =
+            settings.clone();
+        Self { revision, log_id, is_paused, sealing_key_id, draining_addresses, approval, first_key_expiry }
     }
 
     /// Returns the changes that give `settings` the recorded values.
@@ -49,7 +52,9 @@ impl RecordedSettings {
             Change::SetDraining { address: address.clone(), is_draining: self.draining_addresses.contains(address) }
         });
         let approval = (self.approval != settings.approval).then(|| Change::SetApproval(self.approval.clone()));
-        pause.into_iter().chain(approval).chain(key).chain(drains).collect()
+        let deletion = (self.first_key_expiry > settings.first_key_expiry)
+            .then_some(Change::DeleteSealingKeys(self.first_key_expiry));
+        pause.into_iter().chain(deletion).chain(approval).chain(key).chain(drains).collect()
     }
 }
 

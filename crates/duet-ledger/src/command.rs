@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, CosignedHeader, SealingKeyId, Signature, Signed, SignedVersion};
+use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion};
 
-use crate::{Approval, BlockBody, Checkpoint};
+use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,10 @@ pub enum Command {
     Configure(Change),
     /// Adds records from the other operator that an adopted checkpoint omitted.
     Backfill(Vec<Arc<SignedVersion>>),
+    /// Applies the primary's retention from now on. What an earlier one has deleted stays deleted.
+    SetRetention(RetentionPolicy),
+    /// Replaces the set of retained versions that neither operator stores.
+    SetMissing(MissingVersions),
 }
 
 /// A block that the leader has committed and signed.
@@ -61,6 +65,8 @@ pub enum Change {
     },
     /// Approves a co-signed change, or withdraws the approval.
     SetApproval(Option<Arc<Approval>>),
+    /// Refuses the HPKE keys that expire before this day for ever, so that they can be deleted.
+    DeleteSealingKeys(Day),
 }
 
 /// The settings that an administrator changes at run time. The other operator does not sign them.
@@ -74,6 +80,8 @@ pub struct Settings {
     pub draining_addresses: BTreeSet<String>,
     /// The latest approval, which may have been used. See [`Ledger::get_approval`](crate::Ledger::get_approval).
     pub approval: Option<Arc<Approval>>,
+    /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
+    pub first_key_expiry: Day,
 }
 
 impl Proposal {
@@ -87,6 +95,7 @@ impl Settings {
     pub(crate) fn apply_change(&mut self, change: Change) {
         match change {
             Change::SetApproval(approval) => self.approval = approval,
+            Change::DeleteSealingKeys(day) => self.first_key_expiry = self.first_key_expiry.max(day),
             Change::SetPaused(is_paused) => self.is_paused = is_paused,
             Change::RotateSealingKey(id) => self.sealing_key_id = id,
             Change::SetDraining { address, is_draining: true } => _ = self.draining_addresses.insert(address),

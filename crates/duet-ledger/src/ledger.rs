@@ -105,6 +105,7 @@ impl Ledger {
             Command::Configure(Change::SetApproval(Some(approval))) => self.check_approval(approval),
             Command::Configure(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
+            Command::SetRetention(_) | Command::SetMissing(_) => Ok(()),
         }
     }
 
@@ -128,16 +129,17 @@ impl Ledger {
     pub fn take_snapshot(&self) -> LedgerSnapshot {
         let pending = self.pending.as_ref().map(|pending| (pending.0.body.clone(), Some(pending.1.header.clone())));
         let (checkpoint, settings) = (self.chain.get_checkpoint().clone(), self.settings.clone());
-        LedgerSnapshot(Stored::Format3(Snapshot { checkpoint, pending, settings }))
+        let retention = self.chain.get_retention_record().clone();
+        LedgerSnapshot(Stored::Format3(Snapshot { checkpoint, pending, settings, retention }))
     }
 
     /// Replaces the state with one of this operator's snapshots, if that matches its signed headers.
     pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<(), LedgerError> {
-        let Snapshot { checkpoint, pending, settings } = snapshot.into_current();
+        let Snapshot { checkpoint, pending, settings, retention } = snapshot.into_current();
         let height = checkpoint.get_height();
         let diverge = |cause| LedgerError::Diverged { height, cause: Box::new(cause) };
         checkpoint.verify_stored(self.chain.get_deployment()).map_err(diverge)?;
-        let chain = self.chain.restore_checkpoint(checkpoint);
+        let chain = self.chain.restore_checkpoint(checkpoint, retention);
         let pending = pending.map(|(body, header)| {
             let pending = self.sign_block(chain.execute(&body), body);
             header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
@@ -178,6 +180,8 @@ impl Ledger {
                 self.chain.check_records(&versions)?;
                 self.chain.add_records(versions);
             }
+            Command::SetRetention(policy) => self.chain.set_retention_policy(policy),
+            Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }
         Ok(())
     }

@@ -24,13 +24,14 @@ pub use block::{
     Receipt, Submission, SubmissionResult, Verdict,
 };
 pub use chain::{
-    Chain, Checkpoint, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange, SealedRound, compute_min_round_size,
+    Chain, Checkpoint, MissingVersions, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange, SealedRound,
+    compute_min_round_size,
 };
 pub use command::{Change, Command, CosignReply, Proposal, Settings};
 pub use error::LedgerError;
 pub use format::{LedgerSnapshot, LogEntry};
 pub use ledger::Ledger;
-pub use policy::Policy;
+pub use policy::{Policy, RetentionPolicy};
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
 pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard};

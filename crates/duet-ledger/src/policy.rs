@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 /// An operator's own settings. None of them affects whether a block is valid, so they may change at any restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
@@ -29,7 +31,36 @@ pub struct Policy {
     pub min_workers_for_roles: usize,
 }
 
+/// The fields of a [`Policy`] that decide what is deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RetentionPolicy {
+    pub(crate) retained_models: u64,
+    pub(crate) retained_hourly_models: u32,
+    pub(crate) retained_daily_models: u32,
+    pub(crate) retained_lists: u64,
+    pub(crate) retained_list_days: u32,
+}
+
 impl Policy {
+    /// Returns the fields that decide what is deleted.
+    pub fn get_retention(&self) -> RetentionPolicy {
+        let Self {
+            retained_models,
+            retained_hourly_models,
+            retained_daily_models,
+            retained_lists,
+            retained_list_days,
+            ..
+        } = *self;
+        RetentionPolicy {
+            retained_models,
+            retained_hourly_models,
+            retained_daily_models,
+            retained_lists,
+            retained_list_days,
+        }
+    }
+
     /// Returns the default policy for rounds of `round_size` uploads.
     pub fn new(round_size: u32) -> Self {
         Self {

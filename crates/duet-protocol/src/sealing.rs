@@ -29,6 +29,7 @@ const ID_MARKER: [u8; 4] = *b"duet";
     Eq,
     PartialOrd,
     Ord,
+    Hash,
     BorshSerialize,
     BorshDeserialize,
     Serialize,

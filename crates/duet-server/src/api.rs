@@ -14,8 +14,8 @@ use duet_control::{
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
-    BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, SegmentId,
-    Submission, SubmissionResult,
+    BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, MissingVersions, Proposal, Receipt, RetainedModel,
+    SegmentId, Submission, SubmissionResult,
 };
 use duet_protocol::{
     Day, Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret,
@@ -113,6 +113,9 @@ define_methods! {
     Primary PutCheckpoint { checkpoint: Checkpoint, pending: Option<Proposal> } -> (), callers: [PEER_COORDINATOR], bulk: true;
     /// Returns some of the latest records in `versions`, newest first.
     Primary GetRecords { versions: Range<Version> } -> Vec<Arc<SignedVersion>>, callers: [PEER_COORDINATOR];
+    /// Returns the part of `candidates` that this operator does not store, if it can tell. Its lists begin at `first_list`.
+    Primary FindMissingVersions { first_list: Version, candidates: MissingVersions } -> Option<MissingVersions>,
+        callers: [PEER_COORDINATOR];
 
     /// Succeeds if a quorum confirms this primary during the call.
     Primary ConfirmQuorum {} -> (), callers: [COORDINATOR];

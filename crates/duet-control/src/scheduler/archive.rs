@@ -1,17 +1,45 @@
 //! Chooses the old lists and models that a scan examines. A month of short rounds has too many for every scan.
+//! Also finds those that no worker stores.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use duet_ledger::Chain;
-use duet_protocol::Version;
+use duet_ledger::{Chain, MissingVersions};
+use duet_protocol::{Round, Version};
+
+use super::Scheduler;
 
 /// The versions in one window. A scan examines the latest two windows, and one older window.
 const WINDOW_VERSION_COUNT: u64 = 2048;
 /// A wait for repairs ends after this long without one, so that a blob that neither operator has cannot prolong it. It
 /// allows several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Scheduler {
+    /// Returns the part of `candidates` of which no worker has a file, where the lists begin at `first_list`. Returns
+    /// `None` while the workers lack part of the latest version, because too many of them are then absent or empty.
+    pub fn find_missing_versions(
+        &self,
+        now: Duration,
+        chain: &Chain,
+        first_list: Version,
+        mut candidates: MissingVersions,
+    ) -> Option<MissingVersions> {
+        let latest = chain.get_latest_version()?.record.version;
+        let shard_count = chain.get_manifest(latest)?.shards.len();
+        if now < self.get_registration_deadline() || self.storage.list_shards(latest).count() < shard_count {
+            return None;
+        }
+        let first_stored = self.storage.find_first_list(first_list.get_source_round().unwrap_or(Round(0)));
+        // Version 0 has no list, and counts as stored with that of version 1.
+        let stored_start =
+            first_stored.map(|round| if round == Round(0) { Version(0) } else { round.get_output_version() });
+        candidates.list_end = candidates.list_end.min(stored_start.unwrap_or(candidates.list_end));
+        candidates.models.retain(|version| !self.storage.stores_any_shard(*version));
+        Some(candidates)
+    }
+}
 
 /// Tells whether a number of outstanding repairs still falls.
 #[derive(Clone, Copy)]

@@ -128,6 +128,25 @@ impl Storage {
         self.holders.range(get_first_shard(version)..get_first_shard(Version(version.0 + 1))).map(|(blob, _)| *blob)
     }
 
+    /// Returns whether a shard of `version` has a copy, which may be damaged.
+    pub(super) fn stores_any_shard(&self, version: Version) -> bool {
+        let first = self.find_first_blob(BlobId::Shard { version, index: 0, hash: Digest::default() });
+        matches!(first, Some(BlobId::Shard { version: stored, .. }) if stored == version)
+    }
+
+    /// Returns the first round from `start` on whose list has a copy, which may be damaged.
+    pub(super) fn find_first_list(&self, start: Round) -> Option<Round> {
+        match self.find_first_blob(BlobId::List { round: start, hash: Digest::default() })? {
+            BlobId::List { round, .. } => Some(round),
+            _ => None,
+        }
+    }
+
+    fn find_first_blob(&self, start: BlobId) -> Option<BlobId> {
+        let damaged = self.damaged_copies.range((start, WorkerId(0))..).next().map(|(blob, _)| *blob);
+        self.holders.range(start..).next().map(|(blob, _)| *blob).into_iter().chain(damaged).min()
+    }
+
     /// Returns the stored shards, serving shards and parts of the reversal of `version`.
     pub(super) fn list_version_blobs(&self, version: Version) -> impl Iterator<Item = BlobId> {
         let get_first_shard =

@@ -52,3 +52,18 @@ fn no_unpublished_upload_loses_its_key_and_every_expired_key_is_retired() {
         assert!(!window.needs_key(SealingKeyId::default()));
     }
 }
+
+#[test]
+fn a_key_is_not_accepted_again_once_its_deletion_has_started() {
+    let (mut pair, mut schedule) = (LedgerPair::with_initial_version(3), KeySchedule::default());
+    let (today, fast_day, first_expiry) = (Day(100), Day(104), Day(105));
+    while schedule.advance_window(fast_day, Day(0), Some(pair.get_chain())).first_needed.is_none() {
+        assert!(!schedule.start_deletion(first_expiry));
+        pair.advance_epoch();
+    }
+    assert!(!schedule.start_deletion(first_expiry.add_days(1)));
+    assert!(schedule.start_deletion(first_expiry));
+    let window = schedule.advance_window(today, Day(0), Some(pair.get_chain()));
+    assert!(!window.accepts_key(SealingKeyId::new(fast_day, [0; 10])));
+    assert_eq!(window.advertised, first_expiry);
+}

@@ -17,8 +17,9 @@ use duet_protocol::{
     VersionRecord, hash_value,
 };
 pub(crate) use execution::Delta;
-pub use retention::RetainedModel;
 use retention::Retention;
+pub(crate) use retention::RetentionRecord;
+pub use retention::{MissingVersions, RetainedModel};
 pub use round_size::compute_min_round_size;
 pub(crate) use summary::Counters;
 
@@ -61,7 +62,7 @@ struct Index {
 impl Chain {
     /// Returns a chain without blocks.
     pub fn new(deployment: Arc<Deployment>, policy: &Policy) -> Self {
-        let retention = Retention::new(policy, deployment.get_parameters().max_staleness);
+        let retention = Retention::new(policy.get_retention(), deployment.get_parameters().max_staleness);
         Self { deployment, retention, state: Checkpoint::default(), index: Index::default() }
     }
 
@@ -229,9 +230,9 @@ impl Chain {
         }
     }
 
-    /// Returns a chain with this one's policy and the state in the verified `checkpoint`.
-    pub(crate) fn restore_checkpoint(&self, mut state: Checkpoint) -> Self {
-        let mut retention = self.retention.clone();
+    /// Returns a chain with the verified `state`, which was stored with `record`.
+    pub(crate) fn restore_checkpoint(&self, mut state: Checkpoint, record: RetentionRecord) -> Self {
+        let mut retention = self.retention.restore_record(record);
         retention.prune_state(&mut state);
         let uploads = state.lists.iter().map(|(round, list)| (*round, list.iter().copied().collect()));
         let segments = state.segments.iter().map(|(epoch, hashes)| (*epoch, hashes.iter().copied().collect()));
@@ -247,7 +248,7 @@ impl Chain {
         checkpoint.history.append(&mut self.state.history);
         checkpoint.manifests.append(&mut self.state.manifests);
         checkpoint.operator_updates.append(&mut self.state.operator_updates);
-        *self = self.restore_checkpoint(checkpoint);
+        *self = self.restore_checkpoint(checkpoint, self.get_retention_record().clone());
     }
 
     fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Manifest>) {

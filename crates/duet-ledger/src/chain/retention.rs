@@ -2,17 +2,20 @@
 //!
 //! A blob is garbage because of the co-signed state and the operator's own policy, never because its record is absent.
 //! A checkpoint that omits records therefore deletes nothing.
+//!
+//! The primary logs its policy, so every replica and every replay deletes the same versions. A later policy applies only
+//! to what the earlier ones have kept.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Digest, SignedVersion, Version};
+use duet_protocol::{Digest, Round, SignedVersion, Version};
 
 use super::{Chain, Checkpoint};
 use crate::time::HOURS_PER_DAY;
-use crate::{BlobId, LedgerError, Policy};
+use crate::{BlobId, LedgerError, RetentionPolicy};
 
 /// Phones fetch the latest version and the one before it.
 const SERVED_VERSION_COUNT: u64 = 2;
@@ -32,10 +35,31 @@ pub struct RetainedModel {
     pub age_hours: Option<u64>,
 }
 
-/// A policy, and what it keeps of the current state.
-#[derive(Clone)]
-pub(super) struct Retention {
-    policy: Policy,
+/// Retained versions that neither operator stores, because they were lost, or deleted under a policy that was not logged.
+/// They are neither listed nor repaired. They are not garbage either, so a copy that returns makes them count again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct MissingVersions {
+    /// The lists of the versions before this one are missing.
+    pub list_end: Version,
+    /// The versions of whose models no shard exists.
+    pub models: BTreeSet<Version>,
+}
+
+/// What the log has established about retention. A snapshot stores it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RetentionRecord {
+    /// The last logged policy. Formats 1 and 2 logged none.
+    policy: Option<RetentionPolicy>,
+    /// The first version that was published under that policy.
+    policy_start: Version,
+    /// What the logged policies have kept. It only shrinks.
+    kept: KeptVersions,
+    missing: MissingVersions,
+}
+
+/// The versions whose blobs are not garbage, which include all future ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct KeptVersions {
     /// The oldest version whose list is kept.
     first_listed_version: Version,
     /// The oldest of the `retained_models` latest versions.
@@ -44,42 +68,77 @@ pub(super) struct Retention {
     periodic_versions: BTreeSet<Version>,
 }
 
-impl Retention {
-    pub(super) fn new(policy: &Policy, max_staleness: u32) -> Self {
-        let retained_models = policy.retained_models.max(SERVED_VERSION_COUNT);
-        let retained_lists = policy.retained_lists.max(retained_models).max(u64::from(max_staleness) + 1);
+impl KeptVersions {
+    fn keeps_model(&self, version: Version) -> bool {
+        version >= self.first_recent_version || self.periodic_versions.contains(&version)
+    }
+
+    fn intersect_with(&self, other: &Self) -> Self {
+        let candidates = self.periodic_versions.union(&other.periodic_versions).copied();
         Self {
-            policy: Policy { retained_models, retained_lists, ..policy.clone() },
-            first_listed_version: Version(0),
-            first_recent_version: Version(0),
-            periodic_versions: BTreeSet::new(),
+            first_listed_version: self.first_listed_version.max(other.first_listed_version),
+            first_recent_version: self.first_recent_version.max(other.first_recent_version),
+            periodic_versions: candidates
+                .filter(|version| self.keeps_model(*version) && other.keeps_model(*version))
+                .collect(),
         }
+    }
+}
+
+/// A policy, and what it keeps of the current state.
+#[derive(Clone)]
+pub(super) struct Retention {
+    /// This coordinator's own policy, which applies until one is logged.
+    initial_policy: RetentionPolicy,
+    max_staleness: u32,
+    record: RetentionRecord,
+    /// The subset of `record.kept` that the policy keeps of the current state.
+    kept: KeptVersions,
+}
+
+impl Retention {
+    pub(super) fn new(initial_policy: RetentionPolicy, max_staleness: u32) -> Self {
+        Self { initial_policy, max_staleness, record: RetentionRecord::default(), kept: KeptVersions::default() }
+    }
+
+    /// Returns this coordinator's retention for a state that was stored with `record`.
+    pub(super) fn restore_record(&self, record: RetentionRecord) -> Self {
+        Self { record, ..Self::new(self.initial_policy, self.max_staleness) }
     }
 
     /// Selects what to keep of `state`, and removes the other records and manifests. Its cost does not grow with the
     /// number of records that stay.
     pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
-        let Policy { retained_hourly_models, retained_daily_models, retained_models, retained_lists, .. } = self.policy;
+        self.kept = self.select_versions(state).intersect_with(&self.record.kept);
+        let kept = &self.kept;
+        state.manifests.retain(|version, _| kept.keeps_model(*version));
+        let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);
+        let first_updated_version = kept.first_listed_version.max(oldest_updated.copied().unwrap_or_default());
+        state.operator_updates.retain(|version, _| *version >= first_updated_version.min(kept.first_recent_version));
+        let has_no_model = |version: &Version, _: &mut _| !state.manifests.contains_key(version);
+        state.history.extract_if(..kept.first_listed_version, has_no_model).for_each(drop);
+    }
+
+    /// Returns what the policy alone keeps of `state`.
+    fn select_versions(&self, state: &Checkpoint) -> KeptVersions {
+        let policy = self.record.policy.unwrap_or(self.initial_policy);
+        let retained_models = policy.retained_models.max(SERVED_VERSION_COUNT);
+        let retained_lists = policy.retained_lists.max(retained_models).max(u64::from(self.max_staleness) + 1);
         let next_version = state.summary.counters.next_version;
         let days = state.hour_marks.chunk_by(|left, right| left.hour / HOURS_PER_DAY == right.hour / HOURS_PER_DAY);
-        let daily_marks = days.rev().take(retained_daily_models as usize).map(|marks| &marks[0]);
-        let hourly_marks = state.hour_marks.iter().rev().take(retained_hourly_models as usize);
-        self.periodic_versions = daily_marks.chain(hourly_marks).map(|mark| mark.version).collect();
-        self.first_recent_version = Version(next_version.0.saturating_sub(retained_models));
-        self.first_listed_version =
-            Version(next_version.0.saturating_sub(retained_lists)).min(self.find_first_unexpired_version(state));
-
-        state.manifests.retain(|version, _| self.keeps_model(*version));
-        let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);
-        let first_updated_version = self.first_listed_version.max(oldest_updated.copied().unwrap_or_default());
-        state.operator_updates.retain(|version, _| *version >= first_updated_version.min(self.first_recent_version));
-        let has_no_model = |version: &Version, _: &mut _| !state.manifests.contains_key(version);
-        state.history.extract_if(..self.first_listed_version, has_no_model).for_each(drop);
+        let daily_marks = days.rev().take(policy.retained_daily_models as usize).map(|marks| &marks[0]);
+        let hourly_marks = state.hour_marks.iter().rev().take(policy.retained_hourly_models as usize);
+        KeptVersions {
+            first_listed_version: Version(next_version.0.saturating_sub(retained_lists))
+                .min(Self::find_first_unexpired_version(state, policy.retained_list_days)),
+            first_recent_version: Version(next_version.0.saturating_sub(retained_models)),
+            periodic_versions: daily_marks.chain(hourly_marks).map(|mark| mark.version).collect(),
+        }
     }
 
     /// Returns a version whose predecessors were all published at least `retained_list_days` ago.
-    fn find_first_unexpired_version(&self, state: &Checkpoint) -> Version {
-        let hour_count = u64::from(self.policy.retained_list_days) * HOURS_PER_DAY;
+    fn find_first_unexpired_version(state: &Checkpoint, retained_list_days: u32) -> Version {
+        let hour_count = u64::from(retained_list_days) * HOURS_PER_DAY;
         if hour_count == 0 {
             return state.summary.counters.next_version;
         }
@@ -87,25 +146,40 @@ impl Retention {
         let expired_count = state.hour_marks.partition_point(|mark| mark.hour + hour_count < hour);
         state.hour_marks[..expired_count].last().map_or(Version(0), |mark| mark.version)
     }
-
-    fn keeps_model(&self, version: Version) -> bool {
-        version >= self.first_recent_version || self.periodic_versions.contains(&version)
-    }
 }
 
 impl Chain {
+    /// Returns the last policy that was logged.
+    pub fn get_retention_policy(&self) -> Option<RetentionPolicy> {
+        self.retention.record.policy
+    }
+
+    /// Returns the versions that were last logged as missing.
+    pub fn get_missing_versions(&self) -> &MissingVersions {
+        &self.retention.record.missing
+    }
+
+    /// Returns the versions whose lists, and those whose models, may be declared missing. A phone gets a final answer for
+    /// a missing list, so those are only the ones that an earlier policy may have deleted.
+    pub fn list_missing_candidates(&self) -> (Range<Version>, impl Iterator<Item = Version>) {
+        let Retention { record, kept, max_staleness, .. } = &self.retention;
+        let first_needed = Version(self.get_next_version().0.saturating_sub(u64::from(*max_staleness) + 1));
+        let models = self.state.manifests.range(..self.get_first_served_version()).map(|(version, _)| *version);
+        (kept.first_listed_version..record.policy_start.min(first_needed), models)
+    }
+
     /// Returns the published versions whose models are retained, oldest first.
     pub fn list_retained_models(&self) -> impl Iterator<Item = RetainedModel> {
         let (marks, hour) = (&self.state.hour_marks, self.state.summary.counters.get_hour());
-        self.state.manifests.keys().map(move |&version| {
+        self.state.manifests.keys().filter(|version| !self.is_model_missing(**version)).map(move |&version| {
             let mark = marks[..marks.partition_point(|mark| mark.version <= version)].last();
             RetainedModel { version, age_hours: mark.map(|mark| hour - mark.hour) }
         })
     }
 
-    /// Returns the published versions whose records and lists the policy keeps. Some of these may be missing.
+    /// Returns the published versions whose records and lists are kept. An adoption leaves gaps in their records.
     pub fn get_listed_versions(&self) -> Range<Version> {
-        self.retention.first_listed_version..self.get_next_version()
+        self.retention.kept.first_listed_version.max(self.get_missing_versions().list_end)..self.get_next_version()
     }
 
     /// Returns every blob that the chain depends on.
@@ -129,7 +203,10 @@ impl Chain {
     /// Returns the other required blobs of `versions`: their lists and operator updates, and the shards of those that
     /// are no longer served. Those of all versions can be hundreds of thousands.
     pub fn list_archived_blobs(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
-        let updates = self.state.operator_updates.range(versions.clone()).flat_map(|(_, updates)| updates.iter());
+        let first_listed_version = self.get_listed_versions().start;
+        let updates = (self.state.operator_updates.range(versions.clone()))
+            .filter(|(version, _)| !self.are_updates_missing(**version))
+            .flat_map(|(_, updates)| updates.iter());
         // A model that is restored or exported needs its reversal. Those of the latest rounds are listed with their updates.
         let is_reversal_listed = |version: Version| {
             let successor = Version(version.0 + 1);
@@ -137,12 +214,16 @@ impl Chain {
         };
         let reversal_parts = (self.state.manifests.range(versions.clone()))
             .filter_map(move |(&version, manifest)| {
-                manifest.get_reversal(version).filter(|_| !is_reversal_listed(version))
+                manifest
+                    .get_reversal(version)
+                    .filter(|_| !is_reversal_listed(version) && !self.is_model_missing(version))
             })
             .flat_map(|reversal| Vec::from_iter(BlobId::list_update_parts(&reversal)));
-        let lists_and_shards = self.state.history.range(versions).rev().flat_map(|(&version, signed)| {
-            let round = version.get_source_round().filter(|_| version >= self.retention.first_listed_version);
-            let manifest = self.get_manifest(version).filter(|_| version < self.get_first_served_version());
+        let lists_and_shards = self.state.history.range(versions).rev().flat_map(move |(&version, signed)| {
+            let round = version.get_source_round().filter(|_| version >= first_listed_version);
+            let manifest = self
+                .get_manifest(version)
+                .filter(|_| version < self.get_first_served_version() && !self.is_model_missing(version));
             let shards = manifest.into_iter().flat_map(move |manifest| BlobId::list_shards(version, &manifest.shards));
             round.map(|round| BlobId::List { round, hash: signed.record.list.hash }).into_iter().chain(shards)
         });
@@ -156,7 +237,7 @@ impl Chain {
         match *blob {
             BlobId::Segment(segment) => self.is_closed(segment) && !self.index.needed_segments.contains_key(&segment),
             BlobId::Shard { version, index, .. } => {
-                !self.retention.keeps_model(version)
+                !self.retention.kept.keeps_model(version)
                     || self.get_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.shards, index))
             }
             BlobId::ServingShard { version, index, .. } => {
@@ -166,7 +247,7 @@ impl Chain {
             BlobId::UpdatePart { origin, index, hash } => self.is_update_part_garbage(origin, index, hash),
             BlobId::List { round, hash } => {
                 let version = round.get_output_version();
-                version < self.retention.first_listed_version
+                version < self.retention.kept.first_listed_version
                     || self.get_version(version).is_some_and(|signed| signed.record.list.hash != hash)
             }
         }
@@ -207,7 +288,7 @@ impl Chain {
 
     /// Returns the latest records in `versions` whose lists are kept, newest first, as many as fit in a backfill.
     pub fn list_records(&self, versions: Range<Version>) -> Vec<Arc<SignedVersion>> {
-        let start = versions.start.max(self.retention.first_listed_version).min(versions.end);
+        let start = versions.start.max(self.get_listed_versions().start).min(versions.end);
         let records = self.state.history.range(start..versions.end).rev();
         records.take(RECORDS_PER_MESSAGE).map(|(_, version)| version.clone()).collect()
     }
@@ -225,6 +306,38 @@ impl Chain {
             self.state.history.entry(version.record.version).or_insert(version);
         }
         self.retention.prune_state(&mut self.state);
+    }
+
+    /// Applies `policy` from now on, to what has been kept so far.
+    pub(crate) fn set_retention_policy(&mut self, policy: RetentionPolicy) {
+        let policy_start = self.get_next_version();
+        let Retention { record, kept, .. } = &mut self.retention;
+        (record.policy, record.policy_start, record.kept) = (Some(policy), policy_start, kept.clone());
+        self.retention.prune_state(&mut self.state);
+    }
+
+    /// Replaces the missing versions with those of `missing` that [`Chain::list_missing_candidates`] allows.
+    pub(crate) fn set_missing_versions(&mut self, missing: &MissingVersions) {
+        let (lists, models) = self.list_missing_candidates();
+        let models = models.filter(|version| missing.models.contains(version)).collect();
+        self.retention.record.missing = MissingVersions { list_end: missing.list_end.min(lists.end), models };
+    }
+
+    pub(crate) fn get_retention_record(&self) -> &RetentionRecord {
+        &self.retention.record
+    }
+
+    fn is_model_missing(&self, version: Version) -> bool {
+        self.get_missing_versions().models.contains(&version)
+    }
+
+    /// The operator updates of `version` are deleted with its list, unless they hold the reversal of a retained model.
+    fn are_updates_missing(&self, version: Version) -> bool {
+        let has_model = |round: Round| {
+            let input_version = round.get_input_version();
+            self.get_manifest(input_version).is_some() && !self.is_model_missing(input_version)
+        };
+        version < self.get_missing_versions().list_end && !version.get_source_round().is_some_and(has_model)
     }
 
     fn get_first_served_version(&self) -> Version {

@@ -10,6 +10,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, Party};
 
+use crate::chain::RetentionRecord;
 use crate::{BlockBody, Checkpoint, Command, Settings};
 
 const VERSION_MARKER: u8 = 0xff;
@@ -29,6 +30,7 @@ pub(crate) struct Snapshot {
     /// The leader's pending block, and the header that it signed. Format 1 did not store the header.
     pub(crate) pending: Option<(BlockBody, Option<BlockHeader>)>,
     pub(crate) settings: Settings,
+    pub(crate) retention: RetentionRecord,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,9 +59,10 @@ impl LogEntry {
     pub fn has_cosigned_block(&self) -> bool {
         match &self.0 {
             Stored::Format1(command) => !matches!(command, v1::Command::Propose(_) | v1::Command::Configure(_)),
-            Stored::Format2(command) | Stored::Format3(command) => {
-                !matches!(command, Command::Propose(_) | Command::Configure(_))
-            }
+            Stored::Format2(command) | Stored::Format3(command) => !matches!(
+                command,
+                Command::Propose(_) | Command::Configure(_) | Command::SetRetention(_) | Command::SetMissing(_)
+            ),
         }
     }
 }

@@ -83,6 +83,11 @@ impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
         let Settings { is_paused, sealing_key_id, draining_addresses } = settings;
         let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() };
-        Self { checkpoint: checkpoint.into(), pending: pending.map(|body| (body.into(), None)), settings }
+        Self {
+            checkpoint: checkpoint.into(),
+            pending: pending.map(|body| (body.into(), None)),
+            settings,
+            retention: Default::default(),
+        }
     }
 }

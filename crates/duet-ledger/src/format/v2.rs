@@ -26,7 +26,8 @@ struct Settings {
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
         let Settings { is_paused, sealing_key_id, draining_addresses, approval } = settings;
-        let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, approval };
-        Self { checkpoint, pending, settings }
+        let settings =
+            crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() };
+        Self { checkpoint, pending, settings, retention: Default::default() }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use duet_ledger::{BlobId, BlockBody, Chain, Command, EPOCHS_PER_HOUR, Ledger, Policy, Rules};
-use duet_protocol::{Party, Version};
+use duet_ledger::{BlobId, BlockBody, Chain, Change, Command, EPOCHS_PER_HOUR, Ledger, MissingVersions, Policy, Rules};
+use duet_protocol::{Day, Party, Version};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -165,4 +165,85 @@ fn a_checkpoint_has_few_records_and_a_backfill_brings_the_rest() {
 
     assert_eq!(backfill_records(&mut ledger, pair.get_chain()), 2);
     assert_eq!(ledger.get_chain().get_checkpoint(), pair.get_chain().get_checkpoint());
+}
+
+/// Publishes `round_count` rounds, and returns the leader's log of them.
+fn record_rounds(pair: &mut LedgerPair, round_count: u64) -> Vec<Command> {
+    let mut log = Vec::new();
+    for _ in 0..round_count {
+        let next_version = pair.get_chain().get_next_version().0;
+        let uploads = [0, 1].map(|index| create_upload(2 * next_version + index, next_version.saturating_sub(1)));
+        let submissions = if next_version == 0 { Vec::new() } else { vec![pair.create_submission(&uploads)] };
+        let mut commit = |pair: &mut LedgerPair, body: BlockBody| {
+            pair.commit_block(body.clone());
+            log.extend([
+                Command::Propose(body),
+                Command::Commit(Box::new(pair.get_chain().get_head().unwrap().clone())),
+            ]);
+        };
+        commit(pair, BlockBody { submissions, ..pair.create_body() });
+        commit(pair, BlockBody { publication: pair.create_publication(), ..pair.create_body() });
+    }
+    log
+}
+
+#[test]
+fn a_raised_retention_revives_nothing_in_a_replay_a_snapshot_or_an_adoption() {
+    let raised = Policy { retained_models: 100, ..Policy::new(2) };
+    let mut pair = LedgerPair::new(Keys::new(2, 2), raised.clone());
+    let mut log = vec![Command::SetRetention(create_minimal_policy().get_retention())];
+    log.extend(record_rounds(&mut pair, 10));
+    let deleted: Vec<BlobId> = pair.get_chain().list_required_blobs().collect();
+    log.push(Command::SetRetention(raised.get_retention()));
+    log.extend(record_rounds(&mut pair, 3));
+
+    for policy in [create_minimal_policy(), raised] {
+        let mut replayed = pair.keys.create_ledger(Party::Leader, &policy);
+        log.iter().for_each(|command| replayed.apply(command.clone()).unwrap());
+        let restored = pair.keys.restore_ledger(Party::Leader, &policy, &replayed);
+        for ledger in [&replayed, &restored] {
+            let chain = ledger.get_chain();
+            assert_eq!(
+                (list_models(chain), chain.get_listed_versions()),
+                (vec![8, 9, 10, 11, 12], Version(7)..Version(13))
+            );
+            let required: BTreeSet<BlobId> = chain.list_required_blobs().collect();
+            assert!(deleted.iter().all(|blob| chain.is_garbage(blob) != required.contains(blob)));
+        }
+        let (mut later, mut adopter) = (pair.clone(), restored);
+        later.complete_rounds(1);
+        adopter.apply(Command::Adopt(Box::new(later.get_chain().export_checkpoint()))).unwrap();
+        assert_eq!(list_models(adopter.get_chain()), [8, 9, 10, 11, 12, 13]);
+        assert_eq!(adopter.get_chain().get_listed_versions().start, Version(7));
+    }
+}
+
+#[test]
+fn missing_versions_are_not_listed_or_required_and_not_garbage() {
+    let mut pair = create_pair(Policy { retained_models: 100, ..Policy::new(2) });
+    pair.complete_rounds(5);
+    pair.leader.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
+    pair.complete_rounds(5);
+    let blobs: Vec<BlobId> = pair.get_chain().list_required_blobs().collect();
+    let everything = MissingVersions { list_end: Version(100), models: (0..100).map(Version).collect() };
+    pair.leader.apply(Command::SetMissing(everything)).unwrap();
+
+    let mut ledger = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+    let chain = ledger.get_chain();
+    // The served models and the lists of the logged policy are never missing.
+    assert_eq!((list_models(chain), chain.get_listed_versions()), (vec![9, 10], Version(6)..Version(11)));
+    assert_eq!(chain.list_required_blobs().count(), 2 * 2 + 5);
+    assert!(!blobs.iter().any(|blob| chain.is_garbage(blob)));
+    ledger.apply(Command::SetMissing(MissingVersions::default())).unwrap();
+    assert_eq!(Vec::from_iter(ledger.get_chain().list_required_blobs()), blobs);
+}
+
+#[test]
+fn a_deletion_of_keys_survives_a_snapshot_and_an_earlier_day() {
+    let mut pair = create_pair(Policy::new(2));
+    for day in [105, 101] {
+        pair.leader.apply(Command::Configure(Change::DeleteSealingKeys(Day(day)))).unwrap();
+    }
+    let ledger = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+    assert_eq!(ledger.get_settings().first_key_expiry, Day(105));
 }

@@ -1,15 +1,16 @@
-//! Copies the old records that an adopted checkpoint omitted from the other operator, in the background.
+//! Compares the old versions with the other operator's, in the background: copies the records that an adopted checkpoint
+//! omitted, and logs the versions whose files neither operator has.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_ledger::Command;
+use duet_ledger::{Command, MissingVersions};
 use duet_protocol::{SignedVersion, Version};
 
 use super::term::PrimaryState;
-use crate::api::GetRecords;
+use crate::api::{FindMissingVersions, GetRecords};
 
 /// The time between two searches for missing records, each of which visits all records.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
@@ -26,11 +27,65 @@ impl PrimaryState {
                     tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator")
                 }
             }
+            if is_synchronized && let Err(error) = self.update_missing_versions().await {
+                tracing::warn!(
+                    error = format!("{error:#}"),
+                    "cannot tell whether the other operator stores old versions"
+                );
+            }
         }
     }
 
     pub(super) async fn handle_get_records(self: Arc<Self>, request: GetRecords) -> Result<Vec<Arc<SignedVersion>>> {
         Ok(self.coordinator.read_chain(|chain| chain.list_records(request.versions)))
+    }
+
+    pub(super) async fn handle_find_missing_versions(
+        self: Arc<Self>,
+        FindMissingVersions { first_list, candidates }: FindMissingVersions,
+    ) -> Result<Option<MissingVersions>> {
+        Ok(self.find_missing_versions(first_list, candidates))
+    }
+
+    fn find_missing_versions(&self, first_list: Version, candidates: MissingVersions) -> Option<MissingVersions> {
+        let (scheduler, now) = (self.scheduler.lock(), self.get_time());
+        self.coordinator.read_chain(|chain| scheduler.find_missing_versions(now, chain, first_list, candidates))
+    }
+
+    /// Logs the retained versions that neither operator stores, if they have changed.
+    async fn update_missing_versions(&self) -> Result<()> {
+        let (lists, models) = self.coordinator.read_chain(|chain| {
+            let (lists, models) = chain.list_missing_candidates();
+            (lists, models.collect())
+        });
+        let first_list = lists.start;
+        let normalize = |missing: MissingVersions| MissingVersions {
+            list_end: if missing.list_end > first_list { missing.list_end } else { Version(0) },
+            ..missing
+        };
+        let candidates = MissingVersions { list_end: lists.end, models };
+        let Some(mut missing) = self.find_missing_versions(first_list, candidates).map(normalize) else {
+            return Ok(());
+        };
+        if missing != MissingVersions::default() {
+            let request = FindMissingVersions { first_list, candidates: missing.clone() };
+            let Some(peer_missing) = self.coordinator.peer.call(request, CALL_TIMEOUT).await? else { return Ok(()) };
+            let (list_end, models) =
+                (missing.list_end.min(peer_missing.list_end), &missing.models & &peer_missing.models);
+            missing = normalize(MissingVersions { list_end, models });
+        }
+        if self.coordinator.read_chain(|chain| *chain.get_missing_versions() != missing) {
+            if missing != MissingVersions::default() {
+                let models = Vec::from_iter(missing.models.iter().map(|version| version.0));
+                tracing::warn!(
+                    lists_before_version = missing.list_end.0,
+                    ?models,
+                    "neither operator stores these versions"
+                );
+            }
+            self.commit_command(Command::SetMissing(missing)).await?;
+        }
+        Ok(())
     }
 
     /// Asks once for each missing record, the latest first.

@@ -143,6 +143,7 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_records))
             .merge(self.route_ungated(PrimaryState::handle_get_manifest))
             .merge(self.route_ungated(PrimaryState::handle_list_models))
+            .merge(self.route(PrimaryState::handle_find_missing_versions))
             .merge(self.route(PrimaryState::handle_get_operator_updates))
             .merge(self.route_ungated(PrimaryState::handle_get_ledger_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_control::KeyWindow;
 use duet_protocol::{Day, SealingKey, Secret, Signed};
 
@@ -19,7 +19,9 @@ impl PrimaryState {
         let previous_window = schedule.get_window();
         let (window, salt) = coordinator.read_ledger(|ledger| {
             let chain = is_synchronized.then(|| ledger.get_chain());
-            (schedule.advance_window(today, secret.get_first_expiry(), chain), ledger.get_settings().sealing_key_id)
+            let settings = ledger.get_settings();
+            let first_derivable = secret.get_first_expiry().max(settings.first_key_expiry);
+            (schedule.advance_window(today, first_derivable, chain), settings.sealing_key_id)
         });
         if let Some(Day(first_expiry_day)) = window.first_needed.filter(|day| Some(*day) > previous_window.first_needed)
         {
@@ -29,6 +31,17 @@ impl PrimaryState {
         key.take_if(|key| key.value.id != id);
         let sign = || secret.sign_sealing_key(&coordinator.deployment, id).expect("the advertised key is not deleted");
         (key.get_or_insert_with(sign).clone(), window)
+    }
+
+    /// Fails unless the keys that expire before `first_expiry` can be deleted, and from then on accepts none of them.
+    pub(super) fn start_key_deletion(&self, first_expiry: Day) -> Result<()> {
+        let is_recorded = self.coordinator.read_ledger(|ledger| ledger.get_settings().first_key_expiry >= first_expiry);
+        ensure!(
+            is_recorded || self.key_schedule.lock().start_deletion(first_expiry),
+            "no key was deleted, because a round may still need one that expires before day {}",
+            first_expiry.0
+        );
+        Ok(())
     }
 
     pub(super) async fn handle_get_opening_seed(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{Cosigner, KeySchedule, RecordedSettings, Scheduler, WorkerId};
-use duet_ledger::{Command, ProposalGuard, Proposer, SubmissionResult};
+use duet_ledger::{Chain, Change, Command, ProposalGuard, Proposer, SubmissionResult};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -96,6 +96,14 @@ impl PrimaryState {
     /// Validates, commits and applies `command`, one at a time. A replica stops at a logged command that is invalid.
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
         let guard = self.command_lock.clone().lock_owned().await;
+        if let Command::Configure(Change::DeleteSealingKeys(first_expiry)) = command {
+            self.start_key_deletion(first_expiry)?;
+        }
+        // A block or an adoption deletes by the logged retention, which must therefore be this primary's.
+        let retention = self.coordinator.policy.get_retention();
+        if self.coordinator.read_chain(Chain::get_retention_policy) != Some(retention) {
+            self.coordinator.replica.propose(Command::SetRetention(retention).into()).await??;
+        }
         let coordinator = self.coordinator.clone();
         let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
         let command = duet_consensus::spawn_blocking(validate).await??;

@@ -39,30 +39,31 @@ enum Target {
 
 pub fn run(Arguments { target, config }: Arguments) -> Result<()> {
     match target {
-        Target::SealingKey { delete_expired } => {
-            let status = runtime::block_on(async {
-                let admin = config.open_admin()?;
-                admin.configure(Change::RotateSealingKey(SealingKeyId(rand::random()))).await?;
-                admin.get_ledger_status().await
-            })?;
+        Target::SealingKey { delete_expired } => runtime::block_on(async {
+            let admin = config.open_admin()?;
+            admin.configure(Change::RotateSealingKey(SealingKeyId(rand::random()))).await?;
+            let status = admin.get_ledger_status().await?;
             println!("Phones now get the sealing key {}.", status.sealing_key_id);
             if delete_expired {
-                let first_expiry = status.first_needed_key_expiry.context(
+                let first_needed = status.first_needed_key_expiry.context(
                     "no key was deleted, because a round may still need it; try again once the primary has run for a \
                      minute and has then published the open round",
                 )?;
-                // A cluster whose clocks are ahead must not cause the deletion of valid keys.
-                let tomorrow = Day::from_unix_time(SystemTime::UNIX_EPOCH.elapsed()?).add_days(1);
-                config.open()?.delete_sealing_keys(first_expiry.min(tomorrow))?;
+                // Deleting a valid key would end the outboxes that use it, so both clocks must say that it has expired.
+                let first_expiry = first_needed.min(Day::from_unix_time(SystemTime::UNIX_EPOCH.elapsed()?).add_days(1));
+                // Coordinators with the old root.key still derive these keys, so the ledger must refuse them first.
+                admin.configure(Change::DeleteSealingKeys(first_expiry)).await?;
+                config.open()?.delete_sealing_keys(first_expiry)?;
                 println!(
                     "Rewrote root.key. Replace every copy and backup of it, and restart the coordinators one at a time."
                 );
             }
-        }
+            anyhow::Ok(())
+        })?,
         Target::Credentials { days } => {
             config.open()?.renew_credentials(days)?;
             println!("Wrote credentials that are valid for {days} days. Copy each to the nodes of its role.");
-            println!("That revokes the earlier admin.pem. Then run `duet revoke` for the other two.");
+            println!("That revokes every earlier admin.pem. Then run `duet revoke` for the other two.");
         }
     }
     Ok(())

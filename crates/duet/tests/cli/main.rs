@@ -11,6 +11,7 @@ mod model;
 mod node;
 mod old_ledgers;
 mod ownership;
+mod retention;
 mod setup;
 mod standalone;
 mod status;

@@ -64,36 +64,3 @@ async fn imported_embeddings_become_version_0_and_export_again() {
     wait_until("version 1 is published", is_past_version_0).await;
     assert_failure(path, &format_command("import in.safetensors", &cluster, Party::Leader), "already published").await;
 }
-
-mod known_issues {
-    use std::fs;
-
-    use duet_protocol::Version;
-
-    use super::*;
-    use crate::support::start_cluster_with;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a deleted model is listed")]
-    async fn a_raised_retention_never_lists_a_deleted_model() {
-        let (directory, cluster) = start_cluster_with(|options| {
-            (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 2, 1);
-            (options.retained_models, options.retained_hourly_models, options.retained_daily_models) = (2, 0, 0);
-        })
-        .await;
-        let phones = Phones::open(directory.path());
-        for version in 1..=4 {
-            phones.upload().await.unwrap();
-            phones.count_updates(Version(version)).await;
-        }
-        cluster.stop_all().unwrap();
-        let path = cluster.get_config_path(Party::Leader);
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace("retained_models = 2\n", "retained_models = 9\n"))
-            .unwrap();
-        cluster.start_all().unwrap();
-        cluster.wait_until_ready().await.unwrap();
-        let models = cluster.get_admin(Party::Leader).unwrap().list_models().await.unwrap();
-        assert_eq!(models[0].version, Version(3), "a deleted model is listed");
-    }
-}

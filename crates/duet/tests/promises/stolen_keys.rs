@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use duet_client::{Connection, ErrorCode};
 use duet_config::{DEFAULT_CREDENTIAL_DAYS, Operator, PARTIES};
-use duet_local::NodeRole;
-use duet_protocol::{Party, Round};
-use duet_server::api::WaitForPrimacy;
+use duet_local::{NodeId, NodeRole};
+use duet_protocol::{Day, Party, Round};
+use duet_server::Change;
+use duet_server::api::{CheckIn, Configure, WaitForPrimacy};
 use duet_transport::{Client, Role, Side};
 use tempfile::TempDir;
 
@@ -49,6 +51,59 @@ async fn check_deletion(party: Party) {
     }
 }
 
+/// It takes the five epochs after which a primary knows that no round needs the expired keys.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_was_deleted_under_fast_clocks_is_refused_with_the_old_root_key() {
+    let mut cluster = TestCluster::start(2, |_| {}).await;
+    let outbox = cluster.create_upload(&cluster.create_device(), 0).await;
+    let first_expiry = outbox.request.get_key_id(Party::Helper).get_expiry().unwrap().add_days(1);
+    let fast_time = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_hours(4 * 24);
+    assert!(Day::from_unix_time(fast_time) >= first_expiry);
+
+    let address = &cluster.nodes.get_deployment().get_profile(Party::Helper).coordinators[0];
+    let [admin, worker] =
+        [Role::Admin, Role::Worker].map(|role| cluster.nodes.get_rpc_client(Party::Helper, role).unwrap());
+    let delete_keys = async || {
+        let reply =
+            admin.call(Side::Own, address, Configure { change: Change::DeleteSealingKeys(first_expiry) }, TIMEOUT);
+        anyhow::Context::context(reply.await?, "there is no primary")
+    };
+    assert!(delete_keys().await.is_err(), "the current key was deleted");
+    // These readings are the majority of the helper's clocks.
+    let advance_clocks = async || -> Result<()> {
+        for index in 0..8 {
+            let (name, unix_time_ms) = (format!("fast-{index}"), fast_time.as_millis() as u64);
+            let request = CheckIn { address: name, unix_time_ms, was_answered: false };
+            worker.call(Side::Own, address, request, TIMEOUT).await?;
+        }
+        Ok(())
+    };
+    // A primary that began with the true date would first take five epochs for that date's expired keys.
+    cluster.nodes.stop_all().unwrap();
+    let primary = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
+    cluster.nodes.start(primary).unwrap();
+    wait_until_ok(advance_clocks).await;
+    for node in cluster.nodes.list_nodes().iter().filter(|node| node.id != primary) {
+        cluster.nodes.start(node.id).unwrap();
+    }
+    wait_until_ok(async || advance_clocks().await.and(delete_keys().await)).await;
+
+    cluster.nodes.stop_all().unwrap();
+    cluster.start_nodes().await;
+    cluster.connection = Connection::new(cluster.nodes.get_deployment().clone(), Default::default()).unwrap();
+    for round in 0..2 {
+        let error = cluster.send_request(&outbox.token, &outbox.request).await.expect_err("the key is deleted");
+        assert_eq!(error.get_code(), Some(ErrorCode::KeyExpired));
+        cluster.complete_round(round, &[]).await;
+        if round == 0 {
+            // The workers' copy of the settings brings the deletion back.
+            cluster.lose_disks(Party::Helper, &[NodeRole::Coordinator]);
+            let admin = cluster.nodes.get_admin(Party::Helper).unwrap();
+            wait_until_ok(async || admin.get_head().await).await;
+        }
+    }
+}
+
 /// Returns a client with a copy of the helper's credential of `role`.
 fn steal_credential(cluster: &TestCluster, directory: &Path, role: Role) -> Client {
     fs::create_dir_all(directory.join("keys")).unwrap();
@@ -83,61 +138,4 @@ async fn a_revoked_credential_loses_its_access_and_its_open_connections() {
     assert_eq!(operator.revoke_credentials(&[]).unwrap(), 3);
     wait_for_access(&worker, false).await;
     cluster.complete_round(0, &[]).await;
-}
-
-mod known_issues {
-    use std::time::{Duration, SystemTime};
-
-    use duet_local::NodeId;
-    use duet_server::api::CheckIn;
-
-    use super::*;
-
-    /// It takes the five epochs after which a primary knows that no round needs the expired keys.
-    #[tokio::test(flavor = "multi_thread")]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "an upload was acked under a deleted key")]
-    async fn a_key_that_was_deleted_under_fast_clocks_is_refused() {
-        let cluster = TestCluster::start(2, |_| {}).await;
-        let outbox = cluster.create_upload(&cluster.create_device(), 0).await;
-        let first_expiry = outbox.request.get_key_id(Party::Helper).get_expiry().unwrap().add_days(1);
-        let address = &cluster.nodes.get_deployment().get_profile(Party::Helper).coordinators[0];
-        let worker = cluster.nodes.get_rpc_client(Party::Helper, Role::Worker).unwrap();
-        // These readings are the majority of the helper's clocks.
-        let set_clocks = async |offset: Duration| -> Result<()> {
-            for index in 0..8 {
-                let unix_time_ms = (SystemTime::UNIX_EPOCH.elapsed()? + offset).as_millis() as u64;
-                let request = CheckIn { address: format!("clock-{index}"), unix_time_ms, was_answered: false };
-                worker.call(Side::Own, address, request, TIMEOUT).await?;
-            }
-            Ok(())
-        };
-        let (admin, offset) = (cluster.nodes.get_admin(Party::Helper).unwrap(), Duration::from_hours(4 * 24));
-        cluster.nodes.stop_all().unwrap();
-        let primary = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
-        cluster.nodes.start(primary).unwrap();
-        wait_until_ok(async || set_clocks(offset).await).await;
-        for node in cluster.nodes.list_nodes().iter().filter(|node| node.id != primary) {
-            cluster.nodes.start(node.id).unwrap();
-        }
-        wait_until_ok(async || {
-            set_clocks(offset).await?;
-            ensure!(
-                admin.get_ledger_status().await?.first_needed_key_expiry >= Some(first_expiry),
-                "the key is needed"
-            );
-            Ok(())
-        })
-        .await;
-
-        // The command rewrites the administrator's root.key, and the coordinator restarts with the old one.
-        let root_key_path = cluster.nodes.get_config_path(Party::Helper).with_file_name("keys/root.key");
-        let old_root_key = fs::read(&root_key_path).unwrap();
-        cluster.nodes.get_operator(Party::Helper).delete_sealing_keys(first_expiry).unwrap();
-        fs::write(root_key_path, old_root_key).unwrap();
-        cluster.nodes.stop_all().unwrap();
-        cluster.start_nodes().await;
-        let result = cluster.send_request(&outbox.token, &outbox.request).await;
-        assert!(result.is_err(), "an upload was acked under a deleted key");
-    }
 }

@@ -1,0 +1,108 @@
+//! What is deleted stays deleted.
+
+use std::fs;
+use std::path::Path;
+
+use duet_config::PARTIES;
+use duet_local::{LocalCluster, NodeRole};
+use duet_protocol::{Party, Version};
+use tempfile::TempDir;
+
+use crate::support::phones::Phones;
+use crate::support::{run_duet, start_cluster_with, wait_until};
+
+const LATEST_VERSION: u64 = 6;
+
+async fn publish_versions(retained_count: u64) -> (TempDir, LocalCluster) {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 2, 1);
+        (options.retained_models, options.retained_lists) = (retained_count, retained_count);
+        (options.retained_hourly_models, options.retained_daily_models, options.retained_list_days) = (0, 0, 0);
+        options.parameters.max_staleness = 2;
+    })
+    .await;
+    let phones = Phones::open(directory.path());
+    for version in 1..=LATEST_VERSION {
+        phones.upload().await.unwrap();
+        phones.count_updates(Version(version)).await;
+    }
+    (directory, cluster)
+}
+
+/// Sets the number of retained models and lists at both operators.
+fn set_retention(cluster: &LocalCluster, previous_count: u64, count: u64) {
+    for path in PARTIES.map(|party| cluster.get_config_path(party)) {
+        let mut text = fs::read_to_string(&path).unwrap();
+        for key in ["retained_models", "retained_lists"] {
+            let line = format!("{key} = {previous_count}\n");
+            assert!(text.contains(&line), "{text}");
+            text = text.replace(&line, &format!("{key} = {count}\n"));
+        }
+        fs::write(path, text).unwrap();
+    }
+}
+
+async fn list_models(cluster: &LocalCluster, party: Party) -> Option<Vec<u64>> {
+    let models = cluster.get_admin(party).unwrap().list_models().await.ok()?;
+    Some(models.iter().map(|model| model.version.0).collect())
+}
+
+async fn wait_until_healthy(directory: &Path, cluster: &LocalCluster, expected_models: &[u64]) {
+    for party in PARTIES {
+        let admin = cluster.get_admin(party).unwrap();
+        wait_until("only stored versions are listed and required", async || {
+            let status = admin.get_ledger_status().await;
+            list_models(cluster, party).await.is_some_and(|models| models == expected_models)
+                && status.is_ok_and(|status| status.progress.underreplicated_blob_count == 0)
+        })
+        .await;
+    }
+    run_duet(directory, "audit deployment.json").await;
+}
+
+#[tokio::test]
+async fn a_raised_retention_never_lists_a_deleted_model() {
+    let (directory, cluster) = publish_versions(3).await;
+    cluster.stop_all().unwrap();
+    set_retention(&cluster, 3, 100);
+    cluster.start_all().unwrap();
+    let mut models = None;
+    wait_until("the leader lists its models", async || {
+        models = list_models(&cluster, Party::Leader).await;
+        models.is_some()
+    })
+    .await;
+    assert_eq!(models.unwrap(), [4, 5, 6]);
+    cluster.wait_until_ready().await.unwrap();
+    let phones = Phones::open(directory.path());
+    phones.upload().await.unwrap();
+    wait_until_healthy(directory.path(), &cluster, &[4, 5, 6, 7]).await;
+}
+
+/// The files are removed by hand, as an earlier release removed them without a record.
+#[tokio::test]
+async fn versions_that_neither_operator_stores_are_no_longer_listed() {
+    let (directory, cluster) = publish_versions(100).await;
+    cluster.stop_all().unwrap();
+    set_retention(&cluster, 100, 101);
+    let workers = cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker);
+    for worker in workers {
+        let mut prefixes = vec!["shard-0-", "shard-1-", "shard-3-", "list-0-", "list-1-"];
+        // The leader copies these back from the helper.
+        prefixes.extend(["shard-2-", "list-2-"].into_iter().filter(|_| worker.id.party == Party::Leader));
+        let mut directories = vec![worker.data_directory.clone()];
+        while let Some(directory) = directories.pop() {
+            for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+                if entry.path().is_dir() {
+                    directories.push(entry.path());
+                } else if prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
+                    fs::remove_file(entry.path()).unwrap();
+                }
+            }
+        }
+    }
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    wait_until_healthy(directory.path(), &cluster, &[2, 4, 5, 6]).await;
+    run_duet(directory.path(), "model export model.npy --model-version 2 --config leader/duet.toml").await;
+}
