@@ -32,3 +32,6 @@ An observation can be wrong while workers are down, so it has limits:
 
 `a_raised_retention_revives_nothing_in_a_replay_a_snapshot_or_an_adoption` and `missing_versions_are_not_listed_or_required_and_not_garbage`
 in `duet-ledger`, and both tests in `crates/duet/tests/cli/retention.rs`.
+
+One earlier test raised the leader's retention to revive its records, so it relied on the bug. Two tests in `crates/duet/tests/cli/ledger.rs` replace it: a
+recovered operator keeps the lists whose records it lacks, and copies the records that its checkpoint omits.

@@ -4,13 +4,15 @@ use std::fs;
 
 use duet_config::{Operator, PolicySettings, get_party_name};
 use duet_consensus::{Replica, StateMachine};
-use duet_ledger::{BlockBody, Command, LogEntry, Proposal};
+use duet_ledger::{BlobId, BlockBody, Command, Ledger, LogEntry, Policy, Proposal};
 use duet_local::{LocalCluster, Node, NodeId, NodeRole};
-use duet_protocol::{BlockHeader, Party, Round, Signed, Version};
-use duet_transport::Role;
+use duet_protocol::{BlockHeader, Party, Round, Signed, UploadId, Version, encode_list, hash_bytes};
+use duet_server::api::{GetCheckpoint, PutCheckpoint, ReadBlob};
+use duet_transport::{Role, Side};
+use tempfile::TempDir;
 
 use crate::support::phones::Phones;
-use crate::support::{run_duet, start_cluster_with, wait_until};
+use crate::support::{TEST_TIMEOUT, run_duet, start_cluster_with, wait_until};
 
 /// Appends to a coordinator's log without executing anything.
 struct LogWriter;
@@ -73,22 +75,25 @@ async fn a_coordinator_exits_if_a_signed_block_replays_with_another_hash() {
     assert!(last_line.contains("the stored ledger does not reproduce what was signed"), "{log}");
 }
 
-#[tokio::test]
-async fn a_recovered_operator_keeps_its_old_lists_and_copies_their_records() {
+/// Publishes 6 versions after `prepare`, and returns the list of each round.
+async fn publish_rounds(prepare: impl FnOnce(&LocalCluster)) -> (TempDir, LocalCluster, Vec<Vec<UploadId>>) {
     let (directory, cluster) = start_cluster_with(|options| {
         (options.parameters.max_staleness, options.round_size, options.coordinators_per_operator) = (2, 1, 1);
     })
     .await;
     let phones = Phones::open(directory.path());
-    restart_with_policy(&cluster, Party::Leader, |policy| (policy.retained_lists, policy.retained_list_days) = (3, 0));
+    prepare(&cluster);
     let mut upload_ids = Vec::new();
     for version in (1..=6).map(Version) {
         upload_ids.push(phones.upload().await.unwrap().get_ack().proof.uploads.clone());
         phones.count_updates(version).await;
     }
+    (directory, cluster, upload_ids)
+}
 
-    // The helper adopts a checkpoint that has only the last 3 records.
-    let node = get_coordinator(&cluster, Party::Helper);
+/// Replaces the helper's ledger with an empty one, and leaves its coordinator stopped.
+async fn recover_helper(directory: &TempDir, cluster: &LocalCluster) {
+    let node = get_coordinator(cluster, Party::Helper);
     cluster.kill(node.id).unwrap();
     fs::remove_dir_all(&node.data_directory).unwrap();
     let config = format!("--config {}/duet.toml", get_party_name(Party::Helper));
@@ -97,19 +102,68 @@ async fn a_recovered_operator_keeps_its_old_lists_and_copies_their_records() {
         &format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id),
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks() {
+    let (directory, cluster, upload_ids) = publish_rounds(|cluster| {
+        restart_with_policy(cluster, Party::Leader, |policy| {
+            (policy.retained_lists, policy.retained_list_days) = (3, 0)
+        });
+    })
+    .await;
+
+    // The helper adopts a checkpoint that has only the last 3 records.
+    recover_helper(&directory, &cluster).await;
     // A record is not absent before the other operator has been asked for it, which starts 5 s into a term.
     let backfill_time = std::time::Instant::now() + std::time::Duration::from_secs(5);
-    cluster.start(node.id).unwrap();
+    cluster.start(get_coordinator(&cluster, Party::Helper).id).unwrap();
     let helper = cluster.get_admin(Party::Helper).unwrap();
     wait_until("the helper has caught up", async || helper.get_head().await.is_ok()).await;
     let error = helper.get_version(Version(1)).await.unwrap_err();
     assert!(!error.is::<duet_server::MissingVersionError>() || std::time::Instant::now() >= backfill_time, "{error}");
+    let phones = Phones::open(directory.path());
     phones.upload().await.unwrap();
     phones.count_updates(Version(7)).await;
     assert!(helper.download_list(Round(0)).await.is_err());
 
-    // The leader's log still yields every record, but only the helper's workers have the old lists.
-    restart_with_policy(&cluster, Party::Leader, |policy| policy.retained_list_days = 30);
+    let client = cluster.get_rpc_client(Party::Helper, Role::Admin).unwrap();
+    let worker = cluster.get_node(NodeId { party: Party::Helper, role: NodeRole::Worker, index: 0 }).unwrap();
+    let address = worker.rpc.advertised.to_string();
+    for (round, ids) in (0..).map(Round).zip(upload_ids) {
+        let id = BlobId::List { round, hash: hash_bytes(&encode_list(&ids)) };
+        let read_list = || client.call(Side::Own, &address, ReadBlob { id, searches_operator: true }, TEST_TIMEOUT);
+        wait_until("the helper's workers serve the list", async || read_list().await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
+    let (directory, cluster, upload_ids) = publish_rounds(|_| {}).await;
+    let [leader, node] = [Party::Leader, Party::Helper].map(|party| get_coordinator(&cluster, party));
+    let (client, address) =
+        (cluster.get_rpc_client(Party::Leader, Role::Coordinator).unwrap(), node.rpc.advertised.to_string());
+    let checkpoint = client.call(Side::Peer, &address, GetCheckpoint {}, TEST_TIMEOUT).await.unwrap().unwrap();
+    recover_helper(&directory, &cluster).await;
+
+    // This checkpoint has only the last 3 records, as one of a long history has only the last 256.
+    let deployment = cluster.get_deployment().clone();
+    let key = cluster.get_operator(Party::Leader).load_secret(&deployment).unwrap().derive_identity_key();
+    let policy = Policy { retained_lists: 3, retained_list_days: 0, ..Policy::new(1) };
+    let mut ledger = Ledger::new(deployment.into(), Party::Leader, key, &policy);
+    ledger.apply(Command::Adopt(Box::new(checkpoint))).unwrap();
+    let request = PutCheckpoint { checkpoint: ledger.get_chain().export_checkpoint(), pending: None };
+    cluster.kill(leader.id).unwrap();
+    cluster.start(node.id).unwrap();
+    let helper = cluster.get_admin(Party::Helper).unwrap();
+    wait_until("the helper adopts the checkpoint", async || {
+        _ = client.call(Side::Peer, &address, request.clone(), TEST_TIMEOUT).await;
+        helper.get_ledger_status().await.is_ok_and(|status| status.height > 0)
+    })
+    .await;
+    assert!(helper.download_list(Round(0)).await.is_err());
+
+    cluster.start(leader.id).unwrap();
     for (round, expected) in (0..).map(Round).zip(upload_ids) {
         wait_until("the helper serves the list", async || helper.download_list(round).await.is_ok()).await;
         assert_eq!(helper.download_list(round).await.unwrap(), expected);
