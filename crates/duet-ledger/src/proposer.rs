@@ -34,7 +34,7 @@ pub struct Proposer<T> {
     epoch: Option<(u64, Duration)>,
     /// The open round, and when this primary first saw it.
     open_round: Option<(Round, Duration)>,
-    /// When a block last took a submission.
+    /// When a block last took a submission that can add uploads.
     submission_time: Duration,
     are_disks_full: bool,
     requested_seal: Option<Round>,
@@ -125,9 +125,12 @@ impl<T> Proposer<T> {
                 && let Some((submission, responder)) = self.pop_submission()
             {
                 upload_count += submission.leader_shares.len();
+                // An outcome query names an epoch that never opens, so it cannot make the round grow.
+                if submission.receipt.value.segment.epoch <= chain.get_epoch() {
+                    self.submission_time = now;
+                }
                 body.submissions.push(submission);
                 responders.push(responder);
-                self.submission_time = now;
             }
             body.seal = self.requested_seal.take();
         }

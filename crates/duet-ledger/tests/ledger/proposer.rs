@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_ledger::{BlockBody, LedgerError, NextBlock, Policy, Proposer};
+use duet_ledger::{BlockBody, LedgerError, NextBlock, Policy, Proposer, SegmentId};
 use duet_protocol::Round;
 
 use crate::fixture::{LedgerPair, create_upload};
@@ -129,26 +129,18 @@ fn a_paused_proposer_only_publishes_and_advances_the_epoch() {
     assert_eq!(next_block.body, BlockBody { publication, advances_epoch: true, ..pair.create_body() });
 }
 
-mod known_issues {
-    use duet_ledger::SegmentId;
-
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the round is not sealed 40 s after its last upload")]
-    fn outcome_queries_do_not_delay_the_seal_of_a_round_that_fills_the_disks() {
-        let mut pair = LedgerPair::with_initial_version(100);
-        pair.submit_uploads(&Vec::from_iter((0..50).map(|number| create_upload(number, 0))));
-        let mut proposer = Proposer::new(pair.policy.clone(), START);
-        proposer.set_disks_full(true);
-        let unopened_segment = SegmentId { epoch: u64::MAX, hash: Default::default() };
-        let mut poll_seal_after_query = |time_ms| {
-            let query = pair.keys.sign_submission(unopened_segment, &[create_upload(0, 0)]);
-            proposer.handle_submission(Duration::from_millis(time_ms), query, 0).unwrap();
-            poll_block(&mut proposer, &pair, time_ms).unwrap().body.seal
-        };
-        assert_eq!(poll_seal_after_query(20_000), None);
-        assert_eq!(poll_seal_after_query(40_000), Some(Round(0)), "the round is not sealed 40 s after its last upload");
-    }
+#[test]
+fn outcome_queries_do_not_delay_the_seal_of_a_round_that_fills_the_disks() {
+    let mut pair = LedgerPair::with_initial_version(100);
+    pair.submit_uploads(&Vec::from_iter((0..50).map(|number| create_upload(number, 0))));
+    let mut proposer = Proposer::new(pair.policy.clone(), START);
+    proposer.set_disks_full(true);
+    let unopened_segment = SegmentId { epoch: u64::MAX, hash: Default::default() };
+    let mut poll_seal_after_query = |time_ms| {
+        let query = pair.keys.sign_submission(unopened_segment, &[create_upload(0, 0)]);
+        proposer.handle_submission(Duration::from_millis(time_ms), query, 0).unwrap();
+        poll_block(&mut proposer, &pair, time_ms).unwrap().body.seal
+    };
+    assert_eq!(poll_seal_after_query(20_000), None);
+    assert_eq!(poll_seal_after_query(40_000), Some(Round(0)), "the round is not sealed 40 s after its last upload");
 }

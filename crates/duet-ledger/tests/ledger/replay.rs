@@ -260,3 +260,35 @@ fn record_the_latest_rules() {
     std::fs::write(get_recording_path(Rules::LATEST), borsh::to_vec(&Recording { last_header, logs }).unwrap())
         .unwrap();
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The first byte of a commit in format 1.
+    const COMMIT_TAG: u8 = 2;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the helper continues before a block that it signed")]
+    fn a_helper_stops_if_only_its_last_block_of_format_1_diverges() {
+        let keys = Keys::with_parameters(Parameters { max_staleness: 1, ..read_recorded_parameters() });
+        let [_, log] = read_recording(Rules::V1).logs;
+        assert!(log.entries[0].1);
+        let result = replay_entries(&mut keys.create_ledger(Party::Helper, &Policy::new(4)), &log.entries[..1]);
+        assert!(result.is_err(), "the helper continues before a block that it signed");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a repeated commit stops the leader")]
+    fn a_commit_of_format_1_can_be_repeated_after_a_snapshot() {
+        let [log, _] = read_recording(Rules::V1).logs;
+        let (entry_count, snapshot) = log.snapshots.last().unwrap();
+        let mut ledger = create_empty_pair().leader;
+        ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap()).unwrap();
+        replay_entries(&mut ledger, &log.entries[*entry_count as usize..]).unwrap();
+        let index = log.entries.iter().position(|(bytes, has_succeeded)| *has_succeeded && bytes[0] == COMMIT_TAG);
+        let result = replay_entries(&mut ledger, &log.entries[index.unwrap()..][..1]);
+        assert!(result.is_ok(), "a repeated commit stops the leader");
+    }
+}

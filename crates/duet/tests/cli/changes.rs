@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_client::MemoryStorage;
+use duet_client::{ErrorCode, MemoryStorage};
 use duet_config::PARTIES;
 use duet_local::LocalCluster;
 use duet_model::{Row, Rule};
@@ -127,9 +127,16 @@ async fn new_round_sizes_apply_from_the_next_round_and_no_change_reveals_a_small
     let is_agreed = async || run(Party::Leader, "status").await.contains("it follows round 0");
     wait_until("the change waits for the open round", is_agreed).await;
     assert_contains(run(Party::Helper, "parameters").await, "min_round_size=2, max_round_size=2");
-    for _ in 0..4 {
-        rounds.push(phones.upload().await.unwrap().get_round().0);
+    let mut stale_phone = phones.prepare_upload().await;
+    rounds.push(phones.upload().await.unwrap().get_round().0);
+    for _ in 0..3 {
+        let storage = MemoryStorage::default();
+        phones.open_phone(storage.clone()).raise_min_version(Version(2)).await.unwrap();
+        let ack = phones.prepare_upload_in(storage).await.flush_outbox().await.unwrap();
+        rounds.push(ack.unwrap().get_round().0);
     }
+    let error = stale_phone.flush_outbox().await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Expired), "an upload from before the change: {error}");
     assert_eq!(rounds, [0, 0, 2, 2, 2]);
     assert_eq!(phones.count_updates(Version(3)).await, 5);
     assert_contains(run(Party::Helper, "parameters").await, "min_round_size=3, max_round_size=3");
