@@ -29,6 +29,15 @@ pub struct ReplicaStatus {
     pub problem: Option<Problem>,
 }
 
+impl ReplicaStatus {
+    /// Returns whether the replica has a primary and holds the only vote of its address, so that another member may stop.
+    pub fn is_ready(&self) -> bool {
+        let Some(own) = self.members.iter().find(|member| Some(member.node_id) == self.node_id) else { return false };
+        let mut voters = self.members.iter().filter(|member| member.address == own.address && member.is_voter);
+        self.primary_address.is_some() && own.is_voter && voters.all(|voter| voter == own)
+    }
+}
+
 /// A replica's function in its group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -138,4 +147,27 @@ pub(crate) fn find_primary_address(node: &Node, metrics: &Metrics) -> Option<Str
     };
     let index = metrics.membership_config.get_node(&primary_id).filter(|_| is_live)?;
     node.addresses.get(*index).cloned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_disk_is_ready_only_when_it_has_taken_over_the_vote() {
+        for (votes, expected) in [([true, false], false), ([true, true], false), ([false, true], true)] {
+            let create_member =
+                |(node_id, is_voter)| MemberStatus { node_id, address: "a:1".into(), is_voter, is_reachable: true };
+            let status = ReplicaStatus {
+                role: if votes[1] { ReplicaRole::Follower } else { ReplicaRole::Learner },
+                node_id: Some(1),
+                term: 1,
+                applied_index: 1,
+                primary_address: Some("b:1".into()),
+                members: (0..).zip(votes).map(create_member).collect(),
+                problem: None,
+            };
+            assert_eq!(status.is_ready(), expected, "{votes:?}");
+        }
+    }
 }

@@ -15,12 +15,13 @@ const MARKER_PREFIX: &str = "owner-";
 const FORMAT_VERSION: &str = "v1";
 /// Starts the name of a worker's directory of blobs, which ends with the deployment ID.
 const BLOBS_PREFIX: &str = "blobs-";
+const WORKER_ROLE: &str = "worker";
 
 /// Binds `directory` to a worker of `party`, or fails and changes nothing.
 ///
 /// Both parties store the same blobs, so a directory that is not yet bound can show only its deployment.
 pub(crate) fn bind_worker_directory(directory: &Path, deployment: &Deployment, party: Party) -> Result<()> {
-    bind_directory(directory, deployment, party, "worker", || {
+    bind_directory(directory, deployment, party, WORKER_ROLE, || {
         ensure!(!duet_consensus::is_initialized(directory), "it holds a coordinator's ledger");
         Ok(())
     })
@@ -45,7 +46,7 @@ pub(crate) fn bind_directory(
             }
         }
         if !names.contains(&own_marker) {
-            check_blob_directories(&names, &deployment_id)?;
+            check_blob_directories(&names, &deployment_id, role)?;
             verify_contents()?;
             duet_io::create_directory(directory)?;
             File::create(directory.join(&own_marker))?.sync_all()?;
@@ -59,9 +60,10 @@ pub(crate) fn bind_directory(
 }
 
 /// Up to version 0.2.2 a worker left the blobs of earlier deployments beside its own.
-fn check_blob_directories(names: &[String], deployment_id: &str) -> Result<()> {
+fn check_blob_directories(names: &[String], deployment_id: &str, role: &str) -> Result<()> {
     let ids: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(BLOBS_PREFIX)?.rsplit('-').next()).collect();
-    ensure!(ids.is_empty() || ids.contains(&deployment_id), "it belongs to a worker of deployment {}", ids.join(", "));
+    let is_own = role == WORKER_ROLE && ids.contains(&deployment_id);
+    ensure!(ids.is_empty() || is_own, "it belongs to a worker of deployment {}", ids.join(", "));
     Ok(())
 }
 

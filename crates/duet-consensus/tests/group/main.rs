@@ -2,6 +2,7 @@
 
 mod disks;
 mod fixture;
+mod known_issues;
 mod proxy;
 mod random_faults;
 mod recovery;

@@ -236,3 +236,31 @@ fn an_operator_has_one_valid_approval_at_a_time() {
     assert_eq!(pair.helper.get_approval(), None);
     pair.helper.validate(&approve(0, create_restore())).expect("a retry succeeds");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the acked upload waits without limit")]
+    fn both_operators_can_move_an_acked_upload_out_of_a_round_below_its_minimum() {
+        let mut pair = LedgerPair::with_initial_version(2);
+        assert_eq!(pair.submit_uploads(&[create_upload(0, 0)]), [Verdict::Included(Round(0))]);
+        let change = create_size_change(&pair, 1, 1);
+        assert!(commit_change(&mut pair, change));
+        assert!(request_seal(&mut pair), "the acked upload waits without limit");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a published upload is still stored")]
+    fn the_published_uploads_of_a_segment_that_spans_two_rounds_are_deleted() {
+        let mut pair = LedgerPair::with_initial_version(2);
+        let submission = pair.create_submission(&[0, 1, 2].map(|number| create_upload(number, 0)));
+        let segment = BlobId::Segment(submission.receipt.value.segment);
+        pair.commit_block(BlockBody { submissions: vec![submission], ..pair.create_body() });
+        pair.publish_version();
+        (0..3).for_each(|_| pair.advance_epoch());
+        assert!(pair.get_chain().is_garbage(&segment), "a published upload is still stored");
+    }
+}

@@ -14,7 +14,7 @@ impl Coordinator {
     pub(super) async fn update_monitor(&self, monitor: &Monitor) -> Result<()> {
         let metrics = CoordinatorMetrics::new(monitor);
         loop {
-            monitor.set_ready(self.replica.get_primary_address().is_some());
+            monitor.set_ready(self.replica.get_status().is_ready());
             self.read_chain(|chain| {
                 metrics.ledger_height.set(chain.get_height() as i64);
                 metrics.published_version.set(chain.get_next_version().0 as i64 - 1);

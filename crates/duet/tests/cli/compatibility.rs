@@ -90,7 +90,7 @@ async fn write_archive(path: &Path) {
     builder.into_inner().unwrap().finish().unwrap();
 }
 
-fn list_segments(cluster: &LocalCluster) -> Vec<PathBuf> {
+pub fn list_segments(cluster: &LocalCluster) -> Vec<PathBuf> {
     let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
     let workers = cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker);
     let blobs =

@@ -4,6 +4,7 @@ mod changes;
 mod compatibility;
 mod coordinators;
 mod interruption;
+mod known_issues;
 mod ledger;
 mod local;
 mod maintenance;

@@ -93,6 +93,7 @@ async fn a_node_refuses_a_foreign_directory_and_changes_nothing() {
         (Leader, Coordinator, get_directory(&own, Helper, Coordinator), "it holds the ledger of a helper"),
         (Helper, Coordinator, get_directory(&own, Leader, Coordinator), "it holds the ledger of a leader"),
         (Leader, Coordinator, get_directory(&other, Leader, Worker), &foreign_blobs),
+        (Leader, Coordinator, get_directory(&own, Leader, Worker), "it belongs to a worker"),
         (Leader, Worker, get_directory(&other, Leader, Worker), &foreign_blobs),
         (Leader, Worker, get_directory(&other, Leader, Coordinator), "it holds a coordinator's ledger"),
     ] {

@@ -8,6 +8,7 @@ mod damaged_table;
 mod deviating_helper;
 mod deviating_leader;
 mod false_responses;
+mod faulty_builders;
 mod forged_devices;
 mod isolated_worker;
 mod late_retry;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::exchange::Exchange;
+use super::fingerprint::Fingerprint;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
@@ -32,7 +33,7 @@ struct ShardInputs {
     upload_count: u32,
     guard: Option<Guard>,
     first_row: u32,
-    rows: Vec<Row>,
+    base_bytes: Payload,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
 }
 
@@ -101,8 +102,18 @@ impl Builder {
 
         let _slot = self.bulk_slots.acquire().await?;
         let inputs = self.load_inputs(round, index, base).await?;
-        let apply = move |builder: &Self| builder.apply_changes(index, inputs, history, verifier.as_ref());
-        let blobs = self.compute.run_with(self, Priority::Publication, apply).await;
+        let apply = move |builder: &Self| {
+            let (blobs, expected) = builder.apply_changes(index, inputs, history, verifier.as_ref());
+            (Fingerprint::from_bytes(&blobs[0].1) == expected, blobs)
+        };
+        let (is_correct, blobs) = self.compute.run_with(self, Priority::Publication, apply).await;
+        if !is_correct {
+            // A build without copies is repeated on another worker, and the publication then proves this one wrong.
+            tracing::error!(%version, index, "a built shard is not its base plus the verified changes");
+            let blobs = blobs.into_iter().map(|(id, _)| id).collect();
+            self.report_build(ShardBuild { version, index, base: Some(base), blobs });
+            return Ok(());
+        }
         self.store_build((version, index, Some(base)), blobs).await
     }
 
@@ -147,7 +158,7 @@ impl Builder {
             upload_count: base.upload_count,
             guard: Guard::from_settings(&settings, self.identity.deployment.get_parameters().max_staleness),
             first_row: range.start,
-            rows: bytemuck::pod_collect_to_vec(&bytes),
+            base_bytes: bytes,
             updates: Vec::new(),
         };
         let reversal = base.reversal_hash.map(|hash| (UpdateOrigin::Reversal(version), hash));
@@ -159,16 +170,20 @@ impl Builder {
         Ok(inputs)
     }
 
-    /// Returns the blobs of the new shard. A round without uploads has no `verifier`.
+    /// Returns the blobs of the new shard, and the fingerprint that the first must have. A round without uploads has no `verifier`.
     fn apply_changes(
         &self,
         index: u32,
-        ShardInputs { round, upload_count, guard, first_row, mut rows, updates }: ShardInputs,
+        ShardInputs { round, upload_count, guard, first_row, base_bytes, updates }: ShardInputs,
         ShardHistory { mut widths, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
-    ) -> Vec<(BlobId, Payload)> {
+    ) -> (Vec<(BlobId, Payload)>, Fingerprint) {
+        let mut fingerprint = Fingerprint::from_bytes(&base_bytes);
+        let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&base_bytes);
+        drop(base_bytes);
         for (origin, part) in updates {
             let changes = part.apply_to(origin, first_row, &mut rows);
+            changes.iter().for_each(|(row_index, change)| fingerprint.add_change(row_index - first_row, change));
             if matches!(origin, UpdateOrigin::Restore(_)) {
                 changes.iter().for_each(|(row_index, _)| guard_state.record_restore(row_index - first_row, round.0));
             }
@@ -181,6 +196,7 @@ impl Builder {
             if let Some(check) = &mut check {
                 check.inspect_row(offset, row, &change);
             }
+            fingerprint.add_change(offset, &change);
             *row = std::array::from_fn(|lane| row[lane].wrapping_add(change[lane]));
             *history = history.advance(&change);
         }
@@ -213,7 +229,7 @@ impl Builder {
             let (origin, bytes) = (UpdateOrigin::Reversal(version), next_reversal.encode());
             blobs.push((BlobId::UpdatePart { origin, index, hash: hash_bytes(&bytes) }, bytes.into()));
         }
-        blobs
+        (blobs, fingerprint)
     }
 
     fn report_findings(&self, findings: &Findings, first_row: u32) {

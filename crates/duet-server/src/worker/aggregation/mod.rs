@@ -14,6 +14,7 @@
 
 mod build;
 mod exchange;
+mod fingerprint;
 mod first_pass;
 mod further_passes;
 mod plans;
