@@ -68,7 +68,7 @@ pub(crate) fn choose_disclosures(
     is_sampled: bool,
     rng: &mut impl Rng,
 ) -> Vec<(Option<Disclosure>, RowHistory)> {
-    let SessionInput { version, ratings, rated_rows, .. } = *input;
+    let SessionInput { version, has_changed_parameters, ratings, rated_rows, .. } = *input;
     let session = participation.session_count;
     let policy = Policy::new(settings, version);
     // A row that is new in a sampled session may have been rated long ago, so it is treated as old.
@@ -108,7 +108,9 @@ pub(crate) fn choose_disclosures(
         choices.push((disclosure, history));
     }
     // In the first epoch every phone is new. Later the lists show which few phones are, so they get no larger budget.
-    let chosen_indices = if session == 0 && version < settings.rounds_per_epoch.into() {
+    // A change of parameters ends that epoch, because a phone cannot tell whether it had ended under the earlier ones.
+    let is_first_epoch = !has_changed_parameters && version < settings.rounds_per_epoch.into();
+    let chosen_indices = if session == 0 && is_first_epoch {
         choose_bootstrap_rows(rare_indices, version, rated_rows, rng).into_iter().chain(cover_index).collect()
     } else {
         // A single row cannot be grouped with another row of its round.
@@ -123,7 +125,7 @@ pub(crate) fn choose_disclosures(
 /// Returns those of `indices` that are least likely to be alone, until they exhaust [`BOOTSTRAP_SINGLETON_BUDGET`].
 fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row], rng: &mut impl Rng) -> Vec<usize> {
     let get_rate =
-        |index: usize| limit_rate(&fetched[index], fetched[index][COUNT_LANE].max(0) as f32 / version.max(1) as f32);
+        |index: usize| limit_rate(&fetched[index], count_local_raters(&fetched[index]) as f32 / version.max(1) as f32);
     indices.shuffle(rng);
     indices.sort_by(|&left, &right| get_rate(right).total_cmp(&get_rate(left)));
     let mut expected_singleton_count = 0.0;
@@ -133,6 +135,12 @@ fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row],
         expected_singleton_count <= BOOTSTRAP_SINGLETON_BUDGET
     };
     indices.into_iter().take_while(is_within_budget).collect()
+}
+
+/// Returns an upper bound on the raters who have contributed to `row` in this deployment. The count lane alone can
+/// include imported raters, who hide no contribution. An import sets the activity lane to zero.
+fn count_local_raters(row: &Row) -> u32 {
+    row[COUNT_LANE].max(0).cast_unsigned().min(row[ACTIVITY_LANE].cast_unsigned())
 }
 
 /// Returns the operators' rate of a row whose lanes are unreliable.
@@ -189,7 +197,7 @@ impl Policy {
         if let Some(age) = Mark::from_fetched_row(row).and_then(|mark| mark.get_reversal_age(self.version)) {
             if self.absence == 0.0 && age <= round_count {
                 // A reversal has removed the activity since the last fetch, so all raters start again together.
-                return Some((row[COUNT_LANE] as f32, age.saturating_sub(1).max(1) as f32));
+                return Some((count_local_raters(row) as f32, age.saturating_sub(1).max(1) as f32));
             }
             // The reversed round has no activity, and phones left the row out in the next one.
             let idle_round_count =
@@ -221,7 +229,7 @@ impl Policy {
     /// Returns the probability that a candidate becomes a cover row. A row that could have a single rater always does.
     /// Other rows are rare only if the devices vary, and take cover in proportion to their raters, who thus outnumber it.
     fn compute_cover_probability(&self, row: &Row) -> f32 {
-        match row[COUNT_LANE] {
+        match count_local_raters(row) {
             ..=1 => 1.0,
             rater_count => self.absence * rater_count as f32 / self.rounds_per_epoch / self.compute_min_rate(1.0, 0.0),
         }

@@ -52,6 +52,8 @@ pub struct Rating {
 pub struct SessionInput<'a> {
     /// The model version.
     pub version: u64,
+    /// Whether the operators have changed the deployment's parameters in this version or an earlier one.
+    pub has_changed_parameters: bool,
     /// The result of [`select_ratings`].
     pub ratings: &'a [Rating],
     /// `rated_rows[i]` is the row of `ratings[i]`.
@@ -93,7 +95,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
     let is_sampled = rating_count == MAX_RATING_COUNT;
     let (ratings, rated_rows) = &select_usable_rows(&input.ratings[..rating_count], input.rated_rows);
     let cover_rows = &Vec::from_iter(input.cover_rows.iter().filter(|(_, row)| !awaits_reversal(row)).copied());
-    let input = SessionInput { version: input.version, ratings, rated_rows, cover_rows };
+    let input = SessionInput { ratings, rated_rows, cover_rows, ..input };
     let regression = Regression::solve(settings, input.ratings, input.rated_rows);
     let session = participation.session_count;
     let mut pending = PendingUpdate { histories: Vec::new(), session_count: session.saturating_add(1) };

@@ -18,7 +18,13 @@ fn unit_64_gives_the_rows_of_version_0_2_2() {
         for (phone, participation) in (0..).zip(&mut participations) {
             let create_rating = |row: u32| Rating { row, value: (1 + (row * row + phone) % 5) as f32 };
             let ratings = Vec::from_iter((0..3 * phone).map(create_rating));
-            let input = SessionInput { version, ratings: &ratings, rated_rows: &fetched_rows, cover_rows: &[] };
+            let input = SessionInput {
+                version,
+                has_changed_parameters: false,
+                ratings: &ratings,
+                rated_rows: &fetched_rows,
+                cover_rows: &[],
+            };
             let update = train(&settings, participation, input, &mut rng);
             participation.record_ack(&update.pending, version);
             for (row, lanes) in update.rows {
@@ -28,4 +34,20 @@ fn unit_64_gives_the_rows_of_version_0_2_2() {
     }
     let bytes: Vec<u8> = rows.as_flattened().iter().flat_map(|lane| lane.to_le_bytes()).collect();
     assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "c1cf97f44acc5861");
+}
+
+#[cfg(feature = "noise")]
+mod known_issues {
+    use duet_model::{NoiseSampler, NoiseSettings};
+
+    /// An operator that is upgraded during a publication releases the round's total with both draws, which can be
+    /// averaged. The expected hash is the known answer of version 0.2.2 for the same settings and seed.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the round gets a second draw of noise")]
+    fn a_round_has_the_same_noise_before_and_after_the_upgrade_from_0_2_2() {
+        let sampler = NoiseSampler::new(&NoiseSettings { noise_multiplier: 2.0, max_session_count: 1 }, [1; 32]);
+        let bytes = Vec::from_iter((0..20).flat_map(|row| sampler.sample_row(row)).flat_map(i32::to_le_bytes));
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "7cc91fad6873e71d", "the round gets a second draw of noise");
+    }
 }

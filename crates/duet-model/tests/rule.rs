@@ -34,7 +34,13 @@ impl Phone {
     fn run_session(&mut self, version: u64, rows: &[Row]) -> Update {
         let cover_indices = select_cover_rows(&self.participation, &self.ratings, rows.len() as u32, &mut self.rng);
         let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, rows[index as usize])));
-        let input = SessionInput { version, ratings: &self.ratings, rated_rows: rows, cover_rows };
+        let input = SessionInput {
+            version,
+            has_changed_parameters: false,
+            ratings: &self.ratings,
+            rated_rows: rows,
+            cover_rows,
+        };
         let update = train(&self.settings, &self.participation, input, &mut self.rng);
         self.participation.record_ack(&update.pending, version);
         update
@@ -174,10 +180,35 @@ fn a_participation_of_version_0_1_0_continues_training() {
 #[test]
 fn a_phone_that_joins_after_the_first_epoch_discloses_one_row() {
     let mut rows = create_rows(100);
-    rows.iter_mut().for_each(|row| row[COUNT_LANE] = 100_000);
+    rows.iter_mut().for_each(|row| row[COUNT_LANE..=ACTIVITY_LANE].fill(100_000));
     for (version, expected_row_count) in [(199, 100), (200, 1)] {
         assert_eq!(Phone::new(Settings::default(), 1, 100).run_session(version, &rows).rows.len(), expected_row_count);
     }
+}
+
+#[test]
+fn imported_rater_counts_do_not_change_which_rows_a_phone_discloses() {
+    for (rounds_per_epoch, version, rating_count) in [(200, 1, 100), (200, 200, 0), (1, 1, 0)] {
+        let list_disclosed_rows = |rater_count| {
+            let mut rows = create_rows(200);
+            rows.iter_mut().for_each(|row| row[COUNT_LANE] = rater_count);
+            let mut phone = Phone::new(Settings { rounds_per_epoch, ..Settings::default() }, 1, rating_count);
+            Vec::from_iter(phone.run_session(version, &rows).rows.into_iter().map(|(row, _)| row))
+        };
+        assert!(!list_disclosed_rows(0).is_empty());
+        assert_eq!(list_disclosed_rows(50), list_disclosed_rows(0), "version={version}, rating_count={rating_count}");
+    }
+}
+
+/// With one round an epoch, the raters of a reversed row start again together. This row has only one.
+#[test]
+fn imported_rater_counts_do_not_make_a_reversed_row_frequent() {
+    let (mut phone, mut rows) =
+        (Phone::new(Settings { rounds_per_epoch: 1, ..Settings::default() }, 1, 1), create_rows(1));
+    rows[0][COUNT_LANE] = 50;
+    assert_eq!(phone.run_session(0, &rows).rows.len(), 1);
+    rows[0][COUNT_LANE..].copy_from_slice(&[51, 1, 1 << 4 | REVERSED_MARK]);
+    assert_eq!(phone.run_session(3, &rows).rows.len(), 0);
 }
 
 /// The lists show a device's session count, so the length of a singleton update must not.
@@ -217,7 +248,13 @@ fn a_reversed_contribution_is_counted_again_only_on_a_frequent_row() {
 fn a_phone_counts_itself_again_only_if_the_round_of_its_ack_is_reversed() {
     for (version, round, reversed_round, expected_count) in [(0, 1, 1, 1), (1, 2, 1, 0), (1, 1, 1 + (1 << 16), 0)] {
         let (mut phone, mut rows) = (Phone::new(Settings::default(), 1, 1), create_rows(1));
-        let input = SessionInput { version, ratings: &phone.ratings, rated_rows: &rows, cover_rows: &[] };
+        let input = SessionInput {
+            version,
+            has_changed_parameters: false,
+            ratings: &phone.ratings,
+            rated_rows: &rows,
+            cover_rows: &[],
+        };
         let update = train(&phone.settings, &phone.participation, input, &mut phone.rng);
         phone.participation.record_update(&update.pending);
         phone.participation.record_ack(&update.pending, round);

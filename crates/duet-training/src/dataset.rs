@@ -23,6 +23,8 @@ pub struct Dataset {
 pub struct TestRating {
     /// The track's row, or `None` if the track has no training ratings.
     pub row: Option<u32>,
+    /// A number that distinguishes the tracks without a `row` from each other.
+    pub unseen_track_id: Option<u32>,
     /// The rating.
     pub value: f32,
 }
@@ -46,14 +48,27 @@ impl Dataset {
         }
     }
 
-    /// Returns every row, starting with the one that has the most training ratings.
+    /// Renumbers the users in the order of their IDs.
+    pub(crate) fn sort_users(&mut self) {
+        let mut users: Vec<_> = self.user_ids.drain(..).zip(self.ratings.drain(..)).zip(0..).collect();
+        users.sort_by(|((left, _), _), ((right, _), _)| left.cmp(right));
+        let mut old_test_ratings = std::mem::take(&mut self.test_ratings);
+        for (new_user, ((id, ratings), old_user)) in (0..).zip(users) {
+            self.user_ids.push(id);
+            self.ratings.push(ratings);
+            self.test_ratings.extend(old_test_ratings.remove(&Some(old_user)).map(|ratings| (Some(new_user), ratings)));
+        }
+        self.test_ratings.append(&mut old_test_ratings);
+    }
+
+    /// Returns every row, starting with the one that has the most training ratings. Track IDs break ties.
     pub fn list_rows_by_popularity(&self) -> Vec<u32> {
         let mut rating_counts = vec![0_u32; self.track_ids.len()];
         for rating in self.ratings.iter().flatten() {
             rating_counts[rating.row as usize] += 1;
         }
         let mut rows: Vec<u32> = (0..self.track_ids.len() as u32).collect();
-        rows.sort_by_key(|&row| Reverse(rating_counts[row as usize]));
+        rows.sort_by_key(|&row| (Reverse(rating_counts[row as usize]), &self.track_ids[row as usize]));
         rows
     }
 
@@ -89,22 +104,30 @@ mod tests {
     use crate::GeneratorOptions;
 
     #[test]
-    fn sorting_the_tracks_keeps_every_rating() {
+    fn sorting_the_tracks_and_users_keeps_every_rating() {
         let list_ratings = |dataset: &Dataset| -> BTreeSet<_> {
-            let training = (0..)
+            let training = (dataset.user_ids.iter())
                 .zip(&dataset.ratings)
-                .flat_map(|(user, ratings)| ratings.iter().map(move |rating| (Some(user), rating.row, rating.value)));
-            let test = dataset.test_ratings.values().flatten().map(|rating| (None, rating.row.unwrap(), rating.value));
+                .flat_map(|(user, ratings)| ratings.iter().map(move |rating| (user, false, rating.row, rating.value)));
+            let test = dataset.test_ratings.iter().flat_map(|(user, ratings)| {
+                let user = &dataset.user_ids[user.unwrap() as usize];
+                ratings.iter().map(move |rating| (user, true, rating.row.unwrap(), rating.value))
+            });
             let ratings = training.chain(test);
-            ratings.map(|(user, row, value)| (user, dataset.track_ids[row as usize].clone(), value as u8)).collect()
+            ratings
+                .map(|(user, is_test, row, value)| {
+                    (user.clone(), is_test, dataset.track_ids[row as usize].clone(), value as u8)
+                })
+                .collect()
         };
         let options =
             GeneratorOptions { seed: 1, user_count: 20, track_count: 30, ratings_per_user: 5..=15, zipf_exponent: 0.5 };
         let mut dataset = Dataset::generate(&options);
         let expected = list_ratings(&dataset);
         dataset.sort_tracks();
+        dataset.sort_users();
         assert_eq!(list_ratings(&dataset), expected);
-        assert!(dataset.track_ids.is_sorted());
+        assert!(dataset.track_ids.is_sorted() && dataset.user_ids.is_sorted());
         assert!(dataset.ratings.iter().all(|ratings| ratings.is_sorted_by_key(|rating| rating.row)));
     }
 }

@@ -67,7 +67,8 @@ impl Dataset {
             let summary = read_ratings(path, options, |rating| {
                 let user = user_matcher.find_index(rating.user, rating.line);
                 let row = track_matcher.find_index(rating.track, rating.line);
-                test_ratings.entry(user).or_default().push(TestRating { row, value: rating.value });
+                let unseen_track_id = track_matcher.unseen_lines.get(rating.track).map(|&line| line as u32);
+                test_ratings.entry(user).or_default().push(TestRating { row, unseen_track_id, value: rating.value });
             })?;
             Ok((summary, [user_matcher.check_overlap(path, "user")?, track_matcher.check_overlap(path, "track")?]))
         };

@@ -79,7 +79,7 @@ fn generate_user(options: &GeneratorOptions, tracks: &[Latent], user: u32) -> (V
         let noise = 0.6 * rng.sample::<f32, _>(StandardNormal);
         let value = (3.1 + listener.bias + track.bias + affinity + noise).round().clamp(1.0, 5.0);
         if rng.random_bool(TEST_SHARE) {
-            held_out.push(TestRating { row: Some(row), value });
+            held_out.push(TestRating { row: Some(row), unseen_track_id: None, value });
         } else {
             training.push(Rating { row, value });
         }

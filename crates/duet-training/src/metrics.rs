@@ -1,5 +1,7 @@
 //! Recommendation quality on held-out ratings.
 
+use std::collections::BTreeSet;
+
 use duet_dpf::serve_row;
 use duet_model::{Listener, MARK_LANE, Rating, Row, Settings};
 use rayon::prelude::*;
@@ -9,7 +11,7 @@ use crate::Dataset;
 
 /// Length of the recommendation lists that are scored.
 const LIST_LENGTH: usize = 10;
-/// The most users whose lists are scored. Each ranks the whole catalog.
+/// The most users whose lists are scored, selected by the hash of their IDs. Each ranks the whole catalog.
 const MAX_RANKED_USER_COUNT: usize = 10_000;
 
 /// Normalized discounted cumulative gain of ten recommendations, averaged over users. Every track that
@@ -48,12 +50,16 @@ pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> 
     let rows_by_popularity = dataset.list_rows_by_popularity();
     let users = dataset.test_ratings.iter().filter_map(|(user, held_out)| {
         let liked = held_out.iter().filter(|test| f64::from(test.value) >= settings.rating_mean);
-        let relevant_rows: Vec<Option<u32>> = liked.map(|test| test.row).collect();
-        (!relevant_rows.is_empty()).then_some((&dataset.ratings[(*user)? as usize], relevant_rows))
+        let relevant_tracks = BTreeSet::from_iter(liked.map(|test| (test.row, test.unseen_track_id)));
+        let relevant_rows = Vec::from_iter(relevant_tracks.into_iter().map(|(row, _)| row));
+        (!relevant_rows.is_empty()).then_some(((*user)? as usize, relevant_rows))
     });
-    let users: Vec<_> = users.take(MAX_RANKED_USER_COUNT).collect();
+    let mut users = Vec::from_iter(users);
+    users.sort_by_cached_key(|(user, _)| *blake3::hash(dataset.user_ids[*user].as_bytes()).as_bytes());
+    users.truncate(MAX_RANKED_USER_COUNT);
     let scores: Vec<[f64; 2]> = (users.par_iter())
-        .map(|(ratings, relevant_rows)| {
+        .map(|(user, relevant_rows)| {
+            let ratings = &dataset.ratings[*user];
             let is_unrated = |row: &u32| ratings.binary_search_by_key(row, |rating| rating.row).is_err();
             let candidates = (0..).zip(rows).filter(|(row, _)| is_unrated(row));
             let ranked = fit_listener(settings, ratings, rows).rank(candidates, LIST_LENGTH);
@@ -103,7 +109,10 @@ mod tests {
         let settings = Settings { rating_mean: 3.0, ..Settings::default() };
         let mut dataset = Dataset::default();
         assert_eq!(measure_rmse(&dataset, &settings, &[]), None);
-        let held_out = vec![TestRating { row: None, value: 5.0 }, TestRating { row: Some(0), value: 3.0 }];
+        let held_out = vec![
+            TestRating { row: None, unseen_track_id: Some(1), value: 5.0 },
+            TestRating { row: Some(0), unseen_track_id: None, value: 3.0 },
+        ];
         dataset.test_ratings.insert(None, held_out);
         assert_eq!(measure_rmse(&dataset, &settings, &[[0; _]]), Some(2_f64.sqrt()));
     }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    DEFAULT_MAX_STALENESS, Findings, Guard, NoiseSampler, Participation, Row, SessionInput, Update,
+    DEFAULT_MAX_STALENESS, Findings, Guard, NoiseSampler, Participation, Row, SessionInput, Settings, Update,
     generate_initial_rows, select_cover_rows, select_ratings, train,
 };
 use rand::rngs::ChaCha12Rng;
@@ -21,7 +21,9 @@ const BATCH_SIZE: usize = 1024;
 /// Executes a plan in this process.
 #[derive(Clone)]
 pub struct PlaintextBackend<'a> {
-    plan: &'a Plan,
+    pub(crate) plan: &'a Plan,
+    /// The settings that have replaced those of the plan.
+    changed_settings: Option<Settings>,
     participations: Vec<Participation>,
     /// The latest version first, followed by up to `max_staleness` older ones.
     versions: VecDeque<GuardedModel>,
@@ -40,6 +42,7 @@ impl<'a> PlaintextBackend<'a> {
         let participations = vec![Participation::default(); plan.dataset.ratings.len()];
         Self {
             plan,
+            changed_settings: None,
             participations,
             versions: [GuardedModel::new(rows)].into(),
             max_staleness: 0,
@@ -57,6 +60,17 @@ impl<'a> PlaintextBackend<'a> {
     /// includes its own last upload.
     pub fn with_staleness(self, max_staleness: usize) -> Self {
         Self { max_staleness, ..self }
+    }
+
+    /// Starts from an imported version 0.
+    pub fn with_initial_rows(self, rows: Vec<Row>) -> Self {
+        Self { versions: [GuardedModel::new(rows)].into(), ..self }
+    }
+
+    /// Changes the settings from the next round on, as `duet parameters` does. No phone trains on an earlier version.
+    pub fn change_settings(&mut self, settings: Settings) {
+        self.changed_settings = Some(settings);
+        self.versions.truncate(1);
     }
 
     /// Returns the rows of the latest version.
@@ -106,9 +120,13 @@ impl<'a> PlaintextBackend<'a> {
         self.add_operator_noise(&mut sums);
         // The cluster of `duet train` has the default, and must reverse the same rows.
         let max_staleness = DEFAULT_MAX_STALENESS.max(self.max_staleness as u32 + 1);
-        let guard = Guard::from_settings(&self.plan.settings, max_staleness);
+        let guard = Guard::from_settings(self.get_settings(), max_staleness);
         self.versions.push_front(self.versions[0].apply_round(guard, round, upload_count, &sums));
         self.versions.truncate(self.max_staleness + 1);
+    }
+
+    fn get_settings(&self) -> &Settings {
+        self.changed_settings.as_ref().unwrap_or(&self.plan.settings)
     }
 
     fn run_session(&self, round: u64, user: u32) -> Update {
@@ -120,11 +138,12 @@ impl<'a> PlaintextBackend<'a> {
         let cover_indices = select_cover_rows(participation, &ratings, self.plan.get_row_count(), &mut rng);
         let input = SessionInput {
             version: round - staleness,
+            has_changed_parameters: self.changed_settings.is_some(),
             ratings: &ratings,
             rated_rows: &Vec::from_iter(ratings.iter().map(|rating| model.fetch_row(rating.row))),
             cover_rows: &Vec::from_iter(cover_indices.into_iter().map(|index| (index, model.fetch_row(index)))),
         };
-        train(&self.plan.settings, participation, input, &mut rng)
+        train(self.get_settings(), participation, input, &mut rng)
     }
 
     /// Adds the noise of both operators, if the differential-privacy mode is on.

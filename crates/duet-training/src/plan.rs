@@ -48,6 +48,8 @@ impl Plan {
         if options.noise.is_some() {
             // In order of first appearance, the first rows would be exactly the first user's tracks.
             dataset.sort_tracks();
+            // A user's index seeds its sessions and its position in the schedule, so no other user's ratings may affect it.
+            dataset.sort_users();
         }
         let user_count = dataset.ratings.len() as u32;
         let schedule = Schedule::new(options.seed, user_count, options.max_round_size, options.epoch_count);

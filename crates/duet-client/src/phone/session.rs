@@ -176,8 +176,13 @@ impl Phone {
                 return Err(Error::InvalidArgument(message));
             }
             let deployment = connection.get_deployment();
-            let input =
-                SessionInput { version: version.0, ratings: &ratings, rated_rows: &rows, cover_rows: &cover_rows };
+            let input = SessionInput {
+                version: version.0,
+                has_changed_parameters: changed_parameters.is_some(),
+                ratings: &ratings,
+                rated_rows: &rows,
+                cover_rows: &cover_rows,
+            };
             let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
             let update = train(&settings, participation, input, &mut rng);
             Draft::new(deployment.get_catalog(), tree, update.rows, update.pending)

@@ -4,6 +4,7 @@ mod attempts;
 mod crashes;
 mod diagnoses;
 mod discovery;
+mod known_issues;
 mod links;
 mod mock;
 mod pacing;

@@ -58,7 +58,13 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
         let fetched: Vec<Row> = selected.iter().map(|rating| served_rows[rating.row as usize]).collect();
         let cover_indices = select_cover_rows(&participation, &selected, expected_rows.len() as u32, &mut rng);
         let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, served_rows[index as usize])));
-        let input = SessionInput { version: round, ratings: &selected, rated_rows: &fetched, cover_rows };
+        let input = SessionInput {
+            version: round,
+            has_changed_parameters: round > 0,
+            ratings: &selected,
+            rated_rows: &fetched,
+            cover_rows,
+        };
         let settings = if round == 0 { &parameters.learning } else { &changed_settings };
         let update = train(settings, &participation, input, &mut rng);
         participation.record_ack(&update.pending, round);
@@ -67,6 +73,22 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
             expected_rows[index as usize].iter_mut().zip(lanes).for_each(|(sum, lane)| *sum += lane);
         }
         assert!(cluster.lock().get_latest_rows() == expected_rows, "round {round}");
+    }
+}
+
+#[tokio::test]
+async fn raising_rounds_per_epoch_does_not_reopen_the_first_epoch() {
+    let cluster = MockCluster::start(1);
+    let first = cluster.deployment.get_parameters();
+    // The first change ends the epoch, and the second restores the values of the deployment file.
+    for rounds_per_epoch in [1, first.learning.rounds_per_epoch, 1_000] {
+        cluster.lock().changed_parameters = Some(MutableParameters { rounds_per_epoch, ..first.into() });
+        cluster.lock().publish_version();
+        let (mut phone, _) = cluster.create_phone();
+        let mut rng = ChaCha12Rng::seed_from_u64(1);
+        let input = phone.fetch_training_input(&create_ratings(100), &mut rng).await.unwrap();
+        let upload = phone.prepare_upload(input, rng).await.unwrap();
+        assert_eq!(upload.rows.len(), 1, "rounds_per_epoch={rounds_per_epoch}");
     }
 }
 

@@ -205,3 +205,45 @@ fn compare_passes(fixture: &mut Fixture, party: Party, layouts: &[Vec<Option<Wid
         }
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Returns the rows whose checksum fails in the difference of `keys`. Both operators learn them.
+    fn list_failed_rows(fixture: &Fixture, keys: &[duet_dpf::UpdateKey; 2]) -> Vec<u32> {
+        let widths = vec![Some(Width::Bits32); fixture.row_count];
+        let totals = decode_full_totals(&open_totals(&fixture.build_fastest_evaluator(), &widths, keys));
+        (0..).zip(totals).filter(|(_, total)| total.compute_residual() != 0).map(|(row, _)| row).collect()
+    }
+
+    /// The phone flips a bit of each payload after it has computed the checksums.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the failed checksums show the upload's rows")]
+    fn a_memory_error_on_the_phone_does_not_show_its_rows() {
+        let mut fixture = Fixture::new(5000);
+        let rows = fixture.sample_rows();
+        let mut shares = fixture.generate_update(&rows).0;
+        shares.public_share.rchunks_mut(280).take(353).for_each(|payload| payload[0] ^= 4);
+        let failed_rows = list_failed_rows(&fixture, &PARTIES.map(|party| fixture.decode_update(party, &shares)));
+        let hit_count = failed_rows.iter().filter(|row| rows.contains(row)).count();
+        assert!(hit_count <= failed_rows.len() / 2, "the failed checksums show the upload's rows");
+    }
+
+    /// One bit flips in the helper's copy of a payload. The leader makes the same flip in its own copy, which cancels
+    /// the error in every row except the one that the upload changes.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the released total shows a row of the upload")]
+    fn a_memory_error_at_an_operator_does_not_show_a_row_to_the_other() {
+        let mut fixture = Fixture::new(5000);
+        let rows = fixture.sample_rows();
+        let shares = fixture.generate_update(&rows).0;
+        for slot in 0..10 {
+            let mut keys = PARTIES.map(|party| fixture.decode_update(party, &shares));
+            keys.iter_mut().for_each(|key| key.as_bytes_mut()[32 + 280 * slot] ^= 4);
+            let is_shown = matches!(list_failed_rows(&fixture, &keys)[..], [row] if rows.contains(&row));
+            assert!(!is_shown, "the released total shows a row of the upload");
+        }
+    }
+}

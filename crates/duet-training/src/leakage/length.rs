@@ -46,7 +46,7 @@ fn visit_rounds(transcript: &Transcript, mut visit: impl FnMut(usize, &[f32])) {
 mod tests {
     use super::*;
     use crate::leakage::MAX_NAMING_ADVANTAGE;
-    use crate::{Dataset, GeneratorOptions, Plan, PlanOptions};
+    use crate::{Dataset, GeneratorOptions, PlaintextBackend, Plan, PlanOptions};
 
     /// Version 0.2.2 divided the step on a rare row by the decay too.
     #[test]
@@ -60,7 +60,7 @@ mod tests {
         });
         let options = PlanOptions { epoch_count: 12, max_round_size: 500, ..PlanOptions::default() };
         let plan = Plan::new(dataset, options).unwrap().with_churn();
-        let (mut transcript, _) = Transcript::record(&plan, |_| {});
+        let (mut transcript, _) = Transcript::record(PlaintextBackend::new(&plan), |_| {});
         let outcome = match_session_counts(&transcript);
         assert!(outcome.guess_count > 5_000 && outcome.get_advantage() < 1.5, "{outcome:?}");
 

@@ -56,10 +56,10 @@ pub(super) fn link_across_rounds(transcript: &Transcript) -> (LinkOutcome, Outco
             let (neighbor, link) = find_neighbor(query, others, compare_directions)?;
             let list = &lists[query.round];
             let is_in_both = |device: &u32| lists[neighbor.round].binary_search(device).is_ok();
-            let chance = 1.0 / list.len() as f64;
+            let chance = query.contributors.len() as f64 / list.len() as f64;
             let success = match list.iter().filter(|device| is_in_both(device)).count() {
                 0 => chance,
-                count => f64::from(is_in_both(&query.contributors[0])) / count as f64,
+                count => query.contributors.iter().filter(|device| is_in_both(device)).count() as f64 / count as f64,
             };
             Some(((query, link), Guess { success, chance }))
         })
@@ -90,13 +90,14 @@ fn find_neighbor<'a>(
     similarity: Similarity,
 ) -> Option<(&'a Change, Guess)> {
     let (mut candidate_count, mut same_phone_count) = (0_u32, 0_u32);
+    let is_same_phone = |other: &Change| query.contributors.len() == 1 && other.contributors == query.contributors;
     let scored = candidates.map(|candidate| {
         candidate_count += 1;
-        same_phone_count += u32::from(candidate.contributors == query.contributors);
+        same_phone_count += u32::from(is_same_phone(candidate));
         (candidate, similarity(query, candidate))
     });
     let (neighbor, _) = scored.max_by(|left, right| left.1.total_cmp(&right.1))?;
-    let success = f64::from(neighbor.contributors == query.contributors);
+    let success = f64::from(is_same_phone(neighbor));
     Some((neighbor, Guess { success, chance: f64::from(same_phone_count) / f64::from(candidate_count) }))
 }
 

@@ -11,7 +11,7 @@ mod transcript;
 
 use serde::Serialize;
 
-use crate::{Plan, Progress, measure_rmse};
+use crate::{PlaintextBackend, Plan, Progress, measure_rmse};
 use transcript::Transcript;
 
 /// The highest acceptable share of singleton updates whose nearest neighbor is from the same phone.
@@ -51,7 +51,13 @@ pub struct Outcome {
 
 /// Trains `plan` in plaintext and runs every method.
 pub fn evaluate_leakage(plan: &Plan, report_progress: impl FnMut(Progress)) -> LeakageReport {
-    let (transcript, rows) = Transcript::record(plan, report_progress);
+    evaluate_backend_leakage(PlaintextBackend::new(plan), report_progress)
+}
+
+/// Does the same as [`evaluate_leakage`] on a `backend` that has not run a round.
+pub fn evaluate_backend_leakage(backend: PlaintextBackend, report_progress: impl FnMut(Progress)) -> LeakageReport {
+    let plan = backend.plan;
+    let (transcript, rows) = Transcript::record(backend, report_progress);
     let mut naming = naming::name_devices(&transcript);
     let (linked, named) = linking::link_across_rounds(&transcript);
     naming.extend([named, length::match_session_counts(&transcript)]);
@@ -62,7 +68,7 @@ pub fn evaluate_leakage(plan: &Plan, report_progress: impl FnMut(Progress)) -> L
     }
     LeakageReport {
         test_rmse: measure_rmse(&plan.dataset, &plan.settings, &rows),
-        singleton_update_count: transcript.singleton_updates.iter().map(Vec::len).sum(),
+        singleton_update_count: transcript.singleton_update_count,
         linking,
         rated_linking,
         naming,

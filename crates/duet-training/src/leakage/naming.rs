@@ -38,7 +38,7 @@ pub(super) fn name_devices(transcript: &Transcript) -> Vec<Outcome> {
         .flat_map_iter(|history| {
             let evidence = collect_evidence(history, schedule.rounds.len(), schedule.rounds_per_epoch as usize);
             let scores: Vec<Scores> = rounds_by_device.iter().map(|rounds| score_device(&evidence, rounds)).collect();
-            history.iter().map(move |change| {
+            history.iter().filter(|change| !change.contributors.is_empty()).map(move |change| {
                 let list = &schedule.rounds[change.round];
                 let guess_device = |method| guess_contributor(change, list, |device| scores[device as usize][method]);
                 (change.contributors.len(), std::array::from_fn(guess_device))
@@ -60,17 +60,17 @@ fn collect_evidence(history: &[Change], round_count: usize, rounds_per_epoch: us
     /// The likelihood of a round with no change although a rater is listed. It is not zero, because phones skip rows.
     const SKIP_LIKELIHOOD: f32 = 0.05;
     let unchanged = Evidence { log_likelihood: SKIP_LIKELIHOOD.ln(), direction: [0.0; DIMENSION], residual: 0.0 };
+    let get_count = |change: &Change| change.visible_count.max(1) as f32;
     let mut evidence = vec![unchanged; round_count];
     for epoch in history.chunk_by(|left, right| left.round / rounds_per_epoch == right.round / rounds_per_epoch) {
-        let mean_count =
-            epoch.iter().map(|change| change.contributors.len()).sum::<usize>() as f32 / rounds_per_epoch as f32;
+        let mean_count = epoch.iter().map(get_count).sum::<f32>() / rounds_per_epoch as f32;
         // The drift that all raters share identifies nobody. One change alone does not estimate it.
         let weight = if epoch.len() > 1 { 1.0 / epoch.len() as f32 } else { 0.0 };
         let mean_residual = weight * epoch.iter().map(|change| change.residual).sum::<f32>();
         let mut mean_direction = [0.0; DIMENSION];
         epoch.iter().for_each(|change| add_scaled(&mut mean_direction, weight, &change.direction));
         for change in epoch {
-            let count = change.contributors.len() as f32;
+            let count = get_count(change);
             // A change is better evidence about each contributor when there are fewer of them.
             evidence[change.round] = Evidence {
                 log_likelihood: (SKIP_LIKELIHOOD + count / mean_count).ln(),

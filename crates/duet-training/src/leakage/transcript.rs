@@ -1,6 +1,6 @@
 //! Records an operator's view of a training run, together with the true contributors.
 
-use duet_model::{Row, Track, Vector, add_scaled, dot};
+use duet_model::{COUNT_LANE, Row, Track, Vector, add_scaled, dot};
 use rand::seq::index;
 use rayon::prelude::*;
 
@@ -15,7 +15,9 @@ const MAX_SCORE_COUNT: usize = 2_000_000_000;
 /// What an operator saw.
 pub(super) struct Transcript<'a> {
     pub plan: &'a Plan,
-    /// For each round, the changes of rows with exactly one contributor.
+    /// The number of times that a row truly had one contributor in a round. No guess uses it.
+    pub singleton_update_count: usize,
+    /// For each round, the changes whose `visible_count` is 1.
     pub singleton_updates: Vec<Vec<Change>>,
     /// For each row of a uniform sample, all of its changes.
     pub histories: Vec<Vec<Change>>,
@@ -35,35 +37,45 @@ pub(super) struct Change {
     pub previous_rater_count: u32,
     /// The sum of the contributors' bias residuals.
     pub residual: f32,
-    /// The true contributors. The activity lane shows their number; their identities only score guesses.
+    /// The number of contributors as an operator sees it. The differential-privacy mode has no activity lane, so
+    /// there it is the noisy change of the rater count.
+    pub visible_count: i32,
+    /// The true contributors. They only score guesses.
     pub contributors: Vec<u32>,
 }
 
 impl<'a> Transcript<'a> {
-    /// Trains `plan` and returns the transcript and the last version.
-    pub fn record(plan: &'a Plan, mut report_progress: impl FnMut(Progress)) -> (Self, Vec<Row>) {
+    /// Runs the plan of `backend`, and returns the transcript and the last version.
+    pub fn record(mut backend: PlaintextBackend<'a>, mut report_progress: impl FnMut(Progress)) -> (Self, Vec<Row>) {
+        let plan = backend.plan;
         let row_count = plan.get_row_count() as usize;
         let mut rng = derive_rng(plan.seed, "tracked rows", [0, 0]);
         let upload_count: usize = plan.schedule.rounds.iter().map(Vec::len).sum();
         let tracked_row_count = (MAX_SCORE_COUNT / upload_count.max(1)).max(MIN_TRACKED_ROW_COUNT);
         let tracked_rows = index::sample(&mut rng, row_count, row_count.min(tracked_row_count));
-        let mut transcript =
-            Self { plan, singleton_updates: Vec::new(), histories: vec![Vec::new(); tracked_rows.len()] };
-        let mut backend = PlaintextBackend::new(plan);
+        let mut transcript = Self {
+            plan,
+            singleton_update_count: 0,
+            singleton_updates: Vec::new(),
+            histories: vec![Vec::new(); tracked_rows.len()],
+        };
         for (round, users) in plan.schedule.rounds.iter().enumerate() {
             let previous_rows = backend.get_latest_rows().to_vec();
             let mut contributors = vec![Vec::new(); row_count];
             backend.run_observed_round(round as u64, users, |user, update| {
                 update.rows.iter().for_each(|(row, _)| contributors[*row as usize].push(user));
             });
+            transcript.singleton_update_count += contributors.iter().filter(|users| users.len() == 1).count();
             let mut changes: Vec<Option<Change>> = (contributors, &previous_rows, backend.get_latest_rows())
                 .into_par_iter()
                 .enumerate()
                 .map(|(row, (users, before, after))| {
-                    (!users.is_empty()).then(|| Change::new(plan, round, row as u32, [before, after], users))
+                    // The operators' noise changes every row.
+                    (!users.is_empty() || plan.settings.noise.is_some())
+                        .then(|| Change::new(plan, round, row as u32, [before, after], users))
                 })
                 .collect();
-            let singleton_updates = changes.iter().flatten().filter(|change| change.contributors.len() == 1);
+            let singleton_updates = changes.iter().flatten().filter(|change| change.visible_count == 1);
             transcript.singleton_updates.push(singleton_updates.cloned().collect());
             for (history, row) in transcript.histories.iter_mut().zip(tracked_rows.iter()) {
                 history.extend(changes[row].take());
@@ -93,6 +105,10 @@ impl Change {
             norm: length * embedding_weight,
             previous_rater_count: before.rater_count,
             residual: (after.bias - before.bias) * bias_weight,
+            visible_count: match settings.noise {
+                Some(_) => versions[1][COUNT_LANE].wrapping_sub(versions[0][COUNT_LANE]),
+                None => contributors.len() as i32,
+            },
             contributors,
         }
     }

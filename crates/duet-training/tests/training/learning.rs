@@ -1,5 +1,8 @@
 use duet_model::{NoiseSettings, Rating, Row, Track};
-use duet_training::{CurvePoint, PlaintextBackend, Plan, measure_ranking, measure_rmse, render_learning_curve};
+use duet_training::{
+    CurvePoint, Dataset, PlaintextBackend, Plan, PlanOptions, ReadOptions, measure_ranking, measure_rmse,
+    render_learning_curve,
+};
 
 use crate::{create_plan, generate_dataset};
 
@@ -85,4 +88,130 @@ fn training_learns_under_operator_noise() {
     let (curve, rows) = train_plan(&plan, 0);
     assert!(rows.iter().zip(&noiseless_rows).all(|(left, right)| left != right));
     assert!(curve.last().unwrap().test_rmse < LEARNED_RMSE, "{curve:?}");
+}
+
+/// Returns a line for each rating of `dataset`, in the order of the users.
+fn list_training_lines(dataset: &Dataset) -> Vec<String> {
+    let users = dataset.user_ids.iter().zip(&dataset.ratings);
+    users
+        .flat_map(|(id, ratings)| ratings.iter().map(move |rating| format!("{id},t{},{}", rating.row, rating.value)))
+        .collect()
+}
+
+fn read_lines(training_lines: &[String], test_lines: Option<&[String]>) -> Dataset {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, lines: &[String]| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, format!("user,track,rating\n{}\n", lines.join("\n"))).unwrap();
+        path
+    };
+    let test_path = test_lines.map(|lines| write_file("test.csv", lines));
+    Dataset::read(&write_file("train.csv", training_lines), test_path.as_deref(), ReadOptions::default()).unwrap().0
+}
+
+/// Otherwise one listener's lines would change every other listener's rounds and sample, which epsilon does not cover.
+#[test]
+fn a_model_with_operator_noise_does_not_depend_on_the_order_of_lines() {
+    let train_lines = |lines: &[String]| {
+        let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
+        let options = PlanOptions { epoch_count: 2, max_round_size: 50, noise, ..PlanOptions::default() };
+        train_plan(&Plan::new(read_lines(lines, None), options).unwrap(), 0).1
+    };
+    let mut lines = list_training_lines(&generate_dataset(100, 100));
+    let expected = train_lines(&lines);
+    lines.reverse();
+    assert!(train_lines(&lines) == expected);
+}
+
+/// There are more users than are scored, many tracks are equally popular, and some occur only in the test file.
+#[test]
+fn ndcg_does_not_depend_on_the_order_or_the_repeats_of_lines() {
+    let create_line = |user: u32, track: u32| format!("u{user},t{track},4");
+    let mut training_lines = Vec::from_iter((0..12_000).map(|user| create_line(user, user % 40)));
+    let test_lines = Vec::from_iter((0..24_000).map(|index| create_line(index / 2, index * index % 47)));
+    let measure_ndcg = |training_lines: &[String], test_lines: &[String]| {
+        let dataset = read_lines(training_lines, Some(test_lines));
+        measure_ranking(&dataset, &dataset.derive_settings(), &[[0; _]; 40]).unwrap().popularity_ndcg_at_10
+    };
+    let expected = measure_ndcg(&training_lines, &test_lines);
+    assert!(expected > 0.0);
+    assert_eq!(measure_ndcg(&training_lines, &[&test_lines[..], &test_lines].concat()), expected);
+    training_lines.reverse();
+    assert_eq!(measure_ndcg(&training_lines, &test_lines), expected);
+}
+
+mod known_issues {
+    use duet_model::{BIAS_LANE, COUNT_LANE, MAX_UNIT, Settings};
+    use duet_training::GeneratorOptions;
+    use duet_training::hostile::{HostileValues, select_target_rows};
+    use rand::rngs::ChaCha12Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Two camps of listeners like opposite halves of the catalog.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "test RMSE rises again")]
+    fn training_converges_on_polarized_ratings() {
+        let mut dataset = Dataset::generate(&GeneratorOptions {
+            seed: 1,
+            user_count: 1_000,
+            track_count: 3_000,
+            ratings_per_user: 50..=300,
+            zipf_exponent: 1.0,
+        });
+        let mut rng = ChaCha12Rng::seed_from_u64(1);
+        let mut draw_value = |user: u32, row: u32| f32::from(1 + 3 * ((user + row) % 2) as u8 + rng.random_range(0..2));
+        for (user, ratings) in (0..).zip(&mut dataset.ratings) {
+            ratings.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row));
+            let held_out = dataset.test_ratings.get_mut(&Some(user)).unwrap();
+            held_out.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row.unwrap()));
+        }
+        let (curve, _) = train_plan(&create_plan(dataset, 1_000, 10), 0);
+        assert!(
+            curve[3..].is_sorted_by(|left, right| right.test_rmse < 1.02 * left.test_rmse),
+            "test RMSE rises again"
+        );
+    }
+
+    /// The baseline has no embeddings. A track's bias is the mean distance of its ratings from their listeners' means.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "biases alone predict better")]
+    fn training_with_200_rounds_an_epoch_beats_biases_alone() {
+        let plan = create_plan(generate_dataset(1_000, 1_000), 5, 10);
+        let (settings, mut rows) = (Settings { unit: MAX_UNIT, ..plan.settings.clone() }, vec![[0; _]; 1_000]);
+        for ratings in &plan.dataset.ratings {
+            let mean = ratings.iter().map(|rating| rating.value).sum::<f32>() / ratings.len() as f32;
+            for rating in ratings {
+                let residual = (rating.value - mean) / settings.rating_deviation as f32;
+                rows[rating.row as usize][BIAS_LANE] += (MAX_UNIT as f32 * residual).round() as i32;
+                rows[rating.row as usize][COUNT_LANE] += 1;
+            }
+        }
+        let bias_rmse = measure_rmse(&plan.dataset, &settings, &rows).unwrap();
+        let rmse = train_plan(&plan, 0).0.last().unwrap().test_rmse;
+        assert!(rmse < bias_rmse, "biases alone predict better: test RMSE is {rmse}, and theirs is {bias_rmse}");
+    }
+
+    /// A forgery in every round confirms itself, as a real hit does.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "one device raises test RMSE")]
+    fn a_device_that_forges_in_every_round_does_not_raise_rmse() {
+        let plan = create_plan(generate_dataset(4_000, 400), 1_000, 8);
+        let forgery =
+            HostileValues::create_hit(0.6, 0.5, 3.0).create_upload(&plan, &select_target_rows(&plan.dataset, 0));
+        let [clean_rmse, forged_rmse] = [Vec::new(), forgery].map(|upload| {
+            let mut backend = PlaintextBackend::new(&plan);
+            backend.run_rounds(0..20);
+            for round in 20..32 {
+                backend.add_upload(upload.clone());
+                backend.run_rounds(round..round + 1);
+            }
+            measure_rmse(&plan.dataset, &plan.settings, backend.get_latest_rows()).unwrap()
+        });
+        assert!(forged_rmse < 1.05 * clean_rmse, "one device raises test RMSE from {clean_rmse} to {forged_rmse}");
+    }
 }

@@ -37,7 +37,13 @@ impl Deployment {
         let mut row = self.row;
         row[MARK_LANE] = self.findings.marks.get(&0).map_or(0, |mark| mark.encode() as i32);
         let ratings = &[Rating { row: 0, value: 5.0 }];
-        let input = SessionInput { version: self.version, ratings, rated_rows: &[row], cover_rows: &[] };
+        let input = SessionInput {
+            version: self.version,
+            has_changed_parameters: false,
+            ratings,
+            rated_rows: &[row],
+            cover_rows: &[],
+        };
         let mut rng = ChaCha12Rng::seed_from_u64(self.version << 32 | index as u64);
         train(&self.settings, &self.phones[index], input, &mut rng)
     }

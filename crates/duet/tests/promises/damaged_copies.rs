@@ -69,3 +69,38 @@ async fn truncated_copies_and_copies_with_zeroed_sectors_are_reconstructed() {
     })
     .await;
 }
+
+mod known_issues {
+    use duet_ledger::{BlobId, SegmentId};
+    use duet_server::api::ReadDamagedCopies;
+    use duet_transport::{Role, Side};
+
+    use super::*;
+    use crate::support::TIMEOUT;
+
+    /// A misdirected write has put a block of another file into every copy of an upload.
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the leader reads a foreign block of the helper's disk")]
+    async fn a_damaged_copy_gives_the_other_operator_no_foreign_block() {
+        const FOREIGN_BLOCK: &[u8] = &[b'x'; 4096];
+        let cluster = TestCluster::start(2, |_| {}).await;
+        cluster.send_upload(&cluster.create_upload(&cluster.create_device(), 0).await).await;
+        let mut nodes = cluster.nodes.list_nodes().iter();
+        let worker = nodes.find(|node| (node.id.party, node.id.role) == (Party::Helper, NodeRole::Worker)).unwrap();
+        let mut names =
+            list_files(worker).into_iter().map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
+        let name = names.find(|name| name.starts_with("segment-")).unwrap();
+        let (epoch, hash) = name["segment-".len()..].split_once('-').unwrap();
+        let id = BlobId::Segment(SegmentId { epoch: epoch.parse().unwrap(), hash: hash.parse().unwrap() });
+        damage_all_copies(&cluster, |_, bytes| bytes[..FOREIGN_BLOCK.len()].copy_from_slice(FOREIGN_BLOCK)).await;
+        let client = cluster.nodes.get_rpc_client(Party::Leader, Role::Worker).unwrap();
+        let address = worker.rpc.advertised.to_string();
+        let read_copies = async || {
+            client.call(Side::Peer, &address, ReadDamagedCopies { id, searches_operator: false }, TIMEOUT).await
+        };
+        let copies = wait_until_ok(read_copies).await;
+        let is_leaked = copies.iter().any(|copy| copy.0.starts_with(FOREIGN_BLOCK));
+        assert!(!is_leaked, "the leader reads a foreign block of the helper's disk");
+    }
+}

@@ -88,6 +88,11 @@ impl DeviatingLeader {
         StoredUpload { request, token, submission: Submission { receipt, leader_shares } }
     }
 
+    /// Makes the helper check and store `upload` once more.
+    pub async fn relay_again(&self, upload: &StoredUpload) -> StoredUpload {
+        self.relay_upload(upload.request.clone(), upload.token.clone()).await
+    }
+
     /// Returns a copy of the ledger with a pending block, which tries to seal the open round whatever its size.
     pub fn propose_block(&self, submissions: Vec<Submission>) -> (Ledger, Proposal) {
         let mut ledger = self.ledger.clone();
@@ -194,7 +199,7 @@ async fn the_helper_releases_no_total_of_a_small_or_unsigned_list() {
     let secret = leader.cluster.load_secret(Party::Leader);
 
     // The round stays below its minimum: a repeated upload and a receipt that the leader signed do not count.
-    let repeated = leader.relay_upload(uploads[0].request.clone(), uploads[0].token.clone()).await.submission;
+    let repeated = leader.relay_again(&uploads[0]).await.submission;
     let mut forged = uploads[2].submission.clone();
     let receipt_key = secret.derive_worker_secrets(&deployment, Party::Leader).derive_receipt_key();
     forged.receipt = Signed::new(&receipt_key, deployment.get_id(), forged.receipt.value);
@@ -240,8 +245,7 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
     assert_failure(leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await, "signature");
 
     // Nor can the second list become the next round.
-    let relay_again =
-        async |index: usize| leader.relay_upload(uploads[index].request.clone(), uploads[index].token.clone()).await;
+    let relay_again = async |index: usize| leader.relay_again(&uploads[index]).await;
     let submissions = list_submissions(&join_all([0, 1, 3].map(relay_again)).await);
     assert_eq!(leader.commit_block(submissions).await.unwrap(), [0, 0, 1].map(|round| Verdict::Included(Round(round))));
     leader.assert_no_total(1).await;

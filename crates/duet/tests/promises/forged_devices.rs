@@ -54,3 +54,30 @@ async fn a_round_counts_only_devices_that_both_issuers_certified() {
     assert_unauthorized(&cluster, &token, &second, "differ in sub").await;
     cluster.complete_round(0, &[&first]).await;
 }
+
+mod known_issues {
+    use super::*;
+
+    /// An operator has certified devices for all of a round but one upload, and subtracts their updates from the sum.
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the rest of the sum is one phone's update")]
+    async fn a_round_that_an_operator_fills_does_not_show_the_remaining_update() {
+        let cluster = TestCluster::start(3, |_| {}).await;
+        let mut uploads = Vec::new();
+        for _ in 0..3 {
+            let upload = cluster.create_upload(&cluster.create_device(), 0).await;
+            assert_eq!(cluster.send_upload(&upload).await, Round(0));
+            uploads.push(upload.rows);
+        }
+        let mut expected = uploads.pop().unwrap();
+        expected.sort_unstable();
+        let download_model = |version| cluster.download_model(Party::Leader, duet_protocol::Version(version));
+        let mut rows = download_model(1).await;
+        for (index, known) in (0..).zip(download_model(0).await).chain(uploads.concat()) {
+            rows[index as usize].iter_mut().zip(known).for_each(|(lane, value)| *lane = lane.wrapping_sub(value));
+        }
+        let remainder = Vec::from_iter((0..).zip(rows).filter(|(_, row)| row.iter().any(|lane| *lane != 0)));
+        assert!(remainder != expected, "the rest of the sum is one phone's update");
+    }
+}

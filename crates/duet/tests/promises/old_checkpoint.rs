@@ -82,3 +82,32 @@ async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back(
     .await;
     assert!(cluster.nodes.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().refusal.is_some());
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the helper signs a second list of a released round")]
+    async fn a_helper_that_has_lost_every_disk_signs_no_second_list_of_a_round() {
+        let (mut leader, uploads) = DeviatingLeader::start().await;
+        let old_ledger = leader.ledger.clone();
+        leader.commit_block(list_submissions(&uploads[..3])).await.unwrap();
+        leader.assert_total(&uploads[..3]).await;
+
+        leader.cluster.lose_disks(Party::Helper, &[NodeRole::Coordinator, NodeRole::Worker]);
+        let admin = leader.cluster.nodes.get_admin(Party::Helper).unwrap();
+        wait_until_ok(async || {
+            ensure!(admin.get_ledger_status().await?.workers.len() == 2, "a worker is missing");
+            Ok(())
+        })
+        .await;
+        leader.ledger = old_ledger;
+        let checkpoint = leader.ledger.get_chain().get_checkpoint().clone();
+        leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await.unwrap();
+        let second_list = futures::future::join_all(uploads[1..].iter().map(|upload| leader.relay_again(upload))).await;
+        let is_signed = leader.commit_block(list_submissions(&second_list)).await.is_ok();
+        let is_sealed = leader.ledger.get_chain().get_open_round().0 == 1;
+        assert!(!(is_signed && is_sealed), "the helper signs a second list of a released round");
+    }
+}

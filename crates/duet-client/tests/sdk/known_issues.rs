@@ -1,0 +1,70 @@
+//! What a phone still reveals.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use duet_client::*;
+use duet_model::{NoiseSettings, Settings};
+
+use crate::mock::*;
+
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "the device contributes beyond max_session_count")]
+async fn a_restored_state_does_not_spend_the_privacy_budget_again() {
+    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 1 });
+    let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });
+    let mut storage = MemoryStorage::default();
+    drop(open_phone(cluster.connect(), storage.clone()));
+    let backup = storage.load().unwrap().unwrap();
+    for _ in 0..2 {
+        storage.store(backup.clone()).unwrap();
+        open_phone(cluster.connect(), storage.clone()).run_session(&create_ratings(1)).await.unwrap();
+        cluster.lock().publish_version();
+    }
+    let changed_count = cluster.lock().versions.windows(2).filter(|pair| pair[0].1[0] != pair[1].1[0]).count();
+    assert_eq!(changed_count, 1, "the device contributes beyond max_session_count");
+}
+
+/// Stands for a slow phone. It takes 200 microseconds for each byte beyond `free_size_bytes`.
+struct SlowStorage {
+    inner: MemoryStorage,
+    free_size_bytes: usize,
+}
+
+impl Storage for SlowStorage {
+    fn load(&mut self) -> io::Result<Option<Bytes>> {
+        self.inner.load()
+    }
+
+    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
+        std::thread::sleep(Duration::from_micros(200) * bytes.len().saturating_sub(self.free_size_bytes) as u32);
+        self.inner.store(bytes)
+    }
+}
+
+/// The drawn delay covers training and the write of the outbox, but only if they end within it.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "the time of the upload shows the number of ratings")]
+async fn a_phone_that_outlasts_upload_delay_does_not_show_its_number_of_ratings() {
+    let (cluster, delay) = (MockCluster::start(1), Duration::from_millis(300));
+    let (mut durations, mut free_size_bytes) = (Vec::new(), usize::MAX);
+    for rating_count in [0, 300] {
+        let mut storage = MemoryStorage::default();
+        let options = PhoneOptions { upload_delay: delay..=delay, ..create_phone_options() };
+        let mut phone =
+            Phone::open(cluster.connect(), SlowStorage { inner: storage.clone(), free_size_bytes }, options).unwrap();
+        phone.set_token(TOKEN);
+        let mut rng = rand::SeedableRng::seed_from_u64(1);
+        let input = phone.fetch_training_input(&create_ratings(rating_count), &mut rng).await.unwrap();
+        let start_time = Instant::now();
+        phone.prepare_upload(input, rng).await.unwrap();
+        free_size_bytes = storage.load().unwrap().unwrap().len();
+        phone.flush_outbox().await.unwrap();
+        durations.push(start_time.elapsed());
+    }
+    let difference = durations[0].abs_diff(durations[1]);
+    assert!(difference < delay / 10, "the time of the upload shows the number of ratings: {durations:?}");
+}
