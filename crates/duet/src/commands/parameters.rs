@@ -39,6 +39,16 @@ pub struct Arguments {
     config: ConfigArgument,
 }
 
+impl Arguments {
+    fn has_values(&self) -> bool {
+        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule, config: _ } =
+            self;
+        min_round_size.or(*max_round_size).or(*rounds_per_epoch).is_some()
+            || rating_mean.or(*rating_deviation).is_some()
+            || rule.is_some()
+    }
+}
+
 fn parse_rule(name: &str) -> serde_json::Result<Rule> {
     serde_json::from_value(name.into())
 }
@@ -56,12 +66,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
             rating_deviation: arguments.rating_deviation.unwrap_or(current.rating_deviation),
             rule: arguments.rule.unwrap_or(current.rule),
         };
-        if parameters == current {
+        // Even values that are in force conflict with a pending or agreed change, which may replace them.
+        let approval = create_approval(&status, CosignedChange::SetParameters(parameters));
+        if parameters == current && (approval.is_ok() || !arguments.has_values()) {
             println!("In force: {current}.");
             return Ok(());
         }
         arguments.config.open()?.get_config().check_changed_parameters(parameters)?;
-        let approval = create_approval(&status, CosignedChange::SetParameters(parameters))?;
+        let approval = approval?;
         admin.approve_change(approval.clone()).await?;
         report_outcome(&admin, &approval).await
     })

@@ -12,6 +12,7 @@ mod model;
 mod node;
 mod old_ledgers;
 mod ownership;
+mod parameters;
 mod retention;
 mod setup;
 mod standalone;
