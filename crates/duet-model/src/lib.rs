@@ -31,8 +31,8 @@ pub use mark::{ConfirmedRate, Mark};
 pub use noise::NoiseSampler;
 pub use participation::{Participation, PendingUpdate};
 pub use row::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, Row, Track,
-    convert_to_max_unit, generate_initial_rows,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT, Row,
+    SATURATION, Track, convert_to_max_unit, generate_initial_rows,
 };
 pub use rule::{
     MAX_RATING_COUNT, Rating, SessionInput, Update, compute_rare_update_norm, compute_step_decay, select_ratings, train,

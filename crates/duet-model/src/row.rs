@@ -27,11 +27,11 @@ const EMBEDDING_PRIOR: f32 = 128.0;
 pub(crate) const BIAS_PRIOR: f32 = 5.0;
 
 /// Phones stop counting themselves in a row at this count, so that its sums stop growing.
-pub(crate) const MAX_RATER_COUNT: u32 = 1 << 20;
+pub const MAX_RATER_COUNT: u32 = 1 << 20;
 /// The most that one upload changes a lane, at any unit.
 const MAX_INCREMENT: i32 = get_max_increment(MAX_UNIT);
 /// A phone that fetches a sum of this magnitude does not increase the magnitude.
-pub(crate) const SATURATION: i32 = 1 << 29;
+pub const SATURATION: i32 = 1 << 29;
 /// After the last version in which a sum is unsaturated, only uploads trained on that version or an older
 /// one can increase its magnitude. This many of them fit in the rest of the lane's range.
 pub(crate) const MAX_UPLOADS_IN_FLIGHT: u64 = ((i32::MAX - SATURATION) / MAX_INCREMENT) as u64;

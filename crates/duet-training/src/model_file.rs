@@ -1,11 +1,15 @@
 //! Converts between model rows and floating-point embeddings in safetensors or NumPy files.
 
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Write};
+use std::fs::{File, Permissions};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_model::{DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Settings, Track, generate_initial_rows};
+use duet_model::{
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_COMPONENT, MAX_RATER_COUNT, Row, Rule, SATURATION,
+    Settings, Track, generate_initial_rows,
+};
 use npyz::{NpyFile, WriterBuilder};
 use rayon::prelude::*;
 use safetensors::tensor::{Dtype, SafeTensors, TensorView};
@@ -13,6 +17,7 @@ use safetensors::tensor::{Dtype, SafeTensors, TensorView};
 const EMBEDDINGS: &str = "embeddings";
 const BIASES: &str = "biases";
 const RATER_COUNTS: &str = "rater_counts";
+const ROWS: &str = "rows";
 const _: () = assert!(cfg!(target_endian = "little"), "safetensors data is cast to native numbers");
 
 /// An array of numbers in row-major order.
@@ -41,14 +46,18 @@ pub fn write_rows(path: &Path, rows: &[Row]) -> Result<()> {
 }
 
 /// Converts an embedding file to rows. A `.npy` file holds one matrix. A `.safetensors` file holds one matrix,
-/// or `embeddings` with optional `biases` and `rater_counts`.
+/// or `embeddings` with optional `biases`, `rater_counts` and `rows`.
 ///
 /// Components beyond the matrix's columns, and the rows reserved up to `catalog_rows`, take the initial values of `seed`.
 pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_rows: u32) -> Result<Vec<Row>> {
     let file = EmbeddingFile::read(path, catalog_rows)?;
     let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
     generate_initial_rows(settings, seed, 0, &mut rows);
-    file.write_rows(settings, &mut rows);
+    file.write_rows(settings, &mut rows).with_context(|| format!("cannot import {}", path.display()))?;
+    if settings.rule == Rule::BuiltIn {
+        // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
+        rows.iter_mut().for_each(|row| row[ACTIVITY_LANE] = 0);
+    }
     Ok(rows)
 }
 
@@ -57,31 +66,37 @@ pub struct EmbeddingFile {
     embeddings: Tensor,
     biases: Option<Tensor>,
     rater_counts: Option<Tensor>,
+    /// The rows from which the other tensors were exported.
+    rows: Option<Vec<Row>>,
 }
 
 impl EmbeddingFile {
     /// Reads a file with at most `catalog_rows` rows.
     pub fn read(path: &Path, catalog_rows: u32) -> Result<Self> {
         let read = || -> Result<_> {
-            let (embeddings, [biases, rater_counts]) =
-                if is_safetensors(path)? { read_safetensors(path)? } else { (read_npy_tensor(path)?, [None, None]) };
+            let file = match is_safetensors(path)? {
+                true => read_safetensors(path)?,
+                false => Self { embeddings: read_npy_tensor(path)?, biases: None, rater_counts: None, rows: None },
+            };
+            let embeddings = &file.embeddings;
             let [row_count @ (1..), width @ 1..=DIMENSION] = embeddings.shape[..] else {
                 bail!(
                     "the shape is {:?}, but must be one row for each track and 1 to {DIMENSION} columns",
                     embeddings.shape
                 );
             };
-            check_tensor(EMBEDDINGS, &embeddings, row_count * width, -MAX_COMPONENT, MAX_COMPONENT)?;
-            biases
-                .iter()
-                .try_for_each(|tensor| check_tensor(BIASES, tensor, row_count, -MAX_COMPONENT, MAX_COMPONENT))?;
-            rater_counts.iter().try_for_each(|tensor| check_tensor(RATER_COUNTS, tensor, row_count, 0.0, f32::MAX))?;
-
+            check_tensor(EMBEDDINGS, embeddings, row_count * width)?;
+            file.biases.iter().try_for_each(|tensor| check_tensor(BIASES, tensor, row_count))?;
+            file.rater_counts.iter().try_for_each(|tensor| check_tensor(RATER_COUNTS, tensor, row_count))?;
+            ensure!(
+                file.rows.as_ref().is_none_or(|rows| rows.len() == row_count),
+                "the tensor {ROWS:?} does not have the {row_count} rows of {EMBEDDINGS:?}; remove it"
+            );
             ensure!(
                 row_count <= catalog_rows as usize,
                 "the file has {row_count} rows, but catalog_rows={catalog_rows}"
             );
-            Ok(Self { embeddings, biases, rater_counts })
+            Ok(file)
         };
         read().with_context(|| format!("cannot import {}", path.display()))
     }
@@ -96,38 +111,78 @@ impl EmbeddingFile {
         self.embeddings.shape[1] == DIMENSION && self.biases.is_some() && self.rater_counts.is_some()
     }
 
-    /// Encodes the file's tracks into the first of `rows`. A track keeps the fields that the file lacks.
-    pub fn write_rows(&self, settings: &Settings, rows: &mut [Row]) {
+    /// Encodes the file's tracks into the first of `rows`, or fails if a lane cannot hold a value. A track keeps the fields
+    /// that the file lacks.
+    pub fn write_rows(&self, settings: &Settings, rows: &mut [Row]) -> Result<()> {
+        let rows = rows.par_iter_mut().take(self.get_row_count()).enumerate();
+        rows.find_map_first(|(index, row)| self.write_row(settings, index, row).err()).map_or(Ok(()), Err)
+    }
+
+    /// A float has fewer bits than a lane, so a lane that already decodes to the file's value is kept.
+    fn write_row(&self, settings: &Settings, index: usize, row: &mut Row) -> Result<()> {
         let width = self.embeddings.shape[1];
-        rows.par_iter_mut().zip(self.embeddings.values.par_chunks(width)).enumerate().for_each(
-            |(index, (row, values))| {
-                let mut track = Track::decode(settings, row);
-                track.embedding[..width].copy_from_slice(values);
-                track.bias = self.biases.as_ref().map_or(track.bias, |tensor| tensor.values[index]);
-                track.rater_count =
-                    self.rater_counts.as_ref().map_or(track.rater_count, |tensor| tensor.values[index] as u32);
-                *row = track.encode(settings);
-            },
-        );
+        let mut values = decode_sums(settings, row);
+        values[..width].copy_from_slice(&self.embeddings.values[index * width..][..width]);
+        values[BIAS_LANE] = self.biases.as_ref().map_or(values[BIAS_LANE], |tensor| tensor.values[index]);
+        let count = self.rater_counts.as_ref().map_or(row[COUNT_LANE] as f32, |tensor| tensor.values[index]);
+
+        *row = self.rows.as_ref().map_or(*row, |rows| rows[index]);
+        if count != row[COUNT_LANE] as f32 {
+            ensure!(
+                count >= 0.0 && count.fract() == 0.0,
+                "{RATER_COUNTS} has the value {count} in row {index}, which is not a non-negative integer"
+            );
+            row[COUNT_LANE] = (count as u32).min(MAX_RATER_COUNT) as i32;
+        }
+        for (lane, (value, divisor)) in values.into_iter().zip(compute_divisors(settings, row)).enumerate() {
+            if value != row[lane] as f32 / divisor {
+                let name = if lane == BIAS_LANE { BIASES } else { EMBEDDINGS };
+                let limit = MAX_COMPONENT.min(SATURATION as f32 / divisor);
+                ensure!(
+                    value.abs() <= limit,
+                    "{name} has the value {value} in row {index}, outside the range -{limit} to {limit} that this \
+                     deployment can encode; scale the values first"
+                );
+                row[lane] = (value * divisor).round() as i32;
+            }
+        }
+        Ok(())
     }
 }
 
-/// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases` and `rater_counts`.
+/// Returns the divisor of each embedding sum and of the bias sum.
+fn compute_divisors(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
+    let (embedding_weight, bias_weight) = Track::compute_weights(settings, row[COUNT_LANE].max(0) as u32);
+    let unit = settings.get_effective_unit() as f32;
+    std::array::from_fn(|lane| unit * if lane == BIAS_LANE { bias_weight } else { embedding_weight })
+}
+
+/// Returns the embedding and then the bias. Unlike [`Track::decode`], it clamps nothing.
+fn decode_sums(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
+    let divisors = compute_divisors(settings, row);
+    std::array::from_fn(|lane| row[lane] as f32 / divisors[lane])
+}
+
+/// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases`, `rater_counts`
+/// and the exact `rows`.
 pub fn export_embeddings(path: &Path, settings: &Settings, rows: &[Row]) -> Result<()> {
     let export = || -> Result<_> {
-        let (embeddings, (biases, rater_counts)): (Vec<_>, (Vec<_>, Vec<_>)) = (rows.par_iter())
-            .map(|row| Track::decode(settings, row))
-            .map(|track| (track.embedding, (track.bias, track.rater_count as i32)))
+        let (embeddings, biases): (Vec<[f32; DIMENSION]>, Vec<_>) = (rows.par_iter())
+            .map(|row| decode_sums(settings, row))
+            .map(|[embedding @ .., bias]| (embedding, bias))
             .unzip();
         if !is_safetensors(path)? {
             return write_npy(path, &embeddings);
         }
+        let rater_counts = Vec::from_iter(rows.iter().map(|row| row[COUNT_LANE]));
         let tensors = [
             (EMBEDDINGS, TensorView::new(Dtype::F32, vec![rows.len(), DIMENSION], bytemuck::cast_slice(&embeddings))?),
             (BIASES, TensorView::new(Dtype::F32, vec![rows.len()], bytemuck::cast_slice(&biases))?),
             (RATER_COUNTS, TensorView::new(Dtype::I32, vec![rows.len()], bytemuck::cast_slice(&rater_counts))?),
+            (ROWS, TensorView::new(Dtype::I32, vec![rows.len(), LANE_COUNT], bytemuck::cast_slice(rows))?),
         ];
-        Ok(safetensors::serialize_to_file(tensors, None, path)?)
+        let bytes = safetensors::serialize(tensors, None)?;
+        replace_model_file(path, |file| file.write_all(&bytes))
     };
     export().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -140,19 +195,17 @@ fn is_safetensors(path: &Path) -> Result<bool> {
     }
 }
 
-fn check_tensor(name: &str, tensor: &Tensor, expected_length: usize, min: f32, max: f32) -> Result<()> {
+fn check_tensor(name: &str, tensor: &Tensor, expected_length: usize) -> Result<()> {
     let length = tensor.values.len();
     ensure!(length == expected_length, "{name} has {length} values, but {expected_length} were expected");
-    if let Some(index) = tensor.values.iter().position(|value| !(min..=max).contains(value)) {
+    if let Some(index) = tensor.values.iter().position(|value| !value.is_finite()) {
         let (row, value) = (index / tensor.shape.get(1).unwrap_or(&1), tensor.values[index]);
-        ensure!(value.is_finite(), "{name} has the value {value} in row {row}, which is not a finite number");
-        bail!("{name} has the value {value} in row {row}, outside the range {min} to {max:e}; scale the values first");
+        bail!("{name} has the value {value} in row {row}, which is not a finite number");
     }
     Ok(())
 }
 
-/// Returns the embeddings, and the biases and rater counts if the file has them.
-fn read_safetensors(path: &Path) -> Result<(Tensor, [Option<Tensor>; 2])> {
+fn read_safetensors(path: &Path) -> Result<EmbeddingFile> {
     let bytes = std::fs::read(path)?;
     let file = SafeTensors::deserialize(&bytes)?;
     let read_tensor = |name: &str| -> Result<Option<Tensor>> {
@@ -173,10 +226,19 @@ fn read_safetensors(path: &Path) -> Result<(Tensor, [Option<Tensor>; 2])> {
     };
     let embeddings = read_tensor(embeddings_name)?
         .with_context(|| format!("no tensor is named {EMBEDDINGS:?}; the file has {names:?}"))?;
-    if let Some(name) = names.iter().filter(|name| ![embeddings_name, BIASES, RATER_COUNTS].contains(name)).min() {
+    if let Some(name) = names.iter().filter(|name| ![embeddings_name, BIASES, RATER_COUNTS, ROWS].contains(name)).min()
+    {
         bail!("the tensor {name:?} is unknown; name it {BIASES:?} or {RATER_COUNTS:?}, or remove it");
     }
-    Ok((embeddings, [read_tensor(BIASES)?, read_tensor(RATER_COUNTS)?]))
+    let decode_rows = |view: TensorView| {
+        ensure!(
+            view.dtype() == Dtype::I32 && matches!(view.shape(), [_, LANE_COUNT]),
+            "the tensor {ROWS:?} must be int32 with {LANE_COUNT} columns, as an export writes it; remove it"
+        );
+        Ok(view.data().chunks_exact(size_of::<Row>()).map(bytemuck::pod_read_unaligned).collect())
+    };
+    let rows = file.tensor(ROWS).ok().filter(|_| embeddings_name != ROWS).map(decode_rows).transpose()?;
+    Ok(EmbeddingFile { embeddings, biases: read_tensor(BIASES)?, rater_counts: read_tensor(RATER_COUNTS)?, rows })
 }
 
 fn convert_bytes<const SIZE: usize>(bytes: &[u8], convert: fn([u8; SIZE]) -> f32) -> Vec<f32> {
@@ -208,10 +270,21 @@ fn read_npy_values<T: npyz::Deserialize + Copy>(file: NpyFile<BufReader<File>>) 
 }
 
 fn write_npy<T: npyz::AutoSerialize + Copy, const WIDTH: usize>(path: &Path, rows: &[[T; WIDTH]]) -> Result<()> {
-    let mut file = BufWriter::new(File::create(path)?);
-    let options = npyz::WriteOptions::new().default_dtype().shape(&[rows.len() as u64, WIDTH as u64]);
-    let mut writer = options.writer(&mut file).begin_nd()?;
-    writer.extend(rows.as_flattened().iter().copied())?;
-    writer.finish()?;
-    Ok(file.flush()?)
+    replace_model_file(path, |file| {
+        let mut file = BufWriter::new(file);
+        let options = npyz::WriteOptions::new().default_dtype().shape(&[rows.len() as u64, WIDTH as u64]);
+        let mut writer = options.writer(&mut file).begin_nd()?;
+        writer.extend(rows.as_flattened().iter().copied())?;
+        writer.finish()?;
+        file.flush()
+    })
+}
+
+/// Replaces the file at `path` atomically and durably. A model is public, so everyone can read it.
+fn replace_model_file(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
+    let staging_path = path.with_added_extension(format!("{}.new", std::process::id()));
+    Ok(duet_io::replace_file(path, &staging_path, |file| {
+        write(file)?;
+        file.set_permissions(Permissions::from_mode(0o644))
+    })?)
 }

@@ -78,6 +78,13 @@ impl<'a> PlaintextBackend<'a> {
         &self.versions[0].rows
     }
 
+    /// Returns the latest version without the changes that the guard has marked in it.
+    pub fn compute_corrected_rows(&self) -> Vec<Row> {
+        let mut rows = self.get_latest_rows().to_vec();
+        add_update(&mut rows, &self.get_findings().reversals);
+        rows
+    }
+
     /// Returns what the guard found in the latest round.
     pub fn get_findings(&self) -> &Findings {
         &self.versions[0].findings

@@ -1,6 +1,9 @@
-use duet_model::{DIMENSION, LANE_COUNT, Row, Settings, Track, generate_initial_rows};
-use duet_training::model_file::{export_embeddings, import_embeddings, read_rows, write_rows};
-use safetensors::tensor::{Dtype, TensorView};
+use duet_model::{
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, NoiseSettings, Row, Rule, Settings, Track,
+    generate_initial_rows,
+};
+use duet_training::model_file::{EmbeddingFile, export_embeddings, import_embeddings, read_rows, write_rows};
+use safetensors::tensor::{Dtype, SafeTensors, TensorView};
 
 fn create_rows(settings: &Settings) -> Vec<Row> {
     let create_track = |row: u32| Track {
@@ -38,6 +41,87 @@ fn rows_and_embeddings_round_trip() {
     }
     assert!(format!("{:#}", read_rows(&npy_path).unwrap_err()).contains("68 columns"));
     assert!(format!("{:#}", import_embeddings(&rows_path, &settings, 0, 5).unwrap_err()).contains("float32"));
+}
+
+fn create_noise_settings(noise_multiplier: f64) -> Settings {
+    Settings { noise: Some(NoiseSettings { noise_multiplier, max_session_count: 20 }), ..Settings::default() }
+}
+
+#[test]
+fn a_restore_of_an_export_keeps_every_lane() {
+    let directory = tempfile::tempdir().unwrap();
+    let [safetensors_path, npy_path] = ["e.safetensors", "e.npy"].map(|name| directory.path().join(name));
+    let rows = [
+        [1_300; LANE_COUNT],
+        [-70; _],
+        [i32::MAX; _],
+        [i32::MIN + 1; _],
+        std::array::from_fn(|lane| (1 << 28) >> (lane / 3) | 1),
+    ];
+    let app_settings = Settings { rule: Rule::AppSupplied, ..Settings::default() };
+    for settings in [&app_settings, &create_noise_settings(1.0), &Settings::default()] {
+        // A `.npy` file takes what it lacks from a version.
+        for (path, mut restored) in [(&safetensors_path, [[0; _]; 5]), (&npy_path, rows)] {
+            export_embeddings(path, settings, &rows).unwrap();
+            EmbeddingFile::read(path, 5).unwrap().write_rows(settings, &mut restored).unwrap();
+            assert_eq!(restored, rows, "{path:?}, {settings:?}");
+        }
+    }
+    assert_eq!(import_embeddings(&safetensors_path, &app_settings, 0, 5).unwrap(), rows);
+    let imported = import_embeddings(&safetensors_path, &Settings::default(), 0, 5).unwrap();
+    assert!(imported.iter().all(|row| row[ACTIVITY_LANE] == 0));
+}
+
+#[test]
+fn exported_values_are_not_clamped_and_edits_of_them_apply() {
+    let (directory, settings) = (tempfile::tempdir().unwrap(), Settings::default());
+    let [path, edited_path] = ["e.safetensors", "edited.safetensors"].map(|name| directory.path().join(name));
+    let mut row = [512; LANE_COUNT];
+    (row[BIAS_LANE], row[COUNT_LANE], row[ACTIVITY_LANE]) = (400, -3, 0);
+    export_embeddings(&path, &settings, &[row]).unwrap();
+    let bytes = std::fs::read(&path).unwrap();
+    let file = SafeTensors::deserialize(&bytes).unwrap();
+    assert_eq!(file.tensor("biases").unwrap().data(), 10_f32.to_le_bytes());
+    assert_eq!(file.tensor("rater_counts").unwrap().data(), (-3_i32).to_le_bytes());
+
+    let import_edit = |edited_name: &str, value: f32, settings: &Settings| {
+        let data = value.to_le_bytes();
+        let edit = TensorView::new(Dtype::F32, vec![1], &data).unwrap();
+        let tensors = file.iter().map(|(name, view)| (name, if name == edited_name { edit.clone() } else { view }));
+        safetensors::serialize_to_file(tensors, None, &edited_path).unwrap();
+        import_embeddings(&edited_path, settings, 0, 1).map_err(|error| format!("{error:#}"))
+    };
+    row[BIAS_LANE] = 40;
+    assert_eq!(import_edit("biases", 1.0, &settings).unwrap(), [row]);
+    let converted = import_edit("biases", 1.0, &Settings::create_with_max_unit()).unwrap();
+    assert_eq!(converted, [duet_model::convert_to_max_unit(&settings, &row)]);
+    assert!(import_edit("biases", 9.0, &settings).unwrap_err().contains("biases has the value 9 in row 0"));
+    assert!(import_edit("rater_counts", 1.5, &settings).unwrap_err().contains("not a non-negative integer"));
+}
+
+#[test]
+fn a_value_that_exceeds_a_lane_under_noise_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, settings) = (directory.path().join("e.npy"), Settings::default());
+    let row = Track { embedding: [4.0; _], bias: 0.0, rater_count: 0 }.encode(&settings);
+    export_embeddings(&path, &settings, &[row]).unwrap();
+    let message = format!("{:#}", import_embeddings(&path, &create_noise_settings(64.0), 0, 1).unwrap_err());
+    assert!(message.contains("the value 4 in row 0, outside the range -3.3"), "{message}");
+}
+
+/// A write in place would change the second link too, and an interrupted one would destroy the earlier export.
+#[test]
+fn an_export_replaces_the_earlier_file_atomically() {
+    let (directory, settings) = (tempfile::tempdir().unwrap(), Settings::default());
+    for name in ["e.npy", "e.safetensors"] {
+        let [path, link_path] = [name, &format!("link-{name}")].map(|name| directory.path().join(name));
+        std::fs::write(&path, "earlier").unwrap();
+        std::fs::hard_link(&path, &link_path).unwrap();
+        export_embeddings(&path, &settings, &create_rows(&settings)).unwrap();
+        assert_eq!(std::fs::read(&link_path).unwrap(), b"earlier");
+        assert_eq!(EmbeddingFile::read(&path, 5).unwrap().get_row_count(), 5);
+    }
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 4);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `duet train`.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,7 +10,7 @@ use anyhow::{Context, Result};
 use duet_config::files::write_json;
 use duet_model::{DEFAULT_MIN_ROUND_SIZE, Row, Settings};
 use duet_training::{
-    Backend, CurvePoint, InjectedUpdate, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking,
+    CurvePoint, InjectedUpdate, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking, measure_rmse,
     model_file, render_learning_curve, run_training,
 };
 use serde::Serialize;
@@ -17,6 +18,9 @@ use serde::Serialize;
 use crate::runtime;
 use crate::training::{ClusterBackend, PlanArguments, ProgressDisplay, print_plan};
 
+pub const ROWS_FILE_NAME: &str = "model.npy";
+pub const REPORT_FILE_NAME: &str = "report.json";
+const CURVE_FILE_NAME: &str = "learning-curve.svg";
 /// The delta at which epsilon is reported.
 const DELTA: f64 = 1e-8;
 /// The outputs that epsilon covers, and the inputs that it assumes to be public.
@@ -92,7 +96,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let epsilon = settings.noise.as_ref().map(|noise| noise.compute_epsilon(DELTA));
     let report = Report {
         format_version: 1,
-        test_rmse: learning_curve.last().map(|point| point.test_rmse),
+        test_rmse: measure_rmse(dataset, settings, &rows),
         ranking: measure_ranking(dataset, settings, &rows),
         epsilon,
         delta: epsilon.map(|_| DELTA),
@@ -132,30 +136,39 @@ fn print_warnings(Plan { settings, schedule, .. }: &Plan) {
     }
 }
 
+/// Returns the learning curve, and the last version without the changes that the guard has marked in it.
 fn train_model(plan: &Arc<Plan>, is_plaintext: bool) -> Result<(Vec<CurvePoint>, Vec<Row>)> {
     let display = ProgressDisplay::new(plan);
     let show_progress = |progress| display.show_progress(progress);
     if is_plaintext {
         let mut backend = PlaintextBackend::new(plan);
-        return Ok((backend.run_plan(show_progress), backend.get_latest_rows().to_vec()));
+        return Ok((backend.run_plan(show_progress), backend.compute_corrected_rows()));
     }
     runtime::block_on(async {
         let mut backend = ClusterBackend::start(plan.clone(), display.clone()).await?;
-        Ok((run_training(plan, &mut backend, show_progress).await?, backend.get_rows().await?.to_vec()))
+        Ok((run_training(plan, &mut backend, show_progress).await?, backend.download_corrected_rows().await?))
     })
 }
 
 fn write_outputs(directory: &Path, plan: &Plan, rows: &[Row], report: &Report) -> Result<()> {
+    // An earlier run's report and curve must not describe this run's model, even after a failure below.
+    for path in [REPORT_FILE_NAME, CURVE_FILE_NAME].map(|name| directory.join(name)) {
+        if let Err(error) = fs::remove_file(&path)
+            && error.kind() != ErrorKind::NotFound
+        {
+            return Err(error).with_context(|| format!("cannot remove {}", path.display()));
+        }
+    }
     model_file::write_rows(
-        &directory.join("model.npy"),
+        &directory.join(ROWS_FILE_NAME),
         &Vec::from_iter(rows.iter().map(|row| duet_model::convert_to_max_unit(&plan.settings, row))),
     )?;
     model_file::export_embeddings(&directory.join("embeddings.safetensors"), &plan.settings, rows)?;
     write_json(&directory.join("tracks.json"), &plan.dataset.track_ids)?;
     if !report.learning_curve.is_empty() {
-        let path = directory.join("learning-curve.svg");
+        let path = directory.join(CURVE_FILE_NAME);
         let svg = render_learning_curve(&report.learning_curve)?;
         fs::write(&path, svg).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    write_json(&directory.join("report.json"), report)
+    write_json(&directory.join(REPORT_FILE_NAME), report)
 }

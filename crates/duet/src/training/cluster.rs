@@ -90,6 +90,11 @@ impl ClusterBackend {
         Ok(phone.recommend(&self.plan.dataset.ratings[user], &candidates, count).await?)
     }
 
+    /// Returns the latest version without the changes that the guard has marked in it.
+    pub async fn download_corrected_rows(&self) -> Result<Vec<Row>> {
+        self.leader.download_corrected_model(self.version).await
+    }
+
     /// Returns once `round`, whose uploads are all acked, is published.
     async fn publish_round(&self, round: Round) -> Result<()> {
         let version = round.get_output_version();

@@ -100,6 +100,46 @@ async fn an_injected_update_is_reversed_in_the_differential_privacy_mode() {
 }
 
 #[tokio::test]
+async fn the_model_files_omit_a_change_that_fails_in_the_last_round() {
+    let directory = write_ratings(20, 60, 30);
+    let directory = directory.path();
+    fs::write(directory.join("update.json"), json!({"round": 1, "rows": {"t0": vec![1 << 30; 68]}}).to_string())
+        .unwrap();
+    let report = train_model(directory, "private", "--epochs 2 --inject-update update.json").await;
+    train_model(directory, "plaintext", "--epochs 2 --inject-update update.json --plaintext").await;
+    let [private_rows, plaintext_rows] =
+        ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
+    assert!(private_rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20));
+    assert!(private_rows == plaintext_rows, "the models differ");
+    assert!(report["test_rmse"].as_f64() < report["learning_curve"][2]["test_rmse"].as_f64(), "{report}");
+}
+
+#[tokio::test]
+async fn a_run_without_a_test_file_removes_an_earlier_learning_curve() {
+    let directory = write_ratings(20, 60, 30);
+    let directory = directory.path();
+    train_model(directory, "run", "--epochs 1 --plaintext").await;
+    assert!(directory.join("run/learning-curve.svg").exists());
+    run_duet(directory, "train train.csv --output-dir run --epochs 1 --plaintext").await;
+    assert!(!directory.join("run/learning-curve.svg").exists());
+}
+
+#[tokio::test]
+async fn trained_rows_are_exported_in_the_scale_of_their_run() {
+    let directory = write_ratings(20, 60, 30);
+    let directory = directory.path();
+    train_model(directory, "run", "--epochs 1 --plaintext --noise-multiplier 1").await;
+    run_duet(directory, "model export copy.safetensors --rows run/model.npy").await;
+    let [original, copy] =
+        ["run/embeddings.safetensors", "copy.safetensors"].map(|name| fs::read(directory.join(name)).unwrap());
+    assert!(original == copy, "the exports differ");
+    fs::remove_file(directory.join("run/report.json")).unwrap();
+    assert_failure(directory, "model export copy.npy --rows run/model.npy", "the scale of run/model.npy is unknown")
+        .await;
+    run_duet(directory, "model export copy.npy --rows run/model.npy --unit 64").await;
+}
+
+#[tokio::test]
 async fn an_invalid_injected_update_is_reported_with_its_cause() {
     let directory = write_ratings(20, 40, 20);
     let many_rows = BTreeMap::from_iter((0..400).map(|index| (format!("t{index}"), vec![0; 68])));

@@ -5,11 +5,13 @@ mod restore;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use duet_config::files::read_json;
 use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{Parameters, Version};
 use duet_server::{Admin, RetainedModel};
 use duet_training::model_file::{export_embeddings, import_embeddings, read_rows};
 
+use super::train::{REPORT_FILE_NAME, ROWS_FILE_NAME};
 use crate::operator::ConfigArgument;
 use crate::runtime;
 
@@ -45,17 +47,17 @@ enum Action {
     List,
     /// Write a published version as float embeddings
     Export {
-        /// A .npy file for the embeddings, or a .safetensors file for embeddings, biases and rater_counts
+        /// A .npy file for the embeddings, or a .safetensors file for embeddings, biases, rater_counts and the exact rows
         file: PathBuf,
         /// The version, from `duet model list` [default: the latest]
         #[arg(long, value_name = "N")]
         model_version: Option<u64>,
-        /// Convert this file of rows, trained without operator noise, instead of downloading a version
+        /// Convert this file of rows instead of downloading a version. A model.npy is decoded with the report.json beside it
         #[arg(long, value_name = "FILE", conflicts_with = "model_version")]
         rows: Option<PathBuf>,
-        /// The unit of --rows. `duet train` always writes model.npy in the default unit of this option
-        #[arg(long, requires = "rows", default_value_t = MAX_UNIT, value_parser = clap::value_parser!(u32).range(1..=MAX_UNIT.into()))]
-        unit: u32,
+        /// The unit of --rows that have no report.json and were trained without operator noise. `duet train` writes the unit 64
+        #[arg(long, requires = "rows", value_parser = clap::value_parser!(u32).range(1..=MAX_UNIT.into()))]
+        unit: Option<u32>,
     },
 }
 
@@ -66,7 +68,10 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
         Action::List => list_models(&config),
         Action::Export { file, model_version, rows, unit } => {
             let (settings, rows) = match rows {
-                Some(path) => (Settings { unit, ..Settings::default() }, read_rows(&path)?),
+                Some(path) => {
+                    let rows = read_rows(&path)?;
+                    (read_row_settings(&path, unit)?, rows)
+                }
                 None => (
                     config.open()?.get_config().parameters.learning.clone(),
                     runtime::block_on(download_rows(&config, model_version))?,
@@ -77,6 +82,31 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
             Ok(())
         }
     }
+}
+
+/// Returns the settings under which the file of rows at `path` decodes. The file itself holds none.
+fn read_row_settings(path: &Path, unit: Option<u32>) -> Result<Settings> {
+    #[derive(serde::Deserialize)]
+    struct Report {
+        settings: Settings,
+    }
+    let report_path = path.with_file_name(REPORT_FILE_NAME);
+    if path.ends_with(ROWS_FILE_NAME) && report_path.exists() {
+        ensure!(
+            unit.is_none_or(|unit| unit == MAX_UNIT),
+            "`duet train` wrote {} in the unit {MAX_UNIT}; remove --unit",
+            path.display()
+        );
+        return Ok(Settings { unit: MAX_UNIT, ..read_json::<Report>(&report_path)?.settings });
+    }
+    let unit = unit.with_context(|| {
+        format!(
+            "the scale of {} is unknown; keep it as {ROWS_FILE_NAME} beside its {REPORT_FILE_NAME}, or pass --unit if it \
+             was trained without operator noise (`duet train` writes the unit {MAX_UNIT})",
+            path.display()
+        )
+    })?;
+    Ok(Settings { unit, ..Settings::default() })
 }
 
 fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {

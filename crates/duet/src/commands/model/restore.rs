@@ -53,7 +53,7 @@ async fn load_rows(admin: &Admin, parameters: &Parameters, arguments: &Arguments
         admin.download_corrected_model(version).await?
     };
     rows.truncate(file.get_row_count());
-    file.write_rows(&parameters.learning, &mut rows);
+    file.write_rows(&parameters.learning, &mut rows).with_context(|| format!("cannot restore {}", path.display()))?;
     Ok(rows)
 }
 
