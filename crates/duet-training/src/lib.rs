@@ -29,6 +29,6 @@ pub use metrics::{RankingQuality, measure_ranking, measure_rmse};
 pub use plaintext::PlaintextBackend;
 pub use plan::{Plan, PlanOptions};
 pub use plot::render_learning_curve;
-pub use rating_file::{Columns, DecimalSeparator, ReadError, ReadOptions};
+pub use rating_file::{Columns, DecimalSeparator, ReadError, ReadOptions, Separator};
 pub use schedule::Schedule;
 pub use training::{Backend, CurvePoint, Progress, run_training};

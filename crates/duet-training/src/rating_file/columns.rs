@@ -10,12 +10,17 @@ pub(super) const ROLE_NAMES: [&str; 3] = ["user", "track", "rating"];
 struct Vocabulary {
     nouns: &'static [&'static [&'static str]],
     suffixes: &'static [&'static [&'static str]],
+    /// Whether the given words may precede the noun of the given rank.
+    allows_prefix: fn(&[String], usize) -> bool,
 }
 
 const ID_SUFFIXES: &[&[&str]] =
     &[&["id", "mbid"], &["msid", "uri", "uuid", "idx", "index", "key", "hash", "sha1"], &[""], &["name", "title"]];
-const USER: Vocabulary =
-    Vocabulary { nouns: &[&["user", "uid"], &["listener", "customer", "reviewer"]], suffixes: ID_SUFFIXES };
+const USER: Vocabulary = Vocabulary {
+    nouns: &[&["user", "uid"], &["listener", "customer", "reviewer"]],
+    suffixes: ID_SUFFIXES,
+    allows_prefix: |_, _| true,
+};
 const TRACK: Vocabulary = Vocabulary {
     nouns: &[
         &["track", "song", "recording", "item", "iid", "movie", "product", "book", "isbn", "asin"],
@@ -23,18 +28,29 @@ const TRACK: Vocabulary = Vocabulary {
         &["artist"],
     ],
     suffixes: ID_SUFFIXES,
+    allows_prefix: |_, _| true,
 };
+/// Words that leave a rating one user's rating of one track, unlike `avg` in `avg_rating`.
+const RATING_PREFIXES: [&str; 16] = [
+    "user", "listener", "customer", "my", "review", "star", "overall", "num", "n", "total", "track", "song", "item",
+    "movie", "product", "book",
+];
+/// The rank of `count` in [`RATING`]. From there on the nouns are generic, and a prefix changes their meaning.
+const GENERIC_NOUN_RANK: usize = 3;
 const RATING: Vocabulary = Vocabulary {
     nouns: &[
         &["rating"],
         &["score", "star", "overall"],
-        &["weight", "play", "playcount", "listen", "listencount"],
+        &["weight", "play", "playcount", "listen", "listencount", "stream", "streamcount", "scrobble", "scrobblecount"],
         &["count"],
         &["label", "value"],
     ],
     suffixes: &[&["", "value"]],
+    allows_prefix: |words, noun_rank| {
+        noun_rank < GENERIC_NOUN_RANK && words.iter().all(|word| RATING_PREFIXES.contains(&&**word))
+    },
 };
-const ARTIST: Vocabulary = Vocabulary { nouns: &[&["artist"]], suffixes: ID_SUFFIXES };
+const ARTIST: Vocabulary = Vocabulary { nouns: &[&["artist"]], suffixes: ID_SUFFIXES, allows_prefix: |_, _| true };
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
@@ -90,6 +106,7 @@ impl ColumnNames {
             }
         }
         let named = matches.map(|columns| columns.first().copied());
+        self.check_alternatives(named)?;
         let Some(missing_role) = named.iter().position(Option::is_none) else {
             return Ok(Columns(named.map(Option::unwrap_or_default)));
         };
@@ -105,6 +122,25 @@ impl ColumnNames {
                 Ok(Columns(*columns))
             }
             _ => Err(format!("the header does not name a {} column", ROLE_NAMES[missing_role])),
+        }
+    }
+
+    /// Refuses a named track or rating column that can hold something else, if another column can take its role.
+    fn check_alternatives(&self, [_, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
+        let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
+        let title = self.0.iter().position(|words| words == &["title"] || words == &["name"]);
+        // Beside `plays`, `track_rating` can be the track's mean.
+        let has_prefix = |column: usize| RATING.rank_name(&self.0[column]).map(|(_, _, has_prefix)| has_prefix);
+        let plain_rating = (0..self.0.len()).find(|&column| has_prefix(column) == Some(false));
+        let conflicts = [
+            ("track", track.filter(is_album_or_artist).zip(title)),
+            ("rating", rating.filter(|&column| has_prefix(column) == Some(true)).zip(plain_rating)),
+        ];
+        match conflicts.into_iter().find_map(|(role, columns)| Some((role, columns?))) {
+            Some((role, (first, second))) => {
+                Err(format!("the {role} can be in column {} or {}", first + 1, second + 1))
+            }
+            None => Ok(()),
         }
     }
 
@@ -137,7 +173,12 @@ impl Vocabulary {
         let ranks = (0..words.len()).flat_map(|start| {
             let ending = words[start..].concat();
             suffixes().filter_map(move |(suffix_rank, suffix)| {
-                Some((rank_noun(ending.strip_suffix(suffix)?)?, suffix_rank, start > 0))
+                let noun_rank = rank_noun(ending.strip_suffix(suffix)?)?;
+                (start == 0 || (self.allows_prefix)(&words[..start], noun_rank)).then_some((
+                    noun_rank,
+                    suffix_rank,
+                    start > 0,
+                ))
             })
         });
         ranks.min()

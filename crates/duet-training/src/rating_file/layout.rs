@@ -4,7 +4,6 @@ use super::columns::{ColumnNames, ROLE_NAMES};
 use super::records::{Record, SAMPLE_RECORD_COUNT, Table};
 use super::{Columns, ParseError, ReadOptions};
 
-const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
 /// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
 const MISSING_VALUES: [&str; 8] = ["na", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
 
@@ -14,7 +13,7 @@ pub(super) struct Layout {
     /// Set if the track column may hold titles, which are not unique across artists.
     pub artist_column: Option<usize>,
     header: Option<Record>,
-    columns: Columns,
+    pub columns: Columns,
     /// The record whose number of fields every data line must have. `None` if the caller chose the columns.
     reference: Option<Record>,
     /// The number of entries that a Matrix Market file declares.
@@ -24,11 +23,11 @@ pub(super) struct Layout {
 impl Layout {
     pub fn detect(table: &Table, options: ReadOptions) -> Result<Self, ParseError> {
         let sample: Vec<Record> = table.split_records().take(SAMPLE_RECORD_COUNT).collect::<Result<_, _>>()?;
-        let (header, declared_count, preamble_end) = if table.text.starts_with(MATRIX_MARKET_BANNER) {
+        let (header, declared_count, preamble_end) = if table.is_matrix_market() {
             let (line, entry_count) = parse_matrix_preamble(&sample)?;
             (None, Some(entry_count), line)
         } else {
-            let header = find_header(&sample, options.has_header, table.delimiter)?;
+            let header = find_header(&sample, options.has_header, table.dialect.delimiter)?;
             let line = header.as_ref().map_or(0, |header| header.line);
             (header, None, line)
         };
@@ -42,7 +41,7 @@ impl Layout {
             }
             (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), None),
         };
-        let first_data = sample.iter().find(|record| record.line > preamble_end && !record.is_comment());
+        let first_data = sample.iter().find(|record| record.line > preamble_end && !record.is_comment);
         let first_data_line = first_data.map_or(preamble_end + 1, |record| record.line);
         let reference = header.as_ref().or(first_data).filter(|_| options.columns.is_none()).cloned();
         Ok(Self { first_data_line, artist_column, header, columns, reference, declared_count })
@@ -51,7 +50,7 @@ impl Layout {
     /// Concatenated files repeat the header.
     pub fn is_data(&self, record: &Record) -> bool {
         record.line >= self.first_data_line
-            && !record.is_comment()
+            && !record.is_comment
             && self.header.as_ref().is_none_or(|header| header.fields != record.fields || header.has_number())
     }
 
@@ -124,7 +123,7 @@ impl Layout {
 
 /// Returns the header. Among the lines before the first that holds data, it is the last one that names the most columns.
 fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Result<Option<Record>, ParseError> {
-    let is_table_row = |record: &Record| !record.is_comment() && !record.has_few_fields();
+    let is_table_row = |record: &Record| !record.is_comment && !record.has_few_fields();
     let first_row = sample.iter().find(|record| is_table_row(record));
     if let Some(has_header) = has_header {
         return Ok(first_row.filter(|_| has_header).cloned());
@@ -132,7 +131,7 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
     let count_named_roles = |record: &Record| ColumnNames::new(&record.fields).count_named_roles();
     let preamble = sample.iter().take_while(|record| !is_table_row(record) || !record.has_number());
     // A comment or a short line is a header only if its names say so.
-    let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment() {
+    let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment {
         true => count_named_roles(record) == ROLE_NAMES.len(),
         false => !record.has_few_fields() || count_named_roles(record) > 1,
     });
@@ -147,7 +146,7 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
         (Some(header), Some(row)) if count_named_roles(header) == 0 && resembles_data(row, sample) => {
             refuse_line(row, "the line has no number, but resembles a data line with an invalid rating")
         }
-        (Some(header), _) if header.is_comment() && delimiter == b' ' => {
+        (Some(header), _) if header.is_comment && delimiter == b' ' => {
             // The comment marker is not a column.
             let fields = header.fields.iter().skip_while(|field| !field.contains(char::is_alphanumeric)).collect();
             Ok(Some(Record { fields, ..*header }))
@@ -180,7 +179,7 @@ fn parse_matrix_preamble(sample: &[Record]) -> Result<(usize, usize), ParseError
         let reason = "expected a Matrix Market file of the type `matrix coordinate real general`, or `integer general`";
         return Err(ParseError::Line(1, reason.into()));
     }
-    let size = sample.iter().find(|record| !record.is_comment()).unwrap_or(&sample[0]);
+    let size = sample.iter().find(|record| !record.is_comment).unwrap_or(&sample[0]);
     let entry_count = size.fields.get(2).and_then(|field| field.parse().ok());
     let reason = "expected the numbers of rows, columns and entries";
     Ok((size.line, entry_count.ok_or_else(|| ParseError::Line(size.line, reason.into()))?))

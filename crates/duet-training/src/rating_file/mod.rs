@@ -6,6 +6,7 @@ mod columns;
 mod layout;
 mod number;
 mod records;
+mod separator;
 mod text;
 
 use std::collections::HashMap;
@@ -17,6 +18,7 @@ use self::layout::Layout;
 pub use self::number::DecimalSeparator;
 use self::number::NumberParser;
 use self::records::{Record, Table};
+pub use self::separator::Separator;
 
 /// Dates such as 20240105 and Unix times are above this value. No file has only ratings or play counts that are.
 const MIN_TIMESTAMP: f32 = 1e7;
@@ -29,6 +31,10 @@ pub struct ReadOptions {
     pub columns: Option<Columns>,
     /// Whether the first line of three or more fields is a header. By default it is one if it holds no number.
     pub has_header: Option<bool>,
+    /// The field separator. By default the leading lines decide it.
+    pub separator: Option<Separator>,
+    /// Whether a line that starts with `#` or `%` and has the fields of a rating is a comment. By default it is refused.
+    pub has_comments: Option<bool>,
     /// The decimal separator. By default both are accepted, but no thousands separator.
     pub decimal_separator: Option<DecimalSeparator>,
     /// Whether the values are play counts, whose natural logarithm is the rating.
@@ -41,6 +47,7 @@ pub struct FileSummary {
     path: PathBuf,
     /// The description of the user, track and rating columns.
     column_labels: [String; 3],
+    columns: Columns,
     header_line: Option<usize>,
     /// The smallest and the largest value, before the log transform.
     range: [f32; 2],
@@ -102,7 +109,8 @@ pub(crate) fn read_ratings(
     visit: impl FnMut(RatingLine),
 ) -> Result<FileSummary, ReadError> {
     let bytes = std::fs::read(path).map_err(|source| ReadError::Io { path: path.into(), source })?;
-    let result = text::decode_text(bytes).and_then(|text| parse_table(path, &Table::new(text), options, visit));
+    let result =
+        text::decode_text(bytes).and_then(|text| parse_table(path, &Table::new(text, options)?, options, visit));
     result.map_err(|error| match error {
         ParseError::File(reason) => ReadError::InvalidFile { path: path.into(), reason },
         ParseError::Line(line, reason) => ReadError::InvalidLine { path: path.into(), line, reason },
@@ -142,7 +150,7 @@ fn parse_table(
         rating_count += 1;
     }
     layout.check_rating_count(rating_count)?;
-    numbers.check_points(options.log_transform || table.delimiter == b';')?;
+    numbers.check_points(options.log_transform || table.dialect.delimiter == b';')?;
     let column_labels = layout.describe_columns();
     if options.columns.is_none() && range[0] >= MIN_TIMESTAMP {
         let reason = format!(
@@ -152,7 +160,15 @@ fn parse_table(
         return Err(ParseError::Line(layout.first_data_line, reason));
     }
     let (header_line, has_assumed_columns) = (layout.get_header_line(), layout.has_assumed_columns());
-    Ok(FileSummary { path: path.into(), column_labels, header_line, range, rating_count, has_assumed_columns })
+    Ok(FileSummary {
+        path: path.into(),
+        column_labels,
+        columns: layout.columns,
+        header_line,
+        range,
+        rating_count,
+        has_assumed_columns,
+    })
 }
 
 /// Refuses a track that appears with two artists: the track column then holds titles, which would merge tracks.
@@ -171,6 +187,27 @@ fn check_artist(
         "the track {track:?} is by {artist:?} here and by {first_artist:?} above, so that column holds titles; \
          select a column of unique track IDs with --columns"
     ))
+}
+
+impl FileSummary {
+    /// Refuses this file if it has no header and also fits the different columns that the header of `other` names, as
+    /// happens when one table is split in two.
+    pub(crate) fn check_columns(&self, other: &Self, options: ReadOptions) -> Result<(), ReadError> {
+        let other_options = ReadOptions { columns: Some(other.columns), ..options };
+        if self.header_line.is_some()
+            || self.columns == other.columns
+            || read_ratings(&self.path, other_options, |_| {}).is_err()
+        {
+            return Ok(());
+        }
+        let [user, track, rating] = other.columns.0.map(|index| index + 1);
+        let reason = format!(
+            "has no header, so its columns can be 1,2,3, or {user},{track},{rating} as in {}; add a header, \
+             or pass --columns {user},{track},{rating} if both files have that layout",
+            other.path.display()
+        );
+        Err(ReadError::InvalidFile { path: self.path.clone(), reason })
+    }
 }
 
 impl fmt::Display for FileSummary {

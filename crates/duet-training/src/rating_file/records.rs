@@ -1,22 +1,33 @@
 //! Splits text into records and fields.
 
+use std::collections::HashMap;
+
 use csv::StringRecord;
 
-use super::ParseError;
+use super::{ParseError, ReadOptions, Separator};
 
-/// Field separators, in order of preference. `::` is rewritten to the unit separator before parsing.
-const DELIMITERS: [u8; 6] = [UNIT_SEPARATOR, b'\t', b';', b',', b'|', b' '];
-const UNIT_SEPARATOR: u8 = 0x1f;
+/// Stands for `::`.
+pub(super) const UNIT_SEPARATOR: u8 = 0x1f;
 /// Number of leading records that decide the delimiter and the header.
 pub(super) const SAMPLE_RECORD_COUNT: usize = 100;
 /// A user, a track and a rating.
-const MIN_FIELD_COUNT: usize = 3;
-const COMMENT_MARKERS: [char; 2] = ['#', '%'];
+pub(super) const MIN_FIELD_COUNT: usize = 3;
+pub(super) const COMMENT_MARKERS: [char; 2] = ['#', '%'];
+const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
 
 /// Delimited text.
 pub(super) struct Table {
-    pub text: String,
+    text: String,
+    pub dialect: Dialect,
+    /// See [`ReadOptions::has_comments`].
+    has_comments: Option<bool>,
+}
+
+/// How a line splits into fields.
+#[derive(Clone, Copy)]
+pub(super) struct Dialect {
     pub delimiter: u8,
+    has_quoting: bool,
 }
 
 /// A record that has a non-empty field.
@@ -25,49 +36,69 @@ pub(super) struct Record {
     /// The one-based number of its first line.
     pub line: usize,
     pub fields: StringRecord,
+    /// Set by [`Table::split_records`].
+    pub is_comment: bool,
 }
 
 /// The text that a record was parsed from.
-struct Source<'a> {
+pub(super) struct Source<'a> {
     text: &'a str,
     /// Whether a field with a line break lacks its closing quote, which the parser tolerates.
     is_malformed: bool,
 }
 
 impl Table {
-    /// Chooses the delimiter that splits the most leading lines into three or more fields, one of them a number. If
-    /// there is none, the table is invalid, and the delimiter that splits the most lines gives the right error.
-    pub fn new(text: String) -> Self {
-        let lines: Vec<&str> = text.lines().filter(|line| !line.trim().is_empty()).take(SAMPLE_RECORD_COUNT).collect();
-        let sample = lines.join("\n").replace("::", "\x1f");
-        let score_delimiter = |&delimiter: &u8| {
-            let records: Vec<Record> = split_text(&sample, delimiter).map(|(record, _)| record).collect();
-            let filter_records = |width| records.iter().filter(move |record| record.fields.len() >= width);
-            let data_count = filter_records(MIN_FIELD_COUNT).filter(|record| record.has_number()).count();
-            (data_count, filter_records(MIN_FIELD_COUNT).count(), filter_records(2).count())
-        };
-        // `max_by_key` returns the last maximum.
-        let delimiter = DELIMITERS.into_iter().rev().max_by_key(score_delimiter).unwrap_or(b',');
-        Self { text: if delimiter == UNIT_SEPARATOR { text.replace("::", "\x1f") } else { text }, delimiter }
+    pub fn new(text: String, options: ReadOptions) -> Result<Self, ParseError> {
+        let Separator(delimiter) = options.separator.map_or_else(|| Separator::detect(&text, options.columns), Ok)?;
+        let text = if delimiter == UNIT_SEPARATOR { text.replace("::", "\x1f") } else { text };
+        Ok(Self { dialect: Dialect::detect(&text, delimiter), text, has_comments: options.has_comments })
     }
 
-    /// Returns the records, and an error for one in which a stray quote has joined several lines.
+    pub fn is_matrix_market(&self) -> bool {
+        self.text.starts_with(MATRIX_MARKET_BANNER)
+    }
+
+    /// Returns the records, and an error for one in which a stray quote has joined several lines, or that can be either
+    /// a comment or a rating.
     pub fn split_records(&self) -> impl Iterator<Item = Result<Record, ParseError>> {
-        split_text(&self.text, self.delimiter).map(|(record, source)| {
-            if !source.is_malformed && !self.has_joined_records(&record, source.text) {
-                return Ok(record);
+        self.dialect.split_text(&self.text).map(|(record, source)| {
+            let refuse_line = |reason: &str| Err(ParseError::Line(record.line, reason.into()));
+            if source.is_malformed || self.has_joined_records(&record, source.text) {
+                return refuse_line(
+                    "a quote opens a field and is not closed on this line, which would hide the next lines; \
+                     close the quote or remove it",
+                );
             }
-            let reason = "a quote opens a field and is not closed on this line, which would hide the next lines; \
-                          close the quote or remove it";
-            Err(ParseError::Line(record.line, reason.into()))
+            match self.is_comment(&record, source.text) {
+                Some(is_comment) => Ok(Record { is_comment, ..record }),
+                None => refuse_line(
+                    "the line starts like a comment, but has the fields of a rating; \
+                     pass --comments true to skip such lines, or --comments false to read them",
+                ),
+            }
         })
+    }
+
+    /// Returns `None` for a line such as `#1fan,7,4`, unless an option or the format decides it.
+    fn is_comment(&self, record: &Record, source: &str) -> Option<bool> {
+        if !record.fields[0].starts_with(COMMENT_MARKERS) {
+            return Some(false);
+        }
+        if record.has_few_fields() || !record.has_number() || self.is_matrix_market() {
+            return Some(true);
+        }
+        if source.trim_start().starts_with('"') {
+            return Some(false);
+        }
+        let has_bare_marker = record.fields[0].trim_start_matches(COMMENT_MARKERS).is_empty();
+        if has_bare_marker && self.dialect.delimiter == b' ' { Some(true) } else { self.has_comments }
     }
 
     /// Two stray quotes can form a valid field. Two or more of its lines are then whole records by themselves.
     fn has_joined_records(&self, record: &Record, source: &str) -> bool {
         let is_whole = |line: &Record| line.fields.len() == record.fields.len() && line.has_number();
         source.contains('\n')
-            && split_text(&source.replace('"', ""), self.delimiter).filter(|(line, _)| is_whole(line)).count() > 1
+            && self.dialect.split_text(&source.replace('"', "")).filter(|(line, _)| is_whole(line)).count() > 1
     }
 }
 
@@ -82,42 +113,69 @@ impl Record {
     }
 
     pub fn has_number(&self) -> bool {
-        self.fields.iter().any(|field| field.replace([',', '.'], "").parse::<f64>().is_ok())
-    }
-
-    /// A line such as `#1fan,7,4` is data.
-    pub fn is_comment(&self) -> bool {
-        self.fields[0]
-            .strip_prefix(COMMENT_MARKERS)
-            .is_some_and(|rest| !rest.starts_with(char::is_alphanumeric) || self.has_few_fields() || !self.has_number())
+        self.fields.iter().any(is_number)
     }
 }
 
-/// Returns each record with its source text.
-fn split_text(text: &str, delimiter: u8) -> impl Iterator<Item = (Record, Source<'_>)> {
-    // Data sets that are separated by tab or `::` do not quote, and their titles may hold stray quotes. Spreadsheets do.
-    let mut leading_fields = text.lines().take(SAMPLE_RECORD_COUNT).flat_map(|line| line.split(char::from(delimiter)));
-    let is_quoted = |field: &str| field.len() > 1 && field.starts_with('"') && field.ends_with('"');
-    let has_quoting = ![b'\t', UNIT_SEPARATOR].contains(&delimiter) || leading_fields.any(is_quoted);
-    let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).quoting(has_quoting);
-    let mut reader = builder.from_reader(text.as_bytes());
-    let mut raw_fields = StringRecord::new();
-    let records = std::iter::from_fn(move || {
-        let start = reader.position().clone();
-        // A flexible reader cannot fail on valid UTF-8 in memory.
-        reader.read_record(&mut raw_fields).ok()?.then_some(())?;
-        let source = &text[start.byte() as usize..reader.position().byte() as usize];
-        let blank_line_count = source.len() - source.trim_start_matches('\n').len();
-        let is_malformed = (raw_fields.iter().filter(|field| field.contains('\n')))
-            .any(|field| !source.contains(&format!("\"{}\"", field.replace('"', "\"\""))));
-        // A run of spaces is one delimiter.
-        let mut fields = StringRecord::with_capacity(source.len(), raw_fields.len());
-        fields.extend(raw_fields.iter().map(str::trim).filter(|field| delimiter != b' ' || !field.is_empty()));
-        Some((
-            Record { line: start.line() as usize + blank_line_count, fields },
-            Source { text: source.trim_matches('\n'), is_malformed },
-        ))
-    });
-    records.filter(|(record, _)| !record.fields.as_slice().is_empty())
+/// Returns whether `field` is a number with any separators.
+pub(super) fn is_number(field: &str) -> bool {
+    field.replace([',', '.'], "").parse::<f64>().is_ok()
+}
+
+/// Returns whether a program has quoted the fields of `text`, as opposed to titles that have quotes of their own. A program
+/// quotes either all text in a column, or only fields that hold a quote, which it doubles, or a comma.
+fn has_added_quotes(text: &str, delimiter: char) -> bool {
+    fn unquote_field(field: &str) -> Option<&str> {
+        field.strip_prefix('"')?.strip_suffix('"')
+    }
+    if !text.contains('"') {
+        return false;
+    }
+    // For each column, the number of quoted fields minus that of other text fields.
+    let mut margins = HashMap::<usize, i32>::new();
+    for line in text.lines().take(SAMPLE_RECORD_COUNT) {
+        for (column, field) in
+            line.split(delimiter).enumerate().filter(|(_, field)| !field.is_empty() && !is_number(field))
+        {
+            *margins.entry(column).or_default() += if unquote_field(field).is_some() { 1 } else { -1 };
+        }
+    }
+    let contents = || text.split([delimiter, '\n']).filter_map(unquote_field);
+    margins.values().any(|&margin| margin > 0)
+        || contents().any(|content| content.contains('"') && !content.replace("\"\"", "").contains('"'))
+        || (contents().next().is_some() && contents().all(|content| content.contains(',')))
+}
+
+impl Dialect {
+    /// Data sets that are separated by tab or `::` do not quote, and their titles may hold stray quotes. Spreadsheets do.
+    pub fn detect(text: &str, delimiter: u8) -> Self {
+        let has_quoting = ![b'\t', UNIT_SEPARATOR].contains(&delimiter) || has_added_quotes(text, delimiter.into());
+        Self { delimiter, has_quoting }
+    }
+
+    /// Returns each record with its source text.
+    pub fn split_text(self, text: &str) -> impl Iterator<Item = (Record, Source<'_>)> {
+        let Self { delimiter, has_quoting } = self;
+        let mut builder = csv::ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true).quoting(has_quoting);
+        let mut reader = builder.from_reader(text.as_bytes());
+        let mut raw_fields = StringRecord::new();
+        let records = std::iter::from_fn(move || {
+            let start = reader.position().clone();
+            // A flexible reader cannot fail on valid UTF-8 in memory.
+            reader.read_record(&mut raw_fields).ok()?.then_some(())?;
+            let source = &text[start.byte() as usize..reader.position().byte() as usize];
+            let blank_line_count = source.len() - source.trim_start_matches('\n').len();
+            let is_malformed = (raw_fields.iter().filter(|field| field.contains('\n')))
+                .any(|field| !source.contains(&format!("\"{}\"", field.replace('"', "\"\""))));
+            // A run of spaces is one delimiter.
+            let mut fields = StringRecord::with_capacity(source.len(), raw_fields.len());
+            fields.extend(raw_fields.iter().map(str::trim).filter(|field| delimiter != b' ' || !field.is_empty()));
+            Some((
+                Record { line: start.line() as usize + blank_line_count, fields, is_comment: false },
+                Source { text: source.trim_matches('\n'), is_malformed },
+            ))
+        });
+        records.filter(|(record, _)| !record.fields.as_slice().is_empty())
+    }
 }

@@ -27,6 +27,9 @@ pub(super) fn decode_text(bytes: Vec<u8>) -> Result<String, ParseError> {
     // identifiers in a legacy encoding stay distinct.
     let encoding = if str::from_utf8(&bytes).is_ok() { encoding_rs::UTF_8 } else { encoding_rs::WINDOWS_1252 };
     let (text, encoding, has_errors) = encoding.decode(&bytes);
+    if encoding == encoding_rs::WINDOWS_1252 && !bytes.contains(&0) {
+        check_single_encoding(&bytes)?;
+    }
     // Each of several concatenated files can start with a byte-order mark.
     let text = text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n");
     let refuse_character =
@@ -43,4 +46,16 @@ pub(super) fn decode_text(bytes: Vec<u8>) -> Result<String, ParseError> {
         return refuse_format("JSON, not a table of delimited text", CONVERT);
     }
     Ok(text)
+}
+
+/// Refuses a file of which some lines are UTF-8 and others are not. Either decoding would give one ID two spellings.
+fn check_single_encoding(bytes: &[u8]) -> Result<(), ParseError> {
+    let line_ending = if bytes.contains(&b'\n') { b'\n' } else { b'\r' };
+    let find_line = |is_utf8: bool| {
+        let mut lines = bytes.split(|&byte| byte == line_ending);
+        lines.position(|line| !line.is_ascii() && str::from_utf8(line).is_ok() == is_utf8).map(|index| index + 1)
+    };
+    let Some((utf8_line, other_line)) = find_line(true).zip(find_line(false)) else { return Ok(()) };
+    let reason = format!("the text is not valid UTF-8, but that of line {utf8_line} is; save all lines as UTF-8");
+    Err(ParseError::Line(other_line, reason))
 }

@@ -55,6 +55,13 @@ fn every_layout_gives_the_same_ratings() {
         "\u{feff}user,track,rating\na,7,4.5\n\u{feff}user,track,rating\nb,8,2\n",
         "a::7::4.5::\"12 mix\nb::8::2::x\n",
         "a,7,4.500\nb,8,2.000\n",
+        "# exported 5 Jan 2024\na,7,4.5,05 Jan 2024\nb,8,2,06 Feb 2023\n",
+        "# exported 5 Jan 2024\nuser,track,rating,date\na,7,4.5,05 Jan 2024\nb,8,2,06 Feb 2023\n",
+        "Exported 5 Jan 2024\nuser,track,rating,date\na,7,4.5,05 Jan 2024\nb,8,2,06 Feb 2023\n",
+        "a|7|4,5|0,25\nb|8|2,0|0,5\n",
+        "user id, track id, rating\na, 7, 4.5\nb, 8, 2\n",
+        "user_id,track_id,plays,track_avg_rating\na,7,4.5,3\nb,8,2,3\n",
+        "user\ttrack\trating\n\"a\"\t7\t4.5\n\"b\"\t8\t2\n",
     ];
     for bytes in texts.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
         assert_eq!(
@@ -72,7 +79,11 @@ fn identifiers_are_kept_as_written() {
     assert_eq!(read(b"Ann Lee\tHey, Jude; live\t5\n007\t7\t1\n"), "Ann Lee/Hey, Jude; live=5 007/7=1");
     assert_eq!(read(b"a,Bj\xf6rk,5\na,Bj\xf8rk,1\n"), "a/Björk=5 a/Bjørk=1");
     assert_eq!(read(b"a,7,1,x\nb,7,2,x\nc,7,3,x\nd,7,4,x\n"), "a/7=1 b/7=2 c/7=3 d/7=4");
-    assert_eq!(read(b"#1fan,7,5\n"), "#1fan/7=5");
+    assert_eq!(read(b"track,user,rating\n\"# 1 Crush\",a,5\n\"%%%\",a,3\n"), "a/# 1 Crush=5 a/%%%=3");
+    assert_eq!(read(b"%%MatrixMarket matrix coordinate real general\n%Ratings of 1998\n2 3 1\n1 1 5\n"), "1/1=5");
+    assert_eq!(read(b"a\t\"Heroes\"\t5\na\tHeroes\t3\n"), "a/\"Heroes\"=5 a/Heroes=3");
+    assert_eq!(read(b"a\t\"\"\"Heroes\"\"\"\t5\na\tHeroes\t3\n"), "a/\"Heroes\"=5 a/Heroes=3");
+    assert_eq!(read(b"a\t\"Hey, Jude\"\t5\na\tHeroes\t3\n"), "a/Hey, Jude=5 a/Heroes=3");
     assert_eq!(read(b"%%MatrixMarket matrix coordinate integer general\n%\n2 3 2\n1 1 5\n2 3 1\n"), "1/1=5 2/3=1");
     assert_eq!(read(b"a,spotify::1,5\n"), "a/spotify::1=5");
     assert_eq!(read(b"a\t\"Heroes\" live\t5\nb\t\"12 mix\t3\nc\tx\t1\n"), "a/\"Heroes\" live=5 b/\"12 mix=3 c/x=1");
@@ -135,7 +146,18 @@ fn an_ambiguous_file_is_refused_until_the_named_option_settles_it() {
     let set_header = |has_header| ("--header", ReadOptions { has_header: Some(has_header), ..default });
     let set_separator =
         |separator| ("--decimal-separator", ReadOptions { decimal_separator: Some(separator), ..default });
+    let set_comments = |has_comments| ("--comments", ReadOptions { has_comments: Some(has_comments), ..default });
+    let split_by = |name: &str| ("--separator", ReadOptions { separator: name.parse().ok(), ..default });
     for (text, location, (option, options), expected) in [
+        ("a,7,4\n#b,8,1\n", "line 2:", set_comments(true), "a/7=4"),
+        ("# note\n#1fan,7,5\n", "line 2:", set_comments(false), "#1fan/7=5"),
+        ("#Ratings of 1998\n1 7 5\n", "line 1:", set_comments(true), "1/7=5"),
+        ("track,user,rating\n# 1 Crush,a,5\n", "line 2:", set_comments(false), "a/# 1 Crush=5"),
+        ("\na,music::track::17,5\n", "line 2:", split_by("comma"), "a/music::track::17=5"),
+        ("a 7 3,5 0,25\n", "line 1:", split_by("space"), "a/7=3.5"),
+        ("user_id,track_id,liked,skip_count\na,7,1,4\n", "line 1:", select_columns("1,2,3"), "a/7=1"),
+        ("user_id,track_id,plays,track_rating\na,7,1,4\n", "line 1:", select_columns("1,2,3"), "a/7=1"),
+        ("user_id,artist,title,plays\na,b,t,4\n", "line 1:", select_columns("1,3,4"), "a/t=4"),
         ("0,1,2\n7,501,4\n", "line 1:", set_header(true), "7/501=4"),
         ("0,1,2\n7,501,4\n", "line 1:", set_header(false), "0/1=2 7/501=4"),
         (",0,1,2\n0,7,501,4\n", "line 1:", set_header(true), "7/501=4"),
@@ -167,6 +189,7 @@ fn other_formats_are_named() {
         (b"[\n  {\n", "is JSON"),
         (b"a\0,\x007\0,\x004\0", "line 1: a NUL byte"),
         (b"\xef\xbb\xbfa,7,4\nb,\xf6,2\n", "line 2: the text is not valid UTF-8"),
+        (b"a,Bj\xc3\xb6rk,3\nb,Bj\xf6rk,4\n", "line 2: the text is not valid UTF-8, but that of line 1 is"),
     ] {
         let message = read_dataset(bytes, None, ReadOptions::default()).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
@@ -181,6 +204,18 @@ fn test_ids_in_another_notation_are_refused() {
     ] {
         let message = read_dataset(b"7,503,4\n", Some(test), ReadOptions::default()).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn a_file_without_a_header_is_refused_if_it_fits_the_other_files_columns() {
+    let (head, tail) = ("track_id,user_id,rating\n7,1,4\n", "7,1,2\n");
+    for (training, test, name) in [(head, tail, "test.csv"), (tail, head, "ratings.csv")] {
+        let message = read_dataset(training.as_bytes(), Some(test), ReadOptions::default()).err().unwrap().to_string();
+        assert!(message.contains(&format!("{name} has no header")) && message.contains("--columns 2,1,3"), "{message}");
+        let options = ReadOptions { columns: "2,1,3".parse().ok(), ..ReadOptions::default() };
+        let (dataset, _) = read_dataset(training.as_bytes(), Some(test), options).unwrap();
+        assert_eq!(dataset.test_ratings[&Some(0)][0].row, Some(0));
     }
 }
 

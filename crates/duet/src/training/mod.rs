@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::value_parser;
 use duet_model::NoiseSettings;
-use duet_training::{Columns, Dataset, DecimalSeparator, Plan, PlanOptions, ReadOptions, ReadSummary};
+use duet_training::{Columns, Dataset, DecimalSeparator, Plan, PlanOptions, ReadOptions, ReadSummary, Separator};
 
 pub use self::cluster::ClusterBackend;
 pub use self::display::{ProgressDisplay, print_plan};
@@ -28,6 +28,12 @@ pub struct PlanArguments {
     /// Whether the first line of three or more fields is a header [default: if it holds no number]
     #[arg(long, value_name = "BOOL", requires = "ratings")]
     header: Option<bool>,
+    /// comma, tab, semicolon, double-colon, pipe or space [default: detected]
+    #[arg(long, value_name = "NAME", requires = "ratings")]
+    separator: Option<Separator>,
+    /// Whether a line that starts with # or % and has the fields of a rating is a comment [default: it is refused]
+    #[arg(long, value_name = "BOOL", requires = "ratings")]
+    comments: Option<bool>,
     /// `point` or `comma`. The other one then separates thousands [default: either, with no thousands separator]
     #[arg(long, value_name = "NAME", requires = "ratings")]
     decimal_separator: Option<DecimalSeparator>,
@@ -53,6 +59,8 @@ impl PlanArguments {
         let options = ReadOptions {
             columns: self.columns,
             has_header: self.header,
+            separator: self.separator,
+            has_comments: self.comments,
             decimal_separator: self.decimal_separator,
             log_transform: self.log_transform,
         };
