@@ -58,13 +58,15 @@ impl IssuerPair {
 
 /// Parses an entry of `token_issuers`: a public key in PEM form, or the text form of an [`IssuerKey`].
 pub(crate) fn parse_issuer_key(text: &str) -> Result<IssuerKey> {
-    if text.contains("-----BEGIN") {
-        parse_pem_key(text)
+    let key = if text.contains("-----BEGIN") {
+        parse_pem_key(text)?
     } else if text.contains(':') {
-        Ok(text.parse()?)
+        text.parse()?
     } else {
-        parse_public_key(text).map(IssuerKey::from)
-    }
+        parse_public_key(text)?.into()
+    };
+    anyhow::ensure!(!key.is_weak(), "{key} is an Ed25519 point of small order, for which anyone can sign tokens");
+    Ok(key)
 }
 
 fn parse_pem_key(text: &str) -> Result<IssuerKey> {
@@ -87,6 +89,11 @@ mod tests {
 
     /// OpenSSL wrote the keys, and `docs/samples/issue_token.py` the tokens. The keys without a token are unsupported.
     const VECTORS: &str = include_str!("../vectors/issuers.json");
+
+    #[test]
+    fn a_key_of_small_order_is_refused() {
+        assert!(parse_issuer_key(&"0".repeat(64)).unwrap_err().to_string().contains("small order"));
+    }
 
     #[test]
     fn each_supported_key_verifies_only_its_own_token() {

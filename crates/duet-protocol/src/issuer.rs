@@ -37,6 +37,14 @@ pub enum IssuerKey {
     Rs256(Vec<u8>),
 }
 
+impl IssuerKey {
+    /// Returns whether this is an Ed25519 point of small order, for which anyone can make a valid signature.
+    pub fn is_weak(&self) -> bool {
+        let Self::Ed25519(key) = self else { return false };
+        ed25519_dalek::VerifyingKey::from_bytes(&key.0).is_ok_and(|key| key.is_weak())
+    }
+}
+
 impl FromStr for IssuerKey {
     type Err = Error;
 

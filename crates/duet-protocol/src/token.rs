@@ -127,10 +127,10 @@ fn parse_part<T: DeserializeOwned>(token: &str, index: usize) -> Result<T, Token
     json.and_then(|json| serde_json::from_slice(&json).ok()).ok_or(TokenError::Malformed)
 }
 
-/// Returns `None` unless `issuer` is a key for `algorithm`.
+/// Returns `None` unless `issuer` is a sound key for `algorithm`.
 fn create_decoding_key(issuer: &IssuerKey, algorithm: Algorithm) -> Option<DecodingKey> {
     match (issuer, algorithm) {
-        (IssuerKey::Ed25519(key), Algorithm::EdDSA) => Some(DecodingKey::from_ed_der(&key.0)),
+        (IssuerKey::Ed25519(key), Algorithm::EdDSA) if !issuer.is_weak() => Some(DecodingKey::from_ed_der(&key.0)),
         (IssuerKey::Es256(point), Algorithm::ES256) => Some(DecodingKey::from_ec_der(point)),
         (IssuerKey::Rs256(der), Algorithm::RS256) => Some(DecodingKey::from_rsa_der(der)),
         _ => None,

@@ -101,3 +101,13 @@ fn no_mutated_token_is_accepted() {
         is_accepted
     });
 }
+
+#[test]
+fn an_issuer_key_of_small_order_verifies_no_token() {
+    // With the neutral point as the key and as R, and S = 0, the verification equation holds for every message.
+    let neutral_point: [u8; 32] = std::array::from_fn(|index| u8::from(index == 0));
+    let signature = URL_SAFE_NO_PAD.encode([neutral_point, [0; 32]].concat());
+    let token = format!("{}.{signature}", issue("a", NOW_SECONDS).rsplit_once('.').unwrap().0);
+    let result = verify_token(&[PublicKey(neutral_point).into()], &token, Duration::from_secs(NOW_SECONDS));
+    assert_eq!(result.err(), Some(TokenError::UnknownIssuer));
+}
