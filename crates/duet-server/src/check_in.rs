@@ -34,7 +34,12 @@ impl Default for Clock {
 impl Clock {
     /// Returns the agreed Unix time, or this machine's own until another has been heard.
     pub(crate) fn get_unix_time(&self) -> Duration {
-        self.estimate.lock().get_unix_time(self.start_time.elapsed()).unwrap_or_else(read_system_clock)
+        self.find_agreed_time().unwrap_or_else(read_system_clock)
+    }
+
+    /// Returns the agreed Unix time, once a clock has been heard.
+    pub(crate) fn find_agreed_time(&self) -> Option<Duration> {
+        self.estimate.lock().get_unix_time(self.start_time.elapsed())
     }
 
     pub(crate) fn record_reading(&self, source: &str, unix_time_ms: u64) {

@@ -98,7 +98,9 @@ impl Keyring {
     pub(crate) fn verify_token(&self, bearer_token: String) -> Result<Token, Failure> {
         let party = self.identity.party;
         let issuers = &self.identity.deployment.get_profile(party).token_issuers;
-        let claims = verify_token(issuers, select_token(&bearer_token, party), self.clock.get_unix_time());
+        let unix_time = self.clock.find_agreed_time();
+        let unix_time = unix_time.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))?;
+        let claims = verify_token(issuers, select_token(&bearer_token, party), unix_time);
         let claims = claims.map_err(|error| {
             let Failure { code, detail } = error.into();
             Failure::new(code, format!("at the {}, {detail}", format!("{party:?}").to_lowercase()))
