@@ -18,12 +18,18 @@ struct Batch<S> {
     stream: S,
     bytes: BytesMut,
     limit_bytes: usize,
+    is_blocked: bool,
 }
 
 impl<S: AsyncWrite + Unpin> BatchingStream<S> {
     /// Wraps `stream`, which gets writes of up to `limit_bytes`.
     pub fn new(stream: S, limit_bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(Batch { stream, bytes: BytesMut::new(), limit_bytes: limit_bytes.max(1) })))
+        Self(Arc::new(Mutex::new(Batch {
+            stream,
+            bytes: BytesMut::new(),
+            limit_bytes: limit_bytes.max(1),
+            is_blocked: false,
+        })))
     }
 
     /// Polls `connection`, and then sends what it has written.
@@ -34,8 +40,14 @@ impl<S: AsyncWrite + Unpin> BatchingStream<S> {
     ) -> Poll<T> {
         let result = connection(context);
         // The connection's next read reports a broken stream.
-        let _ = self.0.lock().poll_send(context);
+        let mut batch = self.0.lock();
+        batch.is_blocked = batch.poll_send(context).is_pending();
         result
+    }
+
+    /// Returns whether the last [`Self::poll_connection`] has left bytes unsent.
+    pub fn is_blocked(&self) -> bool {
+        self.0.lock().is_blocked
     }
 }
 

@@ -36,6 +36,7 @@ struct Calls {
     responders: HashMap<u64, oneshot::Sender<Result<Bytes, RpcError>>>,
     /// Why the connection has ended.
     error: Option<String>,
+    has_failed_call: bool,
 }
 
 impl Channel {
@@ -55,6 +56,11 @@ impl Channel {
 
     pub(crate) fn is_closed(&self) -> bool {
         self.state.calls.lock().error.is_some()
+    }
+
+    /// Returns whether the server has refused or failed a call since this was last asked.
+    pub(crate) fn take_failure(&self) -> bool {
+        std::mem::take(&mut self.state.calls.lock().has_failed_call)
     }
 
     /// Returns the encoded response. Dropping the future cancels the call.
@@ -134,6 +140,9 @@ impl State {
                 Kind::Failure => Err(RpcError::Failed(get_text())),
                 kind => anyhow::bail!("the server sent a message of kind {kind:?}"),
             };
+            if result.is_err() {
+                self.calls.lock().has_failed_call = true;
+            }
             self.finish_call(header.call_id, result);
         }
     }

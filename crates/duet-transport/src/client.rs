@@ -8,9 +8,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Carrier, EncodedCall, Method, Role, Side, Tls,
-    dialer::{Dialer, Resolver, create_system_resolver},
+    dialer::{Dialer, Resolver},
     framing::{Body, count_bytes},
     method::{MAX_NAME_BYTES, check_request_size},
+    name_cache::create_system_resolver,
     pool::{Destination, Pool},
     traffic::ByteCounters,
 };

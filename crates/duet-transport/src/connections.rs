@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 
 /// A connection is safe for this long after it was accepted or last protected. Without that time for a handshake and a
 /// request, a burst of phones beyond the limit would evict each other before any was served.
-const GRACE_PERIOD: Duration = Duration::from_secs(3);
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 /// What one subscriber controls: an IPv4 address, or the first 64 bits of an IPv6 address.
 ///
@@ -35,6 +36,7 @@ pub struct ConnectionHandle {
     table: Arc<Mutex<ConnectionTable>>,
     number: u64,
     source: Source,
+    is_authenticated: Arc<AtomicBool>,
 }
 
 impl ConnectionHandle {
@@ -43,14 +45,25 @@ impl ConnectionHandle {
         self.source
     }
 
-    /// Exempts the connection from eviction until the guard is dropped. It is meant for authenticated requests.
+    /// Exempts the connection from eviction until the guard is dropped. It is meant for authenticated requests, and
+    /// also lifts the limit on the memory of the connection's HTTP/2 streams for good.
     pub fn protect(&self) -> ProtectionGuard {
+        self.is_authenticated.store(true, Ordering::Relaxed);
         self.table.lock().change_guard_count(self.number, 1);
         ProtectionGuard(self.clone())
     }
 
     pub(crate) fn register(table: &Arc<Mutex<ConnectionTable>>, source: Source) -> Self {
-        Self { table: table.clone(), number: table.lock().insert_connection(source), source }
+        Self {
+            table: table.clone(),
+            number: table.lock().insert_connection(source),
+            source,
+            is_authenticated: Arc::default(),
+        }
+    }
+
+    pub(crate) fn is_authenticated(&self) -> bool {
+        self.is_authenticated.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_number(&self) -> u64 {
@@ -69,6 +82,7 @@ impl Drop for ProtectionGuard {
 
 #[derive(Default)]
 pub(crate) struct ConnectionTable {
+    grace_period: Duration,
     entries: BTreeMap<u64, Entry>,
     next_number: u64,
     /// The unprotected connections of each source that has any, each with the end of its grace period.
@@ -85,6 +99,10 @@ struct Entry {
 }
 
 impl ConnectionTable {
+    pub(crate) fn new(grace_period: Duration) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { grace_period, ..Self::default() }))
+    }
+
     /// Returns the oldest unprotected connection of the source that has the most, if its grace period has ended.
     pub(crate) fn find_victim(&self) -> Option<u64> {
         let (_, _, source) = self.ranking.first()?;
@@ -112,7 +130,7 @@ impl ConnectionTable {
     }
 
     fn insert_entry(&mut self, number: u64, source: Source, guard_count: isize) {
-        let grace_end = Instant::now() + GRACE_PERIOD;
+        let grace_end = Instant::now() + self.grace_period;
         self.entries.insert(number, Entry { source, guard_count, grace_end });
         if guard_count == 0 {
             self.update_source(source, |connections| connections.insert((grace_end, number)));
@@ -155,7 +173,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_source_with_the_most_unprotected_connections_loses_its_oldest() {
-        let table = Arc::default();
+        let table = ConnectionTable::new(GRACE_PERIOD);
         let mut handles = Vec::new();
         for address in ["192.0.2.1", "192.0.2.2", "192.0.2.2", "192.0.2.2", "192.0.2.2"] {
             handles.push(ConnectionHandle::register(&table, parse_source(address)));

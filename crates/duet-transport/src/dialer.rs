@@ -3,20 +3,22 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use futures::future::{BoxFuture, FutureExt, select_ok};
 use tokio::{
-    net::{TcpSocket, TcpStream, lookup_host},
+    net::{TcpSocket, TcpStream},
     time::sleep,
 };
 
+use crate::channel::Channel;
+
 /// A new connection's name is resolved again this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
-/// The checks cover 90 s, which outlasts a 30 s record in two layers of caches.
+/// The checks cover 90 s, which outlasts a 30 s record in two layers of caches. Later ones follow only a failed call.
 const RECHECK_COUNT: usize = 30;
 
 /// Returns the socket addresses of a `host:port`.
@@ -35,19 +37,23 @@ impl Dialer {
         Ok(select_ok(targets.into_iter().map(|target| self.connect_socket(target).boxed())).await?.0)
     }
 
-    /// Returns whether `address` stops resolving to `target` soon after a connection to it was opened.
+    /// Returns whether `address` stops resolving to `target` soon after `connection` was opened, or while its calls fail.
     ///
     /// A stale record can lead to another node that has inherited the IP address. That connection would never fail.
     pub(crate) fn detect_stale_target(
         &self,
         address: String,
         target: SocketAddr,
+        connection: Weak<Channel>,
     ) -> impl Future<Output = bool> + use<> {
         let resolver = self.resolver.clone();
         async move {
-            for _ in 0..RECHECK_COUNT {
+            for check_index in 0.. {
                 sleep(RECHECK_INTERVAL).await;
-                if resolver(address.clone()).await.is_ok_and(|targets| !targets.contains(&target)) {
+                let Some(has_failed) = connection.upgrade().map(|connection| connection.take_failure()) else { break };
+                if (check_index < RECHECK_COUNT || has_failed)
+                    && resolver(address.clone()).await.is_ok_and(|targets| !targets.contains(&target))
+                {
                     return true;
                 }
             }
@@ -62,10 +68,6 @@ impl Dialer {
         }
         socket.connect(target).await
     }
-}
-
-pub(crate) fn create_system_resolver() -> Resolver {
-    Arc::new(|address| async { Ok(lookup_host(address).await?.collect()) }.boxed())
 }
 
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {

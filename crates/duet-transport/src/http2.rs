@@ -26,6 +26,8 @@ use tokio::{
     time::Instant,
 };
 
+use crate::allowance::{Allowance, StreamCharge};
+
 /// The window of a connection, and of each stream. A session uses less than the third of it after which h2 sends a window
 /// update. It takes memory only while handlers do not read their bodies.
 const WINDOW_BYTES: u32 = 1 << 20;
@@ -44,11 +46,12 @@ pub(crate) struct Http2Connection<S, H> {
     stream: BatchingStream<S>,
     connection: h2::server::Connection<BatchingStream<S>, Bytes>,
     handler: H,
+    allowance: Allowance,
     responses: FuturesUnordered<BoxFuture<'static, Result<()>>>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send, H: Unpin> Http2Connection<S, H> {
-    pub(crate) async fn accept(stream: S, handler: H) -> Result<Self> {
+    pub(crate) async fn accept(stream: S, handler: H, allowance: Allowance) -> Result<Self> {
         let stream = BatchingStream::new(stream, BATCH_BYTES);
         let handshake = h2::server::Builder::new()
             .initial_window_size(WINDOW_BYTES)
@@ -56,7 +59,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, H: Unpin> Http2Connection<S, H> {
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_header_list_size(MAX_HEAD_BYTES)
             .handshake(stream.clone());
-        Ok(Self { stream, connection: handshake.await?, handler, responses: FuturesUnordered::new() })
+        Ok(Self { stream, connection: handshake.await?, handler, allowance, responses: FuturesUnordered::new() })
     }
 
     pub(crate) fn graceful_shutdown(mut self: Pin<&mut Self>) {
@@ -73,20 +76,27 @@ where
     type Output = Result<(), h2::Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.stream.clone().poll_connection(context, |context| {
+        let result = self.stream.clone().poll_connection(context, |context| {
             // The second poll of the connection writes the frames that the handlers have queued.
             for _ in 0..2 {
                 while let Poll::Ready(accepted) = self.connection.poll_accept(context)? {
                     let Some((request, responder)) = accepted else { return Poll::Ready(Ok(())) };
                     let responder = Arc::new(Mutex::new(responder));
+                    let charge = self.allowance.charge_stream(&request);
                     let response = (self.handler)(convert_request(request, &responder));
-                    self.responses.push(Box::pin(send_response(response, responder)));
+                    self.responses.push(Box::pin(send_response(response, responder, charge)));
                 }
                 // An error means that the client has reset the stream or closed the connection.
                 while let Poll::Ready(Some(_)) = self.responses.poll_next_unpin(context) {}
             }
             Poll::Pending
-        })
+        });
+        // A client that does not read fills the batch and the TLS buffer.
+        let buffer_bytes = if self.stream.is_blocked() { 2 * BATCH_BYTES } else { 0 };
+        if result.is_pending() && !self.allowance.reserve_peak(buffer_bytes) {
+            return Poll::Ready(Err(h2::Reason::ENHANCE_YOUR_CALM.into()));
+        }
+        result
     }
 }
 
@@ -102,29 +112,45 @@ fn convert_request(request: Request<RecvStream>, responder: &Arc<Mutex<SendRespo
 async fn send_response(
     response: impl Future<Output = Response<Body>>,
     responder: Arc<Mutex<SendResponse<Bytes>>>,
+    charge: StreamCharge,
 ) -> Result<()> {
     let (head, mut body) = tokio::select! {
         response = response => response.into_parts(),
         _ = poll_fn(|context| responder.lock().poll_reset(context)) => return Ok(()),
     };
     let mut stream = responder.lock().send_response(Response::from_parts(head, ()), false)?;
+    let mut last_data = Bytes::new();
     while let Some(frame) = body.frame().await {
-        let is_last = hyper::body::Body::is_end_stream(&body);
-        send_data(&mut stream, frame?.into_data().unwrap_or_default(), is_last).await?;
-        if is_last {
-            return Ok(());
+        let data = frame?.into_data().unwrap_or_default();
+        wait_for_window(&mut stream).await?;
+        if hyper::body::Body::is_end_stream(&body) {
+            last_data = data;
+            break;
         }
+        stream.send_data(data, false)?;
     }
-    Ok(stream.send_data(Bytes::new(), true)?)
+    Ok(stream.send_data(Bytes::from_owner(LastFrame { data: last_data, _charge: charge }), true)?)
 }
 
-/// Waits until the client's window has room for the start of `data`, so that an unread response is not buffered whole.
-async fn send_data(stream: &mut SendStream<Bytes>, data: Bytes, is_last: bool) -> Result<()> {
+/// Waits until the client's window has room for a byte, so that an unread response is not buffered whole.
+async fn wait_for_window(stream: &mut SendStream<Bytes>) -> Result<()> {
     stream.reserve_capacity(1);
     while stream.capacity() == 0 {
         poll_fn(|context| stream.poll_capacity(context)).await.context("the stream is closed")??;
     }
-    Ok(stream.send_data(data, is_last)?)
+    Ok(())
+}
+
+/// Keeps a stream charged while h2 has its response queued.
+struct LastFrame {
+    data: Bytes,
+    _charge: StreamCharge,
+}
+
+impl AsRef<[u8]> for LastFrame {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
 }
 
 /// Answers `Expect: 100-continue` when the handler first reads it, and again as more bytes arrive. The repetitions show

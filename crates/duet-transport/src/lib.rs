@@ -7,6 +7,7 @@
 //! [`serve_https`] instead.
 
 mod affiliation;
+mod allowance;
 mod channel;
 mod client;
 mod connections;
@@ -19,6 +20,7 @@ mod identity;
 mod listener;
 mod memory;
 mod method;
+mod name_cache;
 mod pki;
 mod pool;
 mod rotations;
@@ -33,11 +35,12 @@ pub use affiliation::Affiliation;
 pub use client::{Client, RpcError};
 pub use connections::{ConnectionHandle, ProtectionGuard, Source};
 pub use dialer::Resolver;
-pub use https::serve_https;
+pub use https::{serve_http, serve_https};
 pub use identity::{Role, Side};
 pub use listener::{bind_listener, choose_listen_address};
 pub use memory::{Carrier, EncodedCall};
 pub use method::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, Method};
+pub use name_cache::prefetch_addresses;
 pub use pki::{Authority, generate_authority, issue_credential, issue_revocation_list, issue_rotated_credential};
 pub use rotations::{RequiredRotations, RotationIds, read_rotation_ids};
 pub use router::Router;

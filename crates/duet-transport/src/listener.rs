@@ -1,8 +1,8 @@
-//! The accept loop of both servers.
+//! The accept loop of all servers.
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     sync::Arc,
     time::Duration,
 };
@@ -30,10 +30,15 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const BACKLOG: u32 = 65_535;
 
 /// Returns `port` on every interface at which others can reach `advertised_address`, a `host:port`. The interfaces are
-/// those of IPv6 if the host has only IPv6 addresses, and otherwise those of IPv4.
+/// those of IPv6 if the host has only IPv6 addresses, and otherwise those of IPv4. If the lookup fails, they are
+/// those of both versions, unless the machine has no IPv6.
 pub fn choose_listen_address(advertised_address: &str, port: u16) -> SocketAddr {
     let targets: Vec<_> = advertised_address.to_socket_addrs().into_iter().flatten().collect();
-    let is_ipv6 = !targets.is_empty() && targets.iter().all(SocketAddr::is_ipv6);
+    let is_ipv6 = if targets.is_empty() {
+        UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok()
+    } else {
+        targets.iter().all(SocketAddr::is_ipv6)
+    };
     SocketAddr::new(if is_ipv6 { IpAddr::from(Ipv6Addr::UNSPECIFIED) } else { Ipv4Addr::UNSPECIFIED.into() }, port)
 }
 
@@ -42,6 +47,9 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     let listen = || {
         let socket = create_socket(address)?;
         socket.set_reuseaddr(true)?;
+        if address.ip() == Ipv6Addr::UNSPECIFIED {
+            socket2::SockRef::from(&socket).set_only_v6(false)?;
+        }
         socket.bind(address)?;
         let listener = socket.listen(BACKLOG)?;
         // New connections then send their first TCP acks with their data. Sandboxed kernels may lack this option.
@@ -54,17 +62,19 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 
 /// Runs `serve` in one task for each connection. Dropping this future closes all of them.
 ///
-/// A connection beyond `max_connections` evicts another. Until one can be evicted, later ones wait in the backlog.
+/// A connection beyond `max_connections` evicts another that is older than `grace_period`. Until one can be evicted,
+/// later ones wait in the backlog.
 pub(crate) async fn accept_connections<F>(
     listener: TcpListener,
     max_connections: usize,
+    grace_period: Duration,
     serve: impl Fn(TcpStream, ConnectionHandle) -> F,
 ) -> Result<()>
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     anyhow::ensure!(max_connections > 0, "max_connections is 0, expected at least 1");
-    let mut connections = Connections::default();
+    let mut connections = Connections { table: ConnectionTable::new(grace_period), ..Connections::default() };
     loop {
         let accepted = tokio::select! {
             Some(result) = connections.tasks.join_next() => {

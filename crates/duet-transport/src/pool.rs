@@ -138,8 +138,8 @@ impl Pool {
         }
         match result {
             Ok(Ok((connection, target))) => {
+                self.watch_target(destination.clone(), target, Arc::downgrade(&connection));
                 slot.connection = Some((connection, target));
-                self.watch_target(destination.clone(), target);
                 slot.results.send_modify(|result| *result = Ok(()));
             }
             Ok(Err(error)) if is_newest => slot.results.send_modify(|result| *result = Err(format!("{error:#}"))),
@@ -174,9 +174,9 @@ impl Pool {
     }
 
     /// Makes later calls open a new connection if the name of `destination` turns out not to lead to `target`.
-    fn watch_target(self: &Arc<Self>, destination: Destination, target: SocketAddr) {
+    fn watch_target(self: &Arc<Self>, destination: Destination, target: SocketAddr, connection: Weak<Channel>) {
         let (pool, is_stale) =
-            (Arc::downgrade(self), self.dialer.detect_stale_target(destination.address.clone(), target));
+            (Arc::downgrade(self), self.dialer.detect_stale_target(destination.address.clone(), target, connection));
         tokio::spawn(async move {
             if is_stale.await
                 && let Some(pool) = pool.upgrade()

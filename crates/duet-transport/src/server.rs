@@ -15,6 +15,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::{
     Affiliation, Role, Router, RpcError, Side, Tls,
+    connections::GRACE_PERIOD,
     framing::{Body, FrameReader, Header, KeepAlive, Kind, SEND_BUFFER_BYTES, SendQueue, count_bytes},
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
     method::MAX_CONCURRENT_CALLS,
@@ -52,7 +53,7 @@ pub async fn serve_rpc(listener: TcpListener, tls: Tls, router: Router) -> Resul
         }
     };
     tokio::select! {
-        result = accept_connections(listener, MAX_HANDSHAKES, start_handshake) => result,
+        result = accept_connections(listener, MAX_HANDSHAKES, GRACE_PERIOD, start_handshake) => result,
         result = serve_connections => result,
     }
 }

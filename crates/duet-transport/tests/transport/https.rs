@@ -4,7 +4,7 @@ use std::{fs, sync::Arc, time::Duration};
 
 use axum::{Extension, body::Body, routing::post};
 use bytes::Bytes;
-use duet_transport::{ConnectionHandle, Role, Side, issue_credential, serve_https};
+use duet_transport::{ConnectionHandle, Role, Side, issue_credential, serve_http, serve_https};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::{
@@ -40,6 +40,10 @@ impl Server {
                 let _guard = connection.protect();
                 body.collect().await.unwrap().to_bytes()
             }),
+        );
+        let router = router.route(
+            "/authenticate",
+            post(async |Extension(connection): Extension<ConnectionHandle>| drop(connection.protect())),
         );
         tokio::spawn(serve_https(listener, operators.load_tls(Side::Own, Role::Worker), router, max_connections));
         Self { operators, address }
@@ -161,6 +165,49 @@ async fn a_response_precedes_an_unread_body_and_does_not_break_the_connection() 
         let request = http::Request::post("https://duet.internal/refuse").body(Full::new(body.clone())).unwrap();
         assert_eq!(sender.send_request(request).await.unwrap().collect().await.unwrap().to_bytes(), "refused");
     }
+}
+
+/// Returns a connection with 256 streams whose responses do not fit `window_bytes`, or `None` if the server closes it.
+async fn open_unread_streams(server: &Server, path: &str, window_bytes: u32) -> Option<impl Sized + use<>> {
+    let stream = server.connect(WORKER_NAME, "h2").await;
+    let handshake = h2::client::Builder::new().initial_window_size(window_bytes).handshake::<_, Bytes>(stream);
+    let (mut sender, driver) = handshake.await.unwrap();
+    tokio::spawn(driver);
+    let mut responses = Vec::new();
+    for path in std::iter::once(path).chain(["/refuse"; 255]) {
+        let request = http::Request::post(format!("https://duet.internal{path}")).body(()).unwrap();
+        sender = sender.ready().await.ok()?;
+        let mut body = sender.send_request(request, true).ok()?.0.await.ok()?.into_body();
+        if window_bytes > 0 {
+            // h2 tolerates only a few small frames that are not read. Reading one does not reopen the window.
+            body.data().await?.ok()?;
+        }
+        responses.push(body);
+    }
+    Some((sender, responses))
+}
+
+#[tokio::test]
+async fn unread_streams_of_unauthenticated_connections_share_a_memory_limit() {
+    for window_bytes in [0, 1] {
+        let (server, mut connections) = (Server::start(100), Vec::new());
+        while let Some(connection) = open_unread_streams(&server, "/refuse", window_bytes).await {
+            connections.push(connection);
+            assert!(connections.len() <= 16, "{} connections hold 256 unread streams each", connections.len());
+        }
+        assert!(!connections.is_empty(), "the first connection is closed with window_bytes={window_bytes}");
+        assert!(open_unread_streams(&server, "/authenticate", window_bytes).await.is_some());
+        drop(connections);
+        let wait_for_release = async { while open_unread_streams(&server, "/refuse", 0).await.is_none() {} };
+        timeout(crate::fixture::TIMEOUT, wait_for_release).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_silent_connection_without_tls_is_closed() {
+    let (listener, address) = bind_loopback();
+    tokio::spawn(serve_http(listener, axum::Router::new(), 1));
+    assert_closed(TcpStream::connect(address).await.unwrap()).await;
 }
 
 #[tokio::test]

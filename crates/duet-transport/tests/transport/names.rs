@@ -28,11 +28,26 @@ fn start_named_server(operators: &Operators, name: &str) -> SocketAddr {
 
 #[tokio::test]
 async fn node_that_inherited_the_address_refuses_calls_until_the_record_is_updated() {
+    assert_reconnection(0).await;
+}
+
+#[tokio::test]
+async fn record_that_is_stale_for_minutes_is_still_followed() {
+    assert_reconnection(200).await;
+}
+
+async fn assert_reconnection(stale_seconds: u64) {
     let operators = Operators::generate();
     let (client, record) = create_client(&operators, vec![start_named_server(&operators, "worker-1.example:7400")]);
     let call = || client.call(Side::Own, NAME, Echo(vec![1]), TIMEOUT);
     let result = call().await;
     assert!(matches!(&result, Err(RpcError::NotSent(cause)) if cause.contains("worker-1.example")), "{result:?}");
+    for _ in 0..stale_seconds {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::resume();
+        call().await.unwrap_err();
+    }
 
     record.send_replace(vec![start_named_server(&operators, NAME)]);
     let reconnect = async {
@@ -65,6 +80,16 @@ async fn stale_address_that_drops_packets_does_not_hide_the_new_one() {
 fn default_listen_address_has_the_family_of_the_advertised_one() {
     assert_eq!(choose_listen_address("[2001:db8::1]:7400", 7443).to_string(), "[::]:7443");
     assert_eq!(choose_listen_address("192.0.2.1:7400", 7400).to_string(), "0.0.0.0:7400");
+}
+
+#[tokio::test]
+async fn node_whose_name_does_not_resolve_listens_on_every_ip_version() {
+    // Without a port, the lookup fails before it reaches a name server.
+    let listener = bind_listener(choose_listen_address("worker-0.example", 0)).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    for host in ["127.0.0.1", "::1"].into_iter().filter(|host| std::net::TcpListener::bind((*host, 0)).is_ok()) {
+        TcpStream::connect((host, port)).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -10,12 +10,14 @@ use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use duet_protocol::Party;
 use duet_server::{Admin, Monitor};
-use duet_transport::Tls;
+use duet_transport::{Tls, serve_http};
 use tokio::net::TcpListener;
 
 use crate::status::Summary;
 
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+/// Enough for scrapers, probes and browsers, and a small part of the descriptors that phones cannot take.
+const MAX_CONNECTIONS: usize = 32;
 const CREDENTIAL_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// The page runs no script and loads nothing.
 const PAGE_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
@@ -27,7 +29,7 @@ pub async fn serve(listener: TcpListener, monitor: Monitor, admin: Admin, party:
         .route("/metrics", get(get_metrics))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(get_readiness));
-    Ok(axum::serve(listener, router.with_state(monitor)).await?)
+    serve_http(listener, router.with_state(monitor), MAX_CONNECTIONS).await
 }
 
 /// Exports the expiry of the certificate in use, or 0 while the node refuses its file, until the future is dropped.
