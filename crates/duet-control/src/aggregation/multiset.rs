@@ -66,3 +66,33 @@ impl AddAssign for MultisetHash {
         self.0 = self.0.wrapping_add(other.0);
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use duet_protocol::Digest;
+
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "two disjoint sets of chosen segments have the same hash")]
+    fn chosen_segments_give_no_collision() {
+        let create_set = |epoch| UploadSet { segment: SegmentId { epoch, hash: Digest::default() }, mask: 1 };
+        let compute_hash = |epochs: &[u64]| MultisetHash::from_iter(epochs.iter().copied().map(create_set));
+        // Each entry has two disjoint sets and the difference of their hashes. Subtracting neighbors shrinks the differences.
+        let mut entries = Vec::from_iter((0..1 << 18).map(|epoch| (compute_hash(&[epoch]).0, vec![epoch], vec![])));
+        while entries.len() > 1 {
+            entries.sort_unstable();
+            let (_, left, right) = &entries[0];
+            assert!(
+                compute_hash(left) != compute_hash(right),
+                "two disjoint sets of chosen segments have the same hash"
+            );
+            let differences =
+                entries.as_chunks().0.iter().map(|[low, high]| {
+                    (high.0 - low.0, [&high.1[..], &low.2].concat(), [&high.2[..], &low.1].concat())
+                });
+            entries = differences.collect();
+        }
+    }
+}

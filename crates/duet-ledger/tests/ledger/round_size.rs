@@ -118,3 +118,21 @@ fn the_deadline_full_disks_and_an_administrator_wait_for_the_minimum() {
         }
     }
 }
+
+mod known_issues {
+    use super::*;
+    use crate::changes::{create_size_change, sign_agreement};
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a round of 1000 uploads follows one of 8000")]
+    fn a_lowered_maximum_does_not_lower_the_minimum() {
+        let mut pair = create_pair(1000, Rules::LATEST);
+        pair.publish_version();
+        let agreement = sign_agreement(&pair, create_size_change(&pair, 1000, 1000), Party::Helper);
+        pair.commit_block(BlockBody { agreement: Some(agreement), ..pair.create_body() });
+        pair.publish_version();
+        let size = seal_smallest_round(&mut pair);
+        assert!(size >= USUAL_SIZE / 4, "a round of {size} uploads follows one of {USUAL_SIZE}");
+    }
+}

@@ -36,3 +36,18 @@ fn a_deletion_removes_the_earlier_keys_and_changes_no_other() {
         }
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a key that expires in a year is accepted")]
+    fn a_key_with_a_distant_expiry_is_refused() {
+        let unix_time = Duration::from_hours(24) * (KEY_EXPIRY.0 - 365).into();
+        assert!(
+            Fixture::new().sealing_keys.check_expiry(unix_time).is_err(),
+            "a key that expires in a year is accepted"
+        );
+    }
+}
