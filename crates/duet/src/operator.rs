@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use duet_config::Operator;
 use duet_server::Admin;
-use duet_transport::{Client, Role};
+use duet_transport::{Client, Role, prefetch_addresses};
 
 /// Names an operator's configuration file.
 #[derive(clap::Args)]
@@ -23,9 +23,14 @@ impl ConfigArgument {
 
     /// Returns a client of the operator's nodes, with the administrator's credential.
     pub fn open_admin(&self) -> Result<Admin> {
-        let operator = self.open()?;
-        let deployment = operator.load_deployment()?;
-        let client = Client::new(operator.load_tls(&deployment, Role::Admin)?, None);
-        Ok(Admin::new(client, deployment, operator.get_config().party))
+        create_admin(&self.open()?)
     }
+}
+
+/// Returns a client of the nodes of `operator`, with the administrator's credential.
+pub fn create_admin(operator: &Operator) -> Result<Admin> {
+    let deployment = operator.load_deployment()?;
+    prefetch_addresses(&operator.get_config().coordinators);
+    let client = Client::new(operator.load_tls(&deployment, Role::Admin)?, None);
+    Ok(Admin::new(client, deployment, operator.get_config().party))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use duet_protocol::http::{LISTS_PATH, OPERATOR_UPDATES_PATH, VERSIONS_PATH};
-use duet_protocol::{Digest, OperatorUpdate, Party, Round, SignedVersion, UpdatePart, UploadId, Version, decode_list};
+use duet_protocol::{OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, decode_list};
 use tokio::time::sleep;
 
 use super::Connection;
@@ -62,13 +62,6 @@ impl Connection {
         let read = directory
             .read(&path, ReadOrder::Random, MAX_OPERATOR_UPDATES_BYTES, |body| Ok(serde_json::from_slice(&body)?));
         Ok(read.await?.0)
-    }
-
-    /// Returns one encoded part of an operator update of `round`. The caller compares it with `hash`.
-    pub async fn get_update_part(&self, party: Party, round: Round, hash: Digest) -> Result<Vec<u8>, Error> {
-        let max_bytes = UpdatePart::get_length(self.get_deployment().get_parameters().get_shard_rows(0).len());
-        let path = format!("{OPERATOR_UPDATES_PATH}/{round}/{hash}");
-        Ok(self.get_directory(party).read(&path, ReadOrder::Random, max_bytes, |body| Ok(body.to_vec())).await?.0)
     }
 
     /// Returns once `version` is published, however long that takes. Concurrent callers share one polling loop.

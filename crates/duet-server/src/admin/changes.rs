@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use duet_dpf::Row;
 use duet_ledger::{Approval, BlobId, Change, CosignedChange};
-use duet_protocol::{OperatorUpdate, UpdatePart, Version, hash_bytes};
+use duet_protocol::{Digest, OperatorUpdate, Payload, UpdatePart, Version, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
@@ -68,6 +68,20 @@ impl Admin {
             result.push((update, parts));
         }
         Ok(result)
+    }
+
+    /// Returns the encoded part with `hash` of an operator update that produced `version`, unless it is not retained.
+    pub async fn download_update_part(&self, version: Version, hash: Digest) -> Result<Option<Payload>> {
+        let Some(id) = self.find_update_part(version, hash).await? else { return Ok(None) };
+        match self.download_blob(id).await {
+            Err(_) if self.find_update_part(version, hash).await?.is_none() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn find_update_part(&self, version: Version, hash: Digest) -> Result<Option<BlobId>> {
+        let updates = self.primary.call_with_retry(GetOperatorUpdates { version }, CALL_TIMEOUT).await?;
+        Ok(updates.iter().flat_map(BlobId::list_update_parts).find(|id| id.get_hash() == hash))
     }
 
     /// Like [`Admin::download_model`], but without the changes that the guard has marked in `version`.

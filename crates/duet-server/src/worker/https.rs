@@ -85,7 +85,7 @@ impl PhoneApi {
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
             keyring: shared.keyring.clone(),
-            operator_updates: OperatorUpdateApi::new(shared, storage.clone()),
+            operator_updates: OperatorUpdateApi::new(shared),
             storage,
             tables,
             ingest,

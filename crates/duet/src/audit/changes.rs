@@ -15,7 +15,9 @@ pub struct ChangeReport {
     pub reversal_count: u64,
     /// The versions that a restore produced, latest first.
     pub restore_versions: Vec<Version>,
-    /// The rows of the operator updates that both operators still serve.
+    /// The operators at which the rows of operator updates were read. Each needs its credential.
+    pub rows_read_from: Vec<&'static str>,
+    /// The rows of the operator updates that all those operators still have.
     pub operator_update_row_count: u64,
     /// The version from which each change of the parameters applied, and its values, latest first.
     pub parameter_changes: Vec<(Version, MutableParameters)>,
@@ -43,17 +45,21 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
             let describe = || format!("the {}'s operator updates of version {version}", get_party_name(party));
             let row_count =
                 self.check_updates(party, Round(previous.version.0), record).await.with_context(describe)?;
-            ensure!(row_count.is_some() || self.may_be_deleted(version, last_version), "{} are missing", describe());
-            row_counts.push(row_count.unwrap_or(0));
+            let is_explained = row_count.is_some() || self.may_be_deleted(version, last_version).await?;
+            ensure!(is_explained, "{} are missing", describe());
+            row_counts.extend(self.records.has_credential(party).then(|| row_count.unwrap_or(0)));
         }
-        report.operator_update_row_count += row_counts[0].min(row_counts[1]);
+        report.operator_update_row_count += row_counts.into_iter().min().unwrap_or(0);
         Ok(())
     }
 
-    /// Returns the number of rows in the operator updates of `round`, or `None` if `party` does not serve them all.
+    /// Returns the number of rows read from the operator updates of `round`, or `None` if `party` does not serve them all.
     async fn check_updates(&self, party: Party, round: Round, record: &VersionRecord) -> Result<Option<u64>> {
         let Some(updates) = self.records.download_operator_updates(party, round).await? else { return Ok(None) };
         ensure!(record.changes.lists_updates(&updates), "they are not the ones that both operators signed");
+        if !self.records.has_credential(party) {
+            return Ok(Some(0));
+        }
         let parts = stream::iter(updates.into_iter().flat_map(|update| update.parts));
         let checks = parts.map(|(index, hash)| self.check_part(party, round, index, hash));
         let row_counts: Vec<_> = checks.buffer_unordered(DOWNLOAD_CONCURRENCY).try_collect().await?;

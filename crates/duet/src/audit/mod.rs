@@ -1,4 +1,4 @@
-//! Checks the published history from public data alone.
+//! Checks the published history from public data, and the rows of operator updates with an operator's credential.
 
 mod changes;
 #[cfg(test)]
@@ -12,6 +12,7 @@ use duet_config::{PARTIES, get_party_name};
 use duet_protocol::{
     Ack, Deployment, Digest, ListSummary, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, VersionRecord,
 };
+use duet_server::Admin;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -20,7 +21,7 @@ pub use self::changes::ChangeReport;
 /// The number of versions that are downloaded at once. Each has two lists of at most a few megabytes.
 const DOWNLOAD_CONCURRENCY: usize = 8;
 
-/// What the workers of each operator serve to anyone. `None` means that the operator does not have it.
+/// What each operator serves to the auditor. `None` means that the operator does not have it.
 pub trait PublicRecords {
     /// Returns the record of `version`, or the latest record.
     async fn download_version(&self, party: Party, version: Option<Version>) -> Result<Option<SignedVersion>>;
@@ -28,25 +29,40 @@ pub trait PublicRecords {
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>>;
     /// Returns the operator updates of `round`.
     async fn download_operator_updates(&self, party: Party, round: Round) -> Result<Option<Vec<OperatorUpdate>>>;
-    /// Returns the encoded part with `hash` of one of those updates.
+    /// Returns whether the auditor has a credential of `party`.
+    fn has_credential(&self, party: Party) -> bool;
+    /// Returns the encoded part with `hash` of one of those updates. It needs a credential of `party`.
     async fn download_update_part(&self, party: Party, round: Round, hash: Digest) -> Result<Option<Vec<u8>>>;
 }
 
-impl PublicRecords for Connection {
+/// The auditor's clients of both operators.
+pub struct Clients {
+    /// Reads the public records.
+    pub connection: Connection,
+    /// Indexed by party: the client with that operator's admin credential, if the auditor has it.
+    pub admins: [Option<Admin>; 2],
+}
+
+impl PublicRecords for Clients {
     async fn download_version(&self, party: Party, version: Option<Version>) -> Result<Option<SignedVersion>> {
-        allow_absence(self.get_version(party, version).await)
+        allow_absence(self.connection.get_version(party, version).await)
     }
 
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>> {
-        allow_absence(self.get_list(party, round).await)
+        allow_absence(self.connection.get_list(party, round).await)
     }
 
     async fn download_operator_updates(&self, party: Party, round: Round) -> Result<Option<Vec<OperatorUpdate>>> {
-        allow_absence(self.get_operator_updates(party, round).await)
+        allow_absence(self.connection.get_operator_updates(party, round).await)
+    }
+
+    fn has_credential(&self, party: Party) -> bool {
+        self.admins[party as usize].is_some()
     }
 
     async fn download_update_part(&self, party: Party, round: Round, hash: Digest) -> Result<Option<Vec<u8>>> {
-        allow_absence(self.get_update_part(party, round, hash).await)
+        let admin = self.admins[party as usize].as_ref().context("the rows need the operator's credential")?;
+        Ok(admin.download_update_part(round.get_output_version(), hash).await?.map(|part| part.to_vec()))
     }
 }
 
@@ -92,7 +108,9 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let lookback_count = if last > first { self.get_max_staleness() - 1 } else { 0 };
         let start = Version(first.0.saturating_sub(lookback_count).max(first.0.min(1)));
         let (mut oldest, mut upload_count, mut window) = (head.clone(), 0, ListWindow::default());
-        let mut changes = ChangeReport::default();
+        let rows_read_from =
+            PARTIES.into_iter().filter(|&party| self.records.has_credential(party)).map(get_party_name).collect();
+        let mut changes = ChangeReport { rows_read_from, ..ChangeReport::default() };
         let mut publications = stream::iter((start.0..=last.0).rev())
             .map(|version| self.check_publication(Version(version), last))
             .buffered(DOWNLOAD_CONCURRENCY);
@@ -131,9 +149,14 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
 
     /// Returns the older of the two heads. One operator learns of a publication shortly before the other.
     async fn find_head(&self) -> Result<SignedVersion> {
+        let [leader, helper] = self.download_heads().await?;
+        Ok(std::cmp::min_by_key(leader, helper, |signed| signed.record.version))
+    }
+
+    async fn download_heads(&self) -> Result<[SignedVersion; 2]> {
         let leader = self.download_version(Party::Leader, None).await?.context("the leader has no version yet")?;
         let helper = self.download_version(Party::Helper, None).await?.context("the helper has no version yet")?;
-        Ok(std::cmp::min_by_key(leader, helper, |signed| signed.record.version))
+        Ok([leader, helper])
     }
 
     /// Returns the record and the list that both operators serve, or `None` if one has deleted them by now.
@@ -141,7 +164,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let mut publications = Vec::new();
         for party in PARTIES {
             let Some(publication) = self.download_publication(party, version).await? else {
-                let is_old = self.may_be_deleted(version, last_version);
+                let is_old = self.may_be_deleted(version, last_version).await?;
                 ensure!(is_old, "the {} lacks the record or the list of version {version}", get_party_name(party));
                 return Ok(None);
             };
@@ -197,8 +220,17 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
     }
 
     /// Every valid retention setting keeps the rounds that an upload in flight may be in.
-    fn may_be_deleted(&self, version: Version, last_version: Version) -> bool {
-        last_version.0 - version.0 >= self.get_max_staleness()
+    ///
+    /// Rounds continue during an audit, so the heads are read again. Neither operator can advance one alone.
+    async fn may_be_deleted(&self, version: Version, last_version: Version) -> Result<bool> {
+        let is_old = |head: Version| head.0.saturating_sub(version.0) >= self.get_max_staleness();
+        if is_old(last_version) {
+            return Ok(true);
+        }
+        let has_expired = self.download_heads().await?.iter().any(|head| is_old(head.record.version));
+        // An audit that has checked no list must not pass.
+        ensure!(!has_expired || version < last_version, "version {version} has passed its retention during the audit");
+        Ok(has_expired)
     }
 
     fn get_max_staleness(&self) -> u64 {

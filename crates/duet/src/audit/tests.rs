@@ -1,5 +1,7 @@
 //! Shows that each check can fail, on histories that both operators have signed.
 
+use std::cell::Cell;
+
 use duet_protocol::{
     BlockHeader, CosignedHeader, MutableParameters, OperatorChanges, OperatorSecret, Parameters, Profile, Secret,
     UpdateOrigin, UpdatePart, UploadTree, hash_bytes,
@@ -17,15 +19,21 @@ struct History {
     lists: [Vec<Option<Vec<UploadId>>>; 2],
     /// Indexed by party: the operator update that it serves for any round, and the update's only part.
     updates: [Option<(OperatorUpdate, Vec<u8>)>; 2],
+    /// Indexed by party.
+    has_credentials: [bool; 2],
+    /// The number of latest versions that are published only once a list has been requested.
+    unpublished_count: Cell<usize>,
 }
 
 impl PublicRecords for History {
     async fn download_version(&self, party: Party, version: Option<Version>) -> Result<Option<SignedVersion>> {
         let versions = &self.versions[party as usize];
+        let versions = &versions[..versions.len() - self.unpublished_count.get()];
         Ok(version.map_or(versions.last(), |version| versions.get(version.0 as usize)).cloned())
     }
 
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>> {
+        self.unpublished_count.set(0);
         Ok(self.lists[party as usize][round.0 as usize].clone())
     }
 
@@ -33,7 +41,12 @@ impl PublicRecords for History {
         Ok(self.updates[party as usize].clone().map(|(update, _)| vec![update]))
     }
 
+    fn has_credential(&self, party: Party) -> bool {
+        self.has_credentials[party as usize]
+    }
+
     async fn download_update_part(&self, party: Party, _: Round, _: Digest) -> Result<Option<Vec<u8>>> {
+        ensure!(self.has_credential(party), "unauthorized");
         Ok(self.updates[party as usize].clone().map(|(_, part)| part))
     }
 }
@@ -53,6 +66,8 @@ impl History {
             versions: Default::default(),
             lists: Default::default(),
             updates: PARTIES.map(|_| Some(build_update())),
+            has_credentials: [true; 2],
+            unpublished_count: Cell::new(0),
         };
         let mut record = VersionRecord {
             version: Version(0),
@@ -210,6 +225,28 @@ async fn checks_operator_updates_and_parameter_changes() {
     ] {
         assert_violation(history.get_auditor().check_history(None).await, expected);
     }
+}
+
+#[tokio::test]
+async fn reads_rows_only_with_a_credential_and_always_checks_their_hashes() {
+    for (has_credentials, parties, row_count) in [([false, false], &[][..], 0), ([false, true], &["helper"], 2)] {
+        let mut history = History { has_credentials, ..build_changed_history(|_| {}) };
+        let changes = history.get_auditor().check_history(None).await.unwrap().changes;
+        assert_eq!((&changes.rows_read_from[..], changes.operator_update_row_count), (parties, row_count));
+        history.updates[0].as_mut().unwrap().0.parts.clear();
+        assert_violation(history.get_auditor().check_history(None).await, "not the ones that both operators signed");
+    }
+}
+
+#[tokio::test]
+async fn accepts_a_list_that_passes_its_retention_during_the_audit() {
+    let mut history = History::new(&[&[1, 2], &[3, 4], &[5, 6], &[7, 8], &[9, 10]]);
+    history.lists[0][..2].fill(None);
+    history.unpublished_count.set(2);
+    let report = history.get_auditor().check_history(None).await.unwrap();
+    assert_eq!((report.first_version, report.head.record.version), (Version(3), Version(3)));
+    history.unpublished_count.set(3);
+    assert_violation(history.get_auditor().check_history(None).await, "version 2 has passed its retention");
 }
 
 #[tokio::test]

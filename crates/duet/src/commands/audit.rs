@@ -3,21 +3,24 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_client::{Connection, ConnectionOptions};
-use duet_config::files;
+use duet_config::{Operator, files};
 use duet_protocol::{Ack, Deployment, Round, SignedVersion};
+use duet_server::Admin;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Auditor, ChangeReport, Report};
+use crate::audit::{Auditor, ChangeReport, Clients, Report};
+use crate::operator::create_admin;
 use crate::runtime;
 
 const CHECKPOINT_VERSION: u32 = 1;
 
-/// Check both operators' published history, from public data alone
+/// Check both operators' published history
 ///
 /// Checks both signatures on every retained version, the hash chain, the order of the versions, the size of each round, that
 /// both operators serve the signed lists and operator updates, and that no upload or reversal is applied twice.
+/// It needs no credential, except to read the rows of operator updates.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  duet audit deployment.json\n  duet audit deployment.json --checkpoint audit.json --ack ack.bin"
@@ -31,6 +34,9 @@ pub struct Arguments {
     /// Go back only to the version saved in this file, and save the latest. This exposes a rollback between two audits
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
+    /// Also read the rows of operator updates at this operator, with its admin credential. Give it once for each operator
+    #[arg(long, short, value_name = "FILE")]
+    config: Vec<PathBuf>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -56,7 +62,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let checkpoint = arguments.checkpoint.as_deref().filter(|path| path.exists()).map(read_checkpoint).transpose()?;
     let output = runtime::block_on(async {
         let connection = Connection::new(deployment.clone(), ConnectionOptions::default())?;
-        let auditor = Auditor { deployment: &deployment, records: &connection };
+        let clients = Clients { connection, admins: open_admins(&arguments.config, &deployment)? };
+        let auditor = Auditor { deployment: &deployment, records: &clients };
         let report = auditor.check_history(checkpoint.as_ref()).await?;
         let ack_round = match &ack {
             Some(ack) => Some(auditor.check_ack(ack, report.head.record.version).await?),
@@ -75,6 +82,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn open_admins(config_paths: &[PathBuf], deployment: &Deployment) -> Result<[Option<Admin>; 2]> {
+    let mut admins = [None, None];
+    for path in config_paths {
+        let operator = Operator::open(path)?;
+        let is_same = operator.load_deployment()?.get_id() == deployment.get_id();
+        ensure!(is_same, "{} belongs to another deployment than the audited one", path.display());
+        admins[operator.get_config().party as usize] = Some(create_admin(&operator)?);
+    }
+    Ok(admins)
+}
+
 fn read_ack(path: &Path) -> Result<Ack> {
     let read = || anyhow::Ok(Ack::decode(&fs::read(path)?)?);
     read().with_context(|| format!("cannot read the ack in {}", path.display()))
@@ -87,13 +105,20 @@ fn read_checkpoint(path: &Path) -> Result<SignedVersion> {
 }
 
 fn print_changes(changes: &ChangeReport) {
-    let ChangeReport { reversal_count, restore_versions, operator_update_row_count, parameter_changes } = changes;
+    let ChangeReport { reversal_count, restore_versions, rows_read_from, operator_update_row_count, parameter_changes } =
+        changes;
     if *reversal_count > 0 || !restore_versions.is_empty() {
+        let restore_count = restore_versions.len();
         println!(
-            "operator updates: {reversal_count} reversals and {} restores, of which {operator_update_row_count} rows are \
-             retained and equal at both operators",
-            restore_versions.len()
+            "operator updates: {reversal_count} reversals and {restore_count} restores, with the signed hashes at both operators"
         );
+        match rows_read_from[..] {
+            [] => println!("their rows: not read, because that needs an operator's credential (--config)"),
+            [party] => println!(
+                "their rows: {operator_update_row_count} retained and verified at the {party}, not read at the other operator"
+            ),
+            _ => println!("their rows: {operator_update_row_count} retained and equal at both operators"),
+        }
     }
     restore_versions.iter().rev().for_each(|version| println!("restore:  version {version}"));
     for (version, parameters) in parameter_changes.iter().rev() {

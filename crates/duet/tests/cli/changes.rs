@@ -74,6 +74,11 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
     let audit = async || run_duet(path, "audit deployment.json").await;
     wait_until("the workers serve the last restore", async || audit().await.contains("3 restores")).await;
     assert_contains(audit().await, "uploads:  1,");
+    assert_contains(audit().await, "their rows: not read");
+    let command = format_command(&cluster, Party::Helper, "audit deployment.json");
+    assert_contains(run_duet(path, &command).await, "their rows: 4003 retained and verified at the helper");
+    let command = format_command(&cluster, Party::Leader, &command);
+    assert_contains(run_duet(path, &command).await, "their rows: 4003 retained and equal at both operators");
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ mod old_checkpoint;
 mod pending_block;
 mod phone_restart;
 mod privacy;
+mod public_access;
 mod raw_http;
 mod refusals;
 mod round_deadline;
