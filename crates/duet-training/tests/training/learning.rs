@@ -149,18 +149,22 @@ mod known_issues {
 
     use super::*;
 
-    /// Two camps of listeners like opposite halves of the catalog.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "test RMSE rises again")]
-    fn training_converges_on_polarized_ratings() {
-        let mut dataset = Dataset::generate(&GeneratorOptions {
+    fn generate_large_libraries() -> Dataset {
+        Dataset::generate(&GeneratorOptions {
             seed: 1,
             user_count: 1_000,
             track_count: 3_000,
             ratings_per_user: 50..=300,
             zipf_exponent: 1.0,
-        });
+        })
+    }
+
+    /// Two camps of listeners like opposite halves of the catalog.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "test RMSE rises again")]
+    fn training_converges_on_polarized_ratings() {
+        let mut dataset = generate_large_libraries();
         let mut rng = ChaCha12Rng::seed_from_u64(1);
         let mut draw_value = |user: u32, row: u32| f32::from(1 + 3 * ((user + row) % 2) as u8 + rng.random_range(0..2));
         for (user, ratings) in (0..).zip(&mut dataset.ratings) {
@@ -180,8 +184,9 @@ mod known_issues {
     #[ignore = "known issue"]
     #[should_panic(expected = "biases alone predict better")]
     fn training_with_200_rounds_an_epoch_beats_biases_alone() {
-        let plan = create_plan(generate_dataset(1_000, 1_000), 5, 10);
-        let (settings, mut rows) = (Settings { unit: MAX_UNIT, ..plan.settings.clone() }, vec![[0; _]; 1_000]);
+        let plan = create_plan(generate_large_libraries(), 5, 10);
+        let (settings, mut rows) =
+            (Settings { unit: MAX_UNIT, ..plan.settings.clone() }, vec![[0; _]; plan.get_row_count() as usize]);
         for ratings in &plan.dataset.ratings {
             let mean = ratings.iter().map(|rating| rating.value).sum::<f32>() / ratings.len() as f32;
             for rating in ratings {
