@@ -7,7 +7,7 @@
 **Cause.** A phone estimated a row's rate as its rater count divided by the version, as if imported raters had contributed in this deployment. The same count
 removed nearly all cover and, with one round an epoch, made a reversed row with one rater frequent.
 
-**Fix.** All three now use the lower of the count and activity lanes. An import sets the activity lane to zero, and without an import or a restore from a file that lane is never below the count.
+**Fix.** All three now use the lower of the count and activity lanes. An import sets the activity lane to zero, and without an import or a restore from a file honest phones never leave it below the count.
 
 **What is unchanged.** The condition at which all raters of a row stop together still reads the count lane, because a row that was restored from a file would otherwise stay closed. After
 an import the phone's measured rate therefore ends its repeats more often. Linking and naming stay within their limits with the true counts and with 100 times as many.
