@@ -19,3 +19,4 @@ reverses only marked changes, which an export and a restore leave out.
 
 **Tests.** `a_restore_of_an_export_keeps_every_lane`, `exported_values_are_not_clamped_and_edits_of_them_apply` and `a_value_that_exceeds_a_lane_under_noise_is_refused` in
 `crates/duet-training/tests/training/model_files.rs`, and `trained_rows_are_exported_in_the_scale_of_their_run` in `crates/duet/tests/cli/train.rs`.
+The tester's import at `noise_multiplier = 64` now stops at the import, which names the limit of 3.38.

@@ -55,8 +55,14 @@ pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_ro
     generate_initial_rows(settings, seed, 0, &mut rows);
     file.write_rows(settings, &mut rows).with_context(|| format!("cannot import {}", path.display()))?;
     if settings.rule == Rule::BuiltIn {
-        // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
-        rows.iter_mut().for_each(|row| row[ACTIVITY_LANE] = 0);
+        for row in &mut rows {
+            // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
+            row[ACTIVITY_LANE] = 0;
+            // A count that noise has made negative decodes as 0. Without noise it would hide the row's next raters.
+            if settings.noise.is_none() {
+                row[COUNT_LANE] = row[COUNT_LANE].max(0);
+            }
+        }
     }
     Ok(rows)
 }

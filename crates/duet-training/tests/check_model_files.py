@@ -27,6 +27,7 @@ def check_export(directory):
     counts = rows[:, 65]
     assert rows.dtype == "<i4" and rows.shape == (30, 68) and counts.min() > 0
     numpy.testing.assert_array_equal(tensors["rater_counts"], counts)
+    numpy.testing.assert_array_equal(tensors["rows"] * ([8] * 65 + [1] * 3), rows)  # The run's unit is 8.
     numpy.testing.assert_allclose(tensors["biases"], rows[:, 64] / (64 * (counts + 5)), rtol=1e-6)
     numpy.testing.assert_allclose(tensors["embeddings"], rows[:, :64] / (64 * (counts[:, None] + 128)), rtol=1e-6)
     numpy.testing.assert_array_equal(numpy.load(directory / "embeddings.npy"), tensors["embeddings"], strict=True)

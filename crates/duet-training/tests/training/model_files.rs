@@ -70,6 +70,8 @@ fn a_restore_of_an_export_keeps_every_lane() {
     assert_eq!(import_embeddings(&safetensors_path, &app_settings, 0, 5).unwrap(), rows);
     let imported = import_embeddings(&safetensors_path, &Settings::default(), 0, 5).unwrap();
     assert!(imported.iter().all(|row| row[ACTIVITY_LANE] == 0));
+    assert_eq!(imported[1][COUNT_LANE], 0);
+    assert_eq!(Track::decode(&Settings::default(), &imported[1]), Track::decode(&Settings::default(), &rows[1]));
 }
 
 #[test]
@@ -91,7 +93,7 @@ fn exported_values_are_not_clamped_and_edits_of_them_apply() {
         safetensors::serialize_to_file(tensors, None, &edited_path).unwrap();
         import_embeddings(&edited_path, settings, 0, 1).map_err(|error| format!("{error:#}"))
     };
-    row[BIAS_LANE] = 40;
+    (row[BIAS_LANE], row[COUNT_LANE]) = (40, 0);
     assert_eq!(import_edit("biases", 1.0, &settings).unwrap(), [row]);
     let converted = import_edit("biases", 1.0, &Settings::create_with_max_unit()).unwrap();
     assert_eq!(converted, [duet_model::convert_to_max_unit(&settings, &row)]);
