@@ -12,6 +12,7 @@ server as the phones' port, with 32 connections.
 
 **Cost.** While others hold the shared part, a connection with more than four requests and no token is closed, which can fail an audit. A connection that has shown a valid
 token keeps its 256 streams, which proxies and load generators need, so a device with a token can still hold more than its connection's budget.
+`unread_streams_after_one_authenticated_request_have_a_memory_limit` shows that as an expected failure.
 
 **Tests.** `unread_streams_of_unauthenticated_connections_share_a_memory_limit`, `a_silent_connection_without_tls_is_closed` and
 `idle_connections_to_the_monitoring_port_give_way_to_new_ones`.

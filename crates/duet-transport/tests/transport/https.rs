@@ -223,3 +223,18 @@ async fn replaced_credential_is_used_only_if_it_is_valid() {
         assert_eq!(server.fetch_certificate().await, parse_certificate(&renewed));
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "32 connections hold 256 unread streams each")]
+    async fn unread_streams_after_one_authenticated_request_have_a_memory_limit() {
+        let (server, mut connections) = (Server::start(100), Vec::new());
+        while let Some(connection) = open_unread_streams(&server, "/authenticate", 0).await {
+            connections.push(connection);
+            assert!(connections.len() < 32, "32 connections hold 256 unread streams each");
+        }
+    }
+}
