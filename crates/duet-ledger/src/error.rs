@@ -36,6 +36,11 @@ pub enum LedgerError {
          minimum is also at least a quarter of the recent rounds' size"
     )]
     RoundTooSmall { round: Round, upload_count: u32, min_round_size: u32 },
+    #[error(
+        "max_round_size={max_round_size} is below {min_round_size}, the minimum that follows from the recent rounds; \
+         lower it in steps as that minimum falls"
+    )]
+    MaximumBelowMinimum { max_round_size: u32, min_round_size: u32 },
     #[error("block {height} has the rules {rules:?}, expected {:?}", Rules::LATEST)]
     OutdatedRules { height: u64, rules: Rules },
     #[error("block {height} ends an epoch after {duration:?} on the helper's clock, expected {EPOCH_DURATION:?}")]

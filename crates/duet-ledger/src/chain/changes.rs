@@ -7,6 +7,7 @@ use duet_protocol::{
     Digest, MutableParameters, OperatorChanges, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, Version,
 };
 
+use super::round_size::compute_min_round_size;
 use super::summary::Summary;
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::{Agreement, Approval, CosignedChange, LedgerError, Manifest, Rules};
@@ -65,6 +66,21 @@ impl Chain {
     pub fn get_published_parameters(&self) -> Parameters {
         let changed = self.get_latest_version().and_then(|version| version.record.changes.parameters);
         self.deployment.get_parameters().apply_changes(changed)
+    }
+
+    /// Checks that `change` leaves room for a round of the minimum size, which a lower `max_round_size` would override.
+    /// It is no execution rule, so it must pass before an operator approves the change.
+    pub fn check_max_round_size(&self, change: &CosignedChange) -> Result<(), LedgerError> {
+        let CosignedChange::SetParameters(parameters) = change else { return Ok(()) };
+        let parameters = self.deployment.get_parameters().apply_changes(Some(*parameters));
+        // The open round is sealed before the change applies.
+        let recent_size = self.state.summary.extension.round_sizes.get_recent_size().max(self.get_open_upload_count());
+        let (min_round_size, max_round_size) =
+            (compute_min_round_size(&parameters, recent_size), parameters.max_round_size);
+        if max_round_size < min_round_size.min(self.get_parameters().max_round_size) {
+            return Err(LedgerError::MaximumBelowMinimum { max_round_size, min_round_size });
+        }
+        Ok(())
     }
 
     /// Returns the number of agreed changes, which is the sequence number of the next.

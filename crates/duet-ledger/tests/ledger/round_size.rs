@@ -5,6 +5,7 @@ use std::time::Duration;
 use duet_ledger::{BlockBody, Command, LedgerError, Policy, Proposer, Rules};
 use duet_protocol::{Parameters, Party, Round};
 
+use crate::changes::create_size_change;
 use crate::fixture::{Keys, LedgerPair, create_upload};
 use crate::replay::read_recorded_parameters;
 use crate::time::{EPOCHS_PER_DAY, skip_epochs};
@@ -119,9 +120,21 @@ fn the_deadline_full_disks_and_an_administrator_wait_for_the_minimum() {
     }
 }
 
+#[test]
+fn a_maximum_below_the_minimum_is_not_approved() {
+    let mut pair = create_pair(1000, Rules::LATEST);
+    let is_accepted = |pair: &LedgerPair, max_round_size| {
+        pair.get_chain().check_max_round_size(&create_size_change(pair, 1000, max_round_size)).is_ok()
+    };
+    assert_eq!([1999, 2000].map(|size| is_accepted(&pair, size)), [false, true]);
+    let body = create_body(&pair, Rules::LATEST, 200_000);
+    assert_eq!(add_uploads(&mut pair, body, 12_000), None);
+    assert_eq!([2999, 3000].map(|size| is_accepted(&pair, size)), [false, true]);
+}
+
 mod known_issues {
     use super::*;
-    use crate::changes::{create_size_change, sign_agreement};
+    use crate::changes::sign_agreement;
 
     #[test]
     #[ignore = "known issue"]
@@ -129,6 +142,7 @@ mod known_issues {
     fn a_lowered_maximum_does_not_lower_the_minimum() {
         let mut pair = create_pair(1000, Rules::LATEST);
         pair.publish_version();
+        // Both operators approved this change before the large round.
         let agreement = sign_agreement(&pair, create_size_change(&pair, 1000, 1000), Party::Helper);
         pair.commit_block(BlockBody { agreement: Some(agreement), ..pair.create_body() });
         pair.publish_version();

@@ -92,6 +92,9 @@ impl PrimaryState {
         if !matches!(change, Change::SetPaused(_) | Change::SetDraining { .. } | Change::RotateSealingKey(_)) {
             self.wait_until_synchronized().await?;
         }
+        if let Change::SetApproval(Some(approval)) = &change {
+            self.coordinator.read_chain(|chain| chain.check_max_round_size(&approval.change))?;
+        }
         self.change_recorded_settings(change).await
     }
 

@@ -1,0 +1,14 @@
+# A lowered maximum overrode the minimum round size
+
+**Found** by a tester that is a language model. After a round of 4,400 the minimum was 1,100. Both operators set `max_round_size` to 1,000, and the next round had 1,000 uploads.
+
+**Cause.** The ledger caps the minimum at the maximum, because a round could otherwise never be sealed, and nothing compared the two at the approval.
+
+**Fix.** Each operator's primary refuses to record an approval that lowers the maximum below the minimum, counting the open round as sealed.
+
+**Cost.** A maximum falls by at most a factor of four at once, and further only as the recent size decays.
+
+**Still open.** An approval that was valid stays so when rounds grow before the change applies. Closing that needs a new execution rule.
+`a_lowered_maximum_does_not_lower_the_minimum` shows it as an expected failure.
+
+**Test.** `a_maximum_below_the_minimum_is_not_approved`.
