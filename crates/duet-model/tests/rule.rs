@@ -349,6 +349,22 @@ fn a_row_that_every_phone_rates_is_stable_at_full_size() {
     }
 }
 
+mod known_issues {
+    use super::*;
+
+    /// The row of `all_raters_of_a_row_stop_at_the_same_version`, with its 3,000 raters imported as well.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the imported raters keep the row open")]
+    fn all_raters_of_an_imported_row_stop_at_the_same_version() {
+        let (mut phone, mut rows) = (Phone::new(Settings::default(), 1, 1), create_rows(1));
+        rows[0][COUNT_LANE] = 3_000;
+        phone.run_session(0, &rows);
+        rows[0][COUNT_LANE..=ACTIVITY_LANE].copy_from_slice(&[6_000, 251 * 15]);
+        assert_eq!(phone.run_session(251, &rows).rows.len(), 0, "the imported raters keep the row open");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 64,
