@@ -13,8 +13,7 @@ async fn the_same_flipped_bit_in_both_operators_shards_is_not_published() {
         let fault = MemoryFault { region: MemoryRegion::Shard, bit_index: 77, is_persistent: false };
         cluster.set_memory_fault(worker, Some(fault)).await;
     }
-    let upload = cluster.create_upload(&cluster.create_device(), 0).await;
-    cluster.complete_round(0, &[&upload]).await;
+    cluster.complete_round(0, &[]).await;
     let mut flip_count = 0;
     for worker in &workers {
         flip_count += cluster.set_memory_fault(worker, None).await;
