@@ -172,7 +172,12 @@ impl Ledger {
             }
             Command::Adopt(checkpoint) => {
                 self.check_checkpoint(&checkpoint)?;
+                let first_policy = self.chain.get_retention_policy().filter(|_| self.chain.get_height() == 0);
                 self.chain.adopt_checkpoint(*checkpoint);
+                // An empty ledger does not know which policies applied to the adopted versions.
+                if let Some(policy) = first_policy {
+                    self.chain.set_retention_policy(policy);
+                }
                 self.pending = None;
             }
             Command::Configure(change) => self.settings.apply_change(change),

@@ -247,3 +247,13 @@ fn a_deletion_of_keys_survives_a_snapshot_and_an_earlier_day() {
     let ledger = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
     assert_eq!(ledger.get_settings().first_key_expiry, Day(105));
 }
+
+#[test]
+fn the_lists_that_an_empty_ledger_adopts_can_be_missing() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    pair.complete_rounds(20);
+    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    adopter.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
+    adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    assert!(adopter.get_chain().list_missing_candidates().0.contains(&Version(1)));
+}

@@ -6,7 +6,7 @@ use super::change::Change;
 use super::limits::RowTerms;
 use super::traffic::SurgeOutcome;
 use super::{Guard, GuardState};
-use crate::{Mark, Row};
+use crate::{COUNT_LANE, Mark, Row};
 
 /// A mark stays for this many epochs after its reversal, so that phones learn which contributions were cancelled.
 const MARK_EPOCH_COUNT: u64 = 4;
@@ -63,7 +63,8 @@ impl<'a> RoundCheck<'a> {
             return;
         }
         if self.guard.limits.is_possible(sum, self.upload_count, terms) {
-            self.compare_with_history(index, Change::new(&self.guard.bounds, self.upload_count, base, sum));
+            let change = Change::new(&self.guard.bounds, self.upload_count, base, sum);
+            self.compare_with_history(index, base[COUNT_LANE].max(0) as u32, change);
         } else {
             self.findings.reversals.push((index, sum.map(i32::wrapping_neg)));
             self.state.reversal_marks.insert(index, Mark::from_failed_round(self.round));
@@ -90,7 +91,7 @@ impl<'a> RoundCheck<'a> {
         self.findings
     }
 
-    fn compare_with_history(&mut self, index: u32, change: Change<&Row>) {
+    fn compare_with_history(&mut self, index: u32, rater_count: u32, change: Change<&Row>) {
         let bounds = &self.guard.bounds;
         let counts = change.bound_contribution_count(bounds, self.round, self.upload_count);
         // Phones leave out a row with a pending mark, so little traffic in this round is no evidence.
@@ -99,7 +100,7 @@ impl<'a> RoundCheck<'a> {
             return;
         }
         let suspect = self.state.suspects.remove(&index);
-        let suspect_round = match self.state.traffic.record_count(index, self.round, counts) {
+        let suspect_round = match self.state.traffic.record_count(index, self.round, rater_count, counts) {
             // The raters of a real hit can differ from the row's earlier ones in any way.
             Some(SurgeOutcome::Confirmed) => None,
             Some(SurgeOutcome::Unconfirmed { round }) => Some(round),

@@ -33,6 +33,8 @@ pub(super) struct Traffic {
 struct Discount {
     /// The recent volume without surges.
     confirmed: Volume,
+    /// The rater count before the first surge. Those raters can return after any number of rounds without them.
+    rater_count: u32,
     /// The number of further contributions that dilute the earlier surges.
     remaining_count: u64,
     /// The surge that the next round judges.
@@ -74,8 +76,14 @@ impl Traffic {
         self.round_size.is_surge(self.peaks[index as usize], self.round_size.measure_volume(contribution_count))
     }
 
-    /// Records that the row `index` has from `min_count` to `max_count` contributions in `round`.
-    pub fn record_count(&mut self, index: u32, round: u64, [min_count, max_count]: [u64; 2]) -> Option<SurgeOutcome> {
+    /// Records that the row `index`, which had `rater_count` raters, has from `min_count` to `max_count` contributions in `round`.
+    pub fn record_count(
+        &mut self,
+        index: u32,
+        round: u64,
+        rater_count: u32,
+        [min_count, max_count]: [u64; 2],
+    ) -> Option<SurgeOutcome> {
         let round_size = self.round_size;
         let (volume, peak) = (round_size.measure_volume(min_count), self.peaks[index as usize]);
         self.peaks[index as usize] =
@@ -89,7 +97,7 @@ impl Traffic {
         });
         let Some(discount) = self.discounts.get_mut(&index) else {
             if surge.is_some() {
-                self.discounts.insert(index, Discount { confirmed: peak, remaining_count: 0, surge });
+                self.discounts.insert(index, Discount { confirmed: peak, rater_count, remaining_count: 0, surge });
             }
             return None;
         };
@@ -135,6 +143,10 @@ impl Traffic {
         let create_mark = |&index: &u32| {
             let volume = self.discounts.get(&index).map_or(self.peaks[index as usize], |discount| discount.confirmed);
             let (rate, is_restored) = (self.round_size.compute_rate(volume), self.restore_rounds.contains_key(&index));
+            // A lower limit would stop the repeats that could confirm the surge. A restored row's rate is no mere limit.
+            let rater_count =
+                self.discounts.get(&index).filter(|_| !is_restored).map_or(0, |discount| discount.rater_count);
+            let rate = rate.max(rater_count as f32 / rounds_per_epoch as f32);
             (index, Mark::from_rate(ConfirmedRate { rate, is_restored }))
         };
         limited_rows.chain(self.restore_rounds.keys()).map(create_mark).collect()

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::TIMING;
+use duet_control::{Scheduler, TIMING};
 use duet_ledger::Chain;
 use duet_protocol::Round;
 use tokio::time::sleep;
@@ -25,14 +25,14 @@ pub(super) struct AckedHeight {
     /// A ledger of this height holds every such block that is known.
     height: u64,
     first_registration_time: Option<Duration>,
-    /// The time of the last sample, and the open round and its number of uploads then.
-    sample: Option<(Duration, (Round, u32))>,
+    /// The time of the last sample, and the latest version, the open round and its number of uploads then.
+    sample: Option<(Duration, (u64, Round, u32))>,
 }
 
 /// The ledger ends before a block that a worker has recorded.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "the ledger ends at block {height}, but a worker has acked uploads in block {acked_height}; \
+    "the ledger ends at block {height}, but a worker has acked uploads in block {acked_height} or seen them published there; \
      it needs a later ledger from a coordinator of either operator"
 )]
 pub(super) struct MissingAcks {
@@ -50,7 +50,9 @@ impl AckedHeight {
     /// Returns the height for all workers to record, so that it outlasts the one that has sent the ack.
     pub(super) fn sample_chain(&mut self, now: Duration, chain: &Chain) -> u64 {
         if self.sample.is_none_or(|(time, _)| now >= time + SAMPLE_INTERVAL) {
-            let position = (chain.get_open_round(), chain.get_open_upload_count());
+            // A publication counts too, because it deletes the segments that an earlier ledger would need.
+            let position =
+                (chain.get_next_version().0.saturating_sub(1), chain.get_open_round(), chain.get_open_upload_count());
             if self.sample.replace((now, position)).is_some_and(|(_, previous)| previous != position) {
                 self.height = self.height.max(chain.get_height());
             }
@@ -95,10 +97,15 @@ impl PrimaryState {
     /// else the workers, once they have had the time to register.
     fn has_witness(&self) -> bool {
         let (scheduler, cosigner, now) = (self.scheduler.lock(), self.cosigner.lock(), self.get_time());
-        let first_time = self.acked_height.lock().first_registration_time;
-        let have_registered = first_time.is_some_and(|time| now >= time + scheduler.get_registration_deadline());
         cosigner.get_peer_status(now).is_some_and(|status| status.is_synchronized)
-            || have_registered && scheduler.count_workers() >= self.coordinator.policy.copy_count
+            || self.has_worker_records(&scheduler)
+    }
+
+    /// Returns whether `copy_count` workers have brought their records, and the others have had the time to.
+    pub(super) fn has_worker_records(&self, scheduler: &Scheduler) -> bool {
+        let first_time = self.acked_height.lock().first_registration_time;
+        first_time.is_some_and(|time| self.get_time() >= time + scheduler.get_registration_deadline())
+            && scheduler.count_workers() >= self.coordinator.policy.copy_count
     }
 
     async fn adopt_acked_blocks(&self, MissingAcks { acked_height, .. }: MissingAcks) -> Result<()> {

@@ -116,7 +116,8 @@ impl PrimaryState {
     fn update_endorsement(&self, scheduler: &Scheduler) {
         let mut cosigner = self.cosigner.lock();
         let endorsement = self.coordinator.read_ledger(|ledger| cosigner.find_endorsement(ledger, scheduler));
-        let endorsement = endorsement.filter(|_| self.are_settings_known());
+        // A restored ledger can hold an approval whose withdrawal only the workers know.
+        let endorsement = endorsement.filter(|_| self.has_worker_records(scheduler));
         if endorsement.as_ref() != cosigner.get_endorsement() {
             cosigner.set_endorsement(endorsement.map(|endorsement| self.sign_statement(endorsement)));
         }

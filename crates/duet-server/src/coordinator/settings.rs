@@ -18,6 +18,8 @@ use crate::api::StoreLedgerRecord;
 
 /// The workers that are asked to store a change before it is confirmed. The others get it with their next status.
 const MAX_DIRECT_COPY_COUNT: usize = 16;
+/// Leaves room for the revision under which restored settings are recorded again.
+const CHANGE_REVISION_STEP: u64 = 2;
 
 impl PrimaryState {
     /// Commits `change`, and returns once `copy_count` workers have stored the result, or all that can.
@@ -33,7 +35,7 @@ impl PrimaryState {
             // The time orders the change after those that are only on workers that are not running.
             let unix_time_ms = coordinator.leadership.clock.get_unix_time().as_millis() as u64;
             let mut recorded = self.recorded_settings.lock();
-            let revision = unix_time_ms.max(recorded.revision + 1);
+            let revision = unix_time_ms.max(recorded.revision + CHANGE_REVISION_STEP);
             *recorded =
                 coordinator.read_ledger(|ledger| RecordedSettings::new(revision, log_id, ledger.get_settings()));
             recorded.clone()
@@ -60,14 +62,18 @@ impl PrimaryState {
         let replica = &self.coordinator.replica;
         // Restoring an earlier copy may have undone these, although the log has them.
         *has_restored |= replica.lacks_entry(settings.log_id);
+        let mut settings = settings.clone();
         if *has_restored {
             for change in self.coordinator.read_ledger(|ledger| settings.list_changes(ledger.get_settings())) {
                 tracing::warn!(?change, "restoring a setting that a worker has recorded");
                 // It was validated when it was first made.
                 replica.propose(Command::Configure(change).into()).await??;
             }
+            // With the ID of the lost log, every later term would restore these settings over later ones.
+            settings.log_id = replica.get_last_log_id().context("the replica has stopped")?;
+            settings.revision += 1;
         }
-        *self.recorded_settings.lock() = settings.clone();
+        *self.recorded_settings.lock() = settings;
         Ok(())
     }
 

@@ -127,6 +127,22 @@ fn a_frequent_row_keeps_learning_after_a_restore() {
 }
 
 #[test]
+fn a_frequent_row_keeps_learning_when_its_raters_return_as_a_surge() {
+    for (rounds_per_epoch, has_history) in [(2, false), (4, false), (10, true), (20, true)] {
+        let mut deployment = Deployment::new(rounds_per_epoch, 400 * rounds_per_epoch as usize);
+        deployment.run_epochs(2);
+        match has_history {
+            // The phones of another region fill these rounds.
+            true => (0..rounds_per_epoch / 2).for_each(|_| deployment.publish_version(ROUND_SIZE, &ZERO)),
+            // The deployment has run without a guard so far.
+            false => deployment.state = GuardState::default(),
+        }
+        let counts = [(); 2].map(|()| deployment.run_epochs(1));
+        assert_eq!(counts, [deployment.phones.len(); 2], "rounds_per_epoch={rounds_per_epoch}");
+    }
+}
+
+#[test]
 fn a_frequent_row_keeps_learning_after_a_reversal() {
     for rounds_per_epoch in [1, 2, 3, 10] {
         let mut deployment = Deployment::new(rounds_per_epoch, 200 * rounds_per_epoch as usize);

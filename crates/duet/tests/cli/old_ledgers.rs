@@ -3,11 +3,14 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use duet_client::{VerifiedAck, Version};
 use duet_config::get_party_name;
+use duet_control::LedgerRecord;
 use duet_local::{LocalCluster, Node, NodeRole};
-use duet_protocol::Party;
+use duet_protocol::{Party, Round};
 use duet_server::api::LedgerStatus;
 use duet_server::embedded::LEDGER_RECORD_FILE;
 use duet_server::{Change, MissingVersionError};
@@ -75,6 +78,12 @@ async fn wait_for_status(
 ) {
     let admin = cluster.get_admin(party).unwrap();
     wait_until(description, async || admin.get_ledger_status().await.is_ok_and(|status| condition(&status))).await;
+}
+
+fn read_record(worker: &Node) -> LedgerRecord {
+    let mut entries = fs::read_dir(&worker.data_directory).unwrap();
+    let bytes = entries.find_map(|entry| fs::read(entry.unwrap().path().join(LEDGER_RECORD_FILE)).ok());
+    bytes.map(|bytes| LedgerRecord::deserialize(&mut &bytes[..]).unwrap()).unwrap_or_default()
 }
 
 fn count_segments(directory: &Path) -> usize {
@@ -265,8 +274,101 @@ async fn a_pause_a_drain_and_an_approval_outlast_the_loss_of_the_ledger() {
     }
 }
 
+#[tokio::test]
+async fn the_workers_record_a_publication_that_follows_the_last_ack_and_the_seal() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), Phones::open(directory.path()));
+    let [leader_workers, helper_workers] = PARTIES.map(|party| list_nodes(&cluster, &[party], NodeRole::Worker));
+    let ack_height = phones.upload().await.unwrap().get_ack().header.header.height;
+    let is_recorded = |height| leader_workers.iter().all(|worker| read_record(worker).acked_height >= height);
+    kill_nodes(&cluster, &helper_workers);
+    admin.seal_round(Round(0)).await.unwrap();
+    wait_until("the workers have recorded the seal", async || is_recorded(ack_height + 1)).await;
+    start_nodes(&cluster, &helper_workers);
+    phones.count_updates(Version(1)).await;
+    let height = admin.get_version(Version(1)).await.unwrap().header.header.height;
+    wait_until("the workers have recorded the publication", async || is_recorded(height)).await;
+}
+
+#[tokio::test]
+async fn restored_settings_do_not_undo_a_later_pause() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let admin = cluster.get_admin(Party::Helper).unwrap();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    admin.configure(Change::SetPaused(false)).await.unwrap();
+    let revision = workers.iter().map(|worker| read_record(worker).settings.revision).max().unwrap();
+    wipe_nodes(&cluster, &coordinators);
+    run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+    start_nodes(&cluster, &coordinators);
+    let is_recorded = async || workers.iter().all(|worker| read_record(worker).settings.revision > revision);
+    wait_until("the workers have the settings of the new log", is_recorded).await;
+
+    kill_nodes(&cluster, &workers);
+    admin.configure(Change::SetPaused(true)).await.unwrap();
+    kill_nodes(&cluster, &coordinators);
+    start_nodes(&cluster, &[&coordinators[..], &workers].concat());
+    wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == workers.len())
+        .await;
+    assert!(admin.get_ledger_status().await.unwrap().is_paused);
+}
+
+#[tokio::test]
+async fn a_restored_approval_is_not_used_before_the_workers_show_its_withdrawal() {
+    /// An approval that both operators have is agreed within about a second.
+    const OBSERVATION_DURATION: Duration = Duration::from_secs(6);
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let directory = directory.path();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    let wait_for_helper = async || {
+        wait_for_status(&cluster, Party::Helper, "the helper has caught up", |status| status.is_synchronized).await
+    };
+    run_duet(directory, "parameters --rounds-per-epoch 300 --config helper/duet.toml").await;
+    kill_nodes(&cluster, &coordinators);
+    back_up_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    wait_for_helper().await;
+    wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == workers.len())
+        .await;
+    run_duet(directory, "withdraw --config helper/duet.toml").await;
+    run_duet(directory, "parameters --rounds-per-epoch 300 --config leader/duet.toml").await;
+
+    kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    wait_for_helper().await;
+    tokio::time::sleep(OBSERVATION_DURATION).await;
+    start_nodes(&cluster, &workers);
+    let is_withdrawn =
+        |status: &LedgerStatus| status.workers.len() == workers.len() && status.changes.own_approval.is_none();
+    wait_for_status(&cluster, Party::Helper, "the withdrawal is restored", is_withdrawn).await;
+    assert_eq!(cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().open_round, Round(0));
+}
+
 mod known_issues {
     use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the drain is lost")]
+    async fn a_command_before_the_workers_register_keeps_the_settings_that_they_store() {
+        let (directory, cluster) = start_cluster(1, 2).await;
+        let admin = cluster.get_admin(Party::Helper).unwrap();
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+        let address = workers[0].rpc.advertised.to_string();
+        admin.configure(Change::SetDraining { address, is_draining: true }).await.unwrap();
+        kill_nodes(&cluster, &workers);
+        wipe_nodes(&cluster, &coordinators);
+        run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+        start_nodes(&cluster, &coordinators);
+        wait_until("the pause succeeds", async || admin.configure(Change::SetPaused(true)).await.is_ok()).await;
+        start_nodes(&cluster, &workers);
+        let has_workers = |status: &LedgerStatus| status.workers.len() == workers.len();
+        wait_for_status(&cluster, Party::Helper, "the workers register", has_workers).await;
+        assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
+    }
 
     #[tokio::test]
     #[ignore = "known issue"]
