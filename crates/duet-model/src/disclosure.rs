@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
 use crate::participation::{Role, RowHistory};
-use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT};
+use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT, count_local_raters};
 use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings};
 
 /// The lowest rate at which a row is frequent, if every round has the same devices.
@@ -135,12 +135,6 @@ fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row],
         expected_singleton_count <= BOOTSTRAP_SINGLETON_BUDGET
     };
     indices.into_iter().take_while(is_within_budget).collect()
-}
-
-/// Returns an upper bound on the raters who have contributed to `row` in this deployment. The count lane alone can
-/// include imported raters, who hide no contribution. An import sets the activity lane to zero.
-fn count_local_raters(row: &Row) -> u32 {
-    row[COUNT_LANE].max(0).cast_unsigned().min(row[ACTIVITY_LANE].cast_unsigned())
 }
 
 /// Returns the operators' rate of a row whose lanes are unreliable.

@@ -113,6 +113,12 @@ impl Track {
     }
 }
 
+/// Returns an upper bound on the raters who have contributed to `row` in this deployment. The count lane alone can
+/// include imported raters, who hide no contribution. An import sets the activity lane to zero.
+pub(crate) fn count_local_raters(row: &Row) -> u32 {
+    row[COUNT_LANE].max(0).cast_unsigned().min(row[ACTIVITY_LANE].cast_unsigned())
+}
+
 /// Limits an increment to a lane whose fetched value is `sum`, as [`MAX_UPLOADS_IN_FLIGHT`] assumes.
 pub(crate) fn limit_increment(unit: u32, increment: i32, sum: i32) -> i32 {
     let min = if sum <= -SATURATION { 0 } else { -get_max_increment(unit) };

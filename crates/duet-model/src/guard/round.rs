@@ -6,7 +6,8 @@ use super::change::Change;
 use super::limits::RowTerms;
 use super::traffic::SurgeOutcome;
 use super::{Guard, GuardState};
-use crate::{COUNT_LANE, Mark, Row};
+use crate::row::count_local_raters;
+use crate::{Mark, Row};
 
 /// A mark stays for this many epochs after its reversal, so that phones learn which contributions were cancelled.
 const MARK_EPOCH_COUNT: u64 = 4;
@@ -64,7 +65,7 @@ impl<'a> RoundCheck<'a> {
         }
         if self.guard.limits.is_possible(sum, self.upload_count, terms) {
             let change = Change::new(&self.guard.bounds, self.upload_count, base, sum);
-            self.compare_with_history(index, base[COUNT_LANE].max(0) as u32, change);
+            self.compare_with_history(index, count_local_raters(base), change);
         } else {
             self.findings.reversals.push((index, sum.map(i32::wrapping_neg)));
             self.state.reversal_marks.insert(index, Mark::from_failed_round(self.round));

@@ -30,7 +30,7 @@ impl PrimaryState {
         if !self.has_releases() {
             return Ok(());
         }
-        self.coordinator.read_ledger(|ledger| check_agreement(ledger, body).and_then(|()| check_pause(ledger, body)))
+        self.coordinator.read_ledger(|ledger| check_consent(ledger, body))
     }
 
     pub(super) async fn handle_remove_worker(self: Arc<Self>, RemoveWorker { address }: RemoveWorker) -> Result<bool> {
@@ -57,4 +57,9 @@ impl PrimaryState {
         );
         Ok(())
     }
+}
+
+/// Fails if the approval or the pause in `ledger` forbids `body`.
+pub(super) fn check_consent(ledger: &Ledger, body: &BlockBody) -> Result<(), Objection> {
+    check_agreement(ledger, body).and_then(|()| check_pause(ledger, body))
 }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Objection, TIMING, check_agreement};
+use duet_control::{Objection, TIMING};
 use duet_ledger::{Block, BlockBody, Checkpoint, Command, CosignReply, NextBlock, Proposal, SubmissionResult};
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::commands::check_consent;
 use super::term::{PrimaryState, Responder, wait_for_signal};
 use crate::Failure;
 use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, SealRound, Submit};
@@ -106,7 +107,9 @@ impl PrimaryState {
         let coordinator = &self.coordinator;
         let send_proposal = |proposal| coordinator.peer.call(Cosign { proposal }, TIMING.cosign_timeout);
         // Earlier releases accepted the withdrawal of a change that was in the pending block.
-        let reply = match coordinator.read_ledger(|ledger| check_agreement(ledger, &proposal.body)) {
+        // A pause can follow the proposal by any time, if the helper is unreachable.
+        let consent = coordinator.read_ledger(|ledger| check_consent(ledger, &proposal.body));
+        let reply = match consent {
             Ok(()) => send_proposal(proposal.clone()).await?,
             Err(objection) => Err(objection),
         };

@@ -6,12 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use duet_local::{LocalCluster, NodeRole};
-use duet_protocol::{Party, Round};
+use duet_protocol::Party;
 use tempfile::TempDir;
 
 use crate::compatibility::list_segments;
 use crate::support::phones::Phones;
-use crate::support::{PROGRAM, collect_output, start_cluster_with, wait_until};
+use crate::support::{PROGRAM, start_cluster_with, wait_until};
 use crate::worker_faults::publish_uploads;
 
 /// Several times the limit within which a sealed round is published.
@@ -41,15 +41,6 @@ async fn a_worker_runs_within_its_minimum_memory() {
     }
 }
 
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "the restore was stored in the reserve")]
-async fn a_restore_is_refused_while_only_the_reserve_is_free() {
-    let (directory, _cluster) = start_cluster_with(|options| options.max_disk_bytes = Some(1)).await;
-    let output = collect_output(directory.path(), "model restore --model-version 0 --config leader/duet.toml").await;
-    assert!(!output.status.success(), "the restore was stored in the reserve");
-}
-
 /// Returns a cluster whose open round lacks one upload, and holds an acked one whose every copy is lost.
 async fn start_cluster_with_lost_segment() -> (TempDir, LocalCluster) {
     let (directory, cluster) = start_cluster_with(|options| options.parameters.min_round_size = 2).await;
@@ -71,23 +62,4 @@ async fn publication_continues_after_every_copy_of_a_segment_is_lost() {
     tokio::time::sleep(STALL_DURATION).await;
     let head = cluster.get_admin(Party::Leader).unwrap().get_head().await.unwrap().unwrap();
     assert!(head.record.version.0 > 0, "no version follows the lost segment");
-}
-
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "the status says that uploads are accepted")]
-async fn the_status_shows_a_stall_in_which_no_upload_can_be_acked() {
-    let (directory, cluster) = start_cluster_with_lost_segment().await;
-    let (phones, admin) = (Phones::open(directory.path()), cluster.get_admin(Party::Leader).unwrap());
-    // Round 0 cannot be published, so the ledger takes no upload once round 1 is sealed.
-    for round in [Round(0), Round(1)] {
-        for _ in 0..=round.0 {
-            assert_eq!(phones.upload().await.unwrap().get_round(), round);
-        }
-        admin.seal_round(round).await.unwrap();
-        let is_sealed = async || admin.get_ledger_status().await.unwrap().open_round > round;
-        wait_until("the round is sealed", is_sealed).await;
-    }
-    let status = admin.get_ledger_status().await.unwrap();
-    assert!(status.refusal.is_some(), "the status says that uploads are accepted");
 }

@@ -245,3 +245,35 @@ async fn recovery_is_refused_unless_the_other_operator_has_the_ledger() {
     cluster.start(leader.id).unwrap();
     assert_applied_once(directory, &phones, &acks).await;
 }
+
+#[tokio::test]
+async fn a_restore_is_refused_while_only_the_reserve_is_free() {
+    let (directory, _cluster) = start_cluster_with(|options| options.max_disk_bytes = Some(1)).await;
+    assert_failure(
+        directory.path(),
+        "model restore --model-version 0 --config leader/duet.toml",
+        "short of disk space",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_pause_during_an_outage_holds_back_the_seal_in_the_pending_block() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.round_size) = (1, 2);
+        options.round_deadline = std::time::Duration::from_hours(1);
+    })
+    .await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let round = Phones::open(directory.path()).upload().await.unwrap().get_round();
+    let helper = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
+    cluster.kill(helper).unwrap();
+    admin.seal_round(round).await.unwrap();
+    let is_outage_known = async || admin.get_ledger_status().await.unwrap().peer.is_none();
+    wait_until("the leader has noticed the outage", is_outage_known).await;
+    run_duet(directory.path(), "pause --config leader/duet.toml").await;
+    let height = admin.get_ledger_status().await.unwrap().height;
+    cluster.start(helper).unwrap();
+    wait_until("a block is co-signed", async || admin.get_ledger_status().await.unwrap().height > height).await;
+    assert_eq!(admin.get_ledger_status().await.unwrap().open_round, round);
+}

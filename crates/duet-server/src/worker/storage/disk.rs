@@ -93,7 +93,9 @@ impl FileSystemDisk {
     fn delete_temporary_file(&self, name: String) -> impl Future<Output = ()> + use<> {
         let (path, operations) = (self.path.join(name), self.operations.clone());
         async move {
-            let delete = || run_operation(path.clone(), operations.clone(), |path| fs::remove_file(path));
+            // A read-only file system refuses even the deletion of a file that does not exist.
+            let delete_if_present = |path: &Path| fs::symlink_metadata(path).and_then(|_| fs::remove_file(path));
+            let delete = || run_operation(path.clone(), operations.clone(), delete_if_present);
             while delete().await.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
                 sleep(DELETION_RETRY_DELAY).await;
             }
