@@ -174,6 +174,18 @@ mod known_issues {
         assert_eq!(count_lone_repeats(20, &[1, 2]), 0, "the rater repeats alone");
     }
 
+    /// Both operators see the stale upload's base version, which names its device.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the stale upload is alone in the row")]
+    fn a_stale_upload_is_not_alone_in_a_row_that_awaits_its_reversal() {
+        let mut deployment = Deployment::new(2, 800);
+        deployment.run_epochs(2);
+        let stale_update = deployment.train_phone(1);
+        deployment.run_round([1 << 20; _]);
+        assert!(deployment.run_round(stale_update.rows[0].1) > 0, "the stale upload is alone in the row");
+    }
+
     /// All real raters of a row start in one round too.
     #[test]
     #[ignore = "known issue"]
