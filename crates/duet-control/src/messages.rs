@@ -149,6 +149,8 @@ pub struct RoundStatus {
     pub serving_version: Option<Version>,
     /// Why uploads are refused, if they are.
     pub refusal: Option<(ErrorCode, String)>,
+    /// Why either operator cannot store a new upload. Unlike a refusal, it does not end those that are stored.
+    pub worker_shortage: Option<crate::WorkerShortage>,
     /// The keys that phones seal to.
     pub sealing_keys: Option<SealingKeys>,
     /// Which of this operator's HPKE keys are in use.

@@ -13,8 +13,8 @@ use duet_protocol::http::{Pacing, Window};
 const NEXT_SESSION: Window = Window { start_seconds: 10 * 3600, width_seconds: 12 * 3600 };
 /// Uploads may run this far ahead of the target rate before sessions are deferred.
 const MAX_LEAD: Duration = Duration::from_secs(5);
-/// Sessions may start at this multiple of the target rate. A worker cannot tell the start of a session from that of a
-/// recommendation, which brings no upload.
+/// Sessions may start at this multiple of the target rate. Some fail before their upload, and an SDK before 0.4.0 also
+/// reports a recommendation as a start.
 const MAX_STARTS_PER_UPLOAD: u32 = 8;
 /// The longest virtual queue. Its windows end within the day that a phone accepts.
 const MAX_QUEUE_TIME: Duration = Duration::from_hours(12);
@@ -42,6 +42,9 @@ pub struct Pacer {
 }
 
 impl Pacer {
+    /// The advice for a phone that may start its session, or that starts none.
+    pub const WITHOUT_DEFERRAL: Pacing = Pacing { next_session: NEXT_SESSION, deferral: None };
+
     /// Counts an acked upload.
     pub fn record_upload(&mut self, now: Duration, target_interval: Duration) {
         self.uploads.add_event(now, target_interval);
@@ -59,7 +62,7 @@ impl Pacer {
             return Pacing { next_session: NEXT_SESSION, deferral: Some(window) };
         }
         self.starts.add_event(now, target_interval / MAX_STARTS_PER_UPLOAD);
-        Pacing { next_session: NEXT_SESSION, deferral: None }
+        Self::WITHOUT_DEFERRAL
     }
 
     /// Returns the window for a phone whose fetch is refused because the cluster is overloaded.

@@ -30,6 +30,8 @@ pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";
 pub const TREE_HEADER: &str = "duet-tree";
 /// The name for which every worker's certificate is valid, whatever its address.
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
+/// The start of the common name of every operator's certificate authority.
+pub const AUTHORITY_NAME_PREFIX: &str = "Duet ";
 
 /// The query string of [`SERVICE_PATH`].
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -39,6 +41,8 @@ pub struct ServiceQuery {
     pub count: Option<usize>,
     /// Whether to list [`ServiceInfo::out_of_service_urls`].
     pub out_of_service: bool,
+    /// Whether the client starts no training session, so that the worker neither counts nor defers one.
+    pub skip_pacing: bool,
 }
 
 /// What a phone needs before it sends a request.

@@ -6,6 +6,7 @@ mod tests;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use duet_protocol::http::AUTHORITY_NAME_PREFIX;
 use duet_protocol::{Day, Deployment, OperatorSecret, PROFILE_VERSION, Party, Profile};
 use duet_transport::{Affiliation, Role, Tls};
 
@@ -153,7 +154,8 @@ impl Operator {
                 secret_path.display()
             );
         }
-        let authority = duet_transport::generate_authority(&format!("Duet {}", get_party_name(self.config.party)))?;
+        let name = format!("{AUTHORITY_NAME_PREFIX}{}", get_party_name(self.config.party));
+        let authority = duet_transport::generate_authority(&name)?;
         files::write_private(&self.get_key_path(AUTHORITY_KEY_FILE), &authority.key_pem)?;
         files::write_private(&self.get_key_path(AUTHORITY_CERTIFICATE_FILE), &authority.certificate_pem)?;
         self.renew_credentials(DEFAULT_CREDENTIAL_DAYS)?;

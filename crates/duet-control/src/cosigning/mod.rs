@@ -157,6 +157,7 @@ impl Cosigner {
             sealing_keys: last_status.map(get_keys),
             key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
+            peer_shortage: last_status.and_then(|status| status.worker_shortage),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
             peer_builds: last_status.map(|status| status.next_builds.clone()).unwrap_or_default(),
             proposed_blobs: pending::list_proposed_blobs(ledger).chain(self.review.blobs.iter().copied()).collect(),

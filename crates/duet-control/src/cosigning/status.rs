@@ -57,10 +57,19 @@ pub enum WorkerShortage {
 impl WorkerShortage {
     /// Returns the shortage among `workers`, if there is one.
     pub fn find(workers: &[WorkerStatus], copy_count: usize) -> Option<Self> {
-        let in_service = || workers.iter().filter(|worker| !worker.is_draining && worker.state.get_fault().is_none());
-        if in_service().count() < copy_count {
+        Self::find_among(workers.iter().map(|worker| (worker.state, worker.is_draining, &worker.load)), copy_count)
+    }
+
+    /// Does the same as [`Self::find`], from each worker's state, whether it is draining, and its load.
+    pub(crate) fn find_among<'a>(
+        workers: impl Iterator<Item = (crate::WorkerState, bool, &'a crate::WorkerLoad)> + Clone,
+        copy_count: usize,
+    ) -> Option<Self> {
+        let in_service = workers.filter(|(state, is_draining, _)| !is_draining && state.get_fault().is_none());
+        if in_service.clone().take(copy_count).count() < copy_count {
             return Some(Self::TooFew);
         }
-        (in_service().filter(|worker| worker.load.has_space).count() < copy_count).then_some(Self::DisksFull)
+        (in_service.filter(|(.., load)| load.has_space).take(copy_count).count() < copy_count)
+            .then_some(Self::DisksFull)
     }
 }

@@ -6,7 +6,7 @@ use duet_ledger::Chain;
 use duet_protocol::http::ErrorCode;
 
 use super::{Conditions, Scheduler};
-use crate::{ModelLocations, RoundStatus, WorkerCommand};
+use crate::{ModelLocations, RoundStatus, WorkerCommand, WorkerShortage};
 
 impl Scheduler {
     /// Returns whether no active worker can connect to the other operator. No round can be published then, so both
@@ -38,6 +38,7 @@ impl Scheduler {
         };
         let storing_count =
             self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
+        let workers = self.membership.workers.values().map(|worker| (worker.state, worker.is_draining, &worker.load));
         let status = Arc::new(RoundStatus {
             is_synchronized: conditions.is_synchronized,
             ledger_record: conditions.ledger_record.clone(),
@@ -48,6 +49,7 @@ impl Scheduler {
             next_version: chain.get_next_version(),
             serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),
             refusal: refusal.map(|(code, reason)| (code, reason.into())),
+            worker_shortage: WorkerShortage::find_among(workers, self.policy.copy_count).or(conditions.peer_shortage),
             sealing_keys: conditions.sealing_keys.clone(),
             key_window: conditions.key_window,
             copy_count: self.policy.copy_count as u32,

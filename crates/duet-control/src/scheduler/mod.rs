@@ -60,6 +60,8 @@ pub struct Conditions {
     pub sealing_keys: Option<SealingKeys>,
     /// Which of this operator's HPKE keys are in use.
     pub key_window: KeyWindow,
+    /// Why the other operator cannot store uploads, if it has said so.
+    pub peer_shortage: Option<crate::WorkerShortage>,
     /// The other operator's workers.
     pub peer_directory: Option<Arc<WorkerDirectory>>,
     /// The newest version that nearly all of the other operator's workers have in memory.

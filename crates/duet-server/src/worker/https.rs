@@ -4,14 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Path, Query, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use duet_control::WorkerState;
+use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
@@ -202,13 +202,17 @@ async fn post_request(
         let deployment = &api.identity.deployment;
         let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_catalog(), kind))?;
         let device = *known_device.insert(token.claims.get_subject());
-        check_busy_round(&head.headers, open_round)?;
+        // A worker that is cut off does not see that round end.
+        if api.view.get_synchronized_status().is_ok() {
+            check_busy_round(&head.headers, open_round)?;
+        }
         let count_upload = || (kind == RequestKind::Upload).then(|| api.pacer.add_waiting_upload());
         let waiting_upload = count_upload();
         api.check_availability(kind, CAPACITY_TIMEOUT).await?;
         api.check_backlog(kind)?;
+        let sent_bytes = body.size_hint().lower();
         let body = trees.complete_body(deployment.get_catalog(), &token.claims, &head.headers, body)?;
-        let mut read = pin!(permit.read_body(deployment, body));
+        let mut read = pin!(permit.read_body(deployment, body, sent_bytes));
         let early_result = timeout(FAST_BODY_TIME, &mut read).await;
         drop(waiting_upload);
         let bytes = if let Ok(result) = early_result { result? } else { read.await? };
@@ -250,7 +254,7 @@ fn check_busy_round(headers: &HeaderMap, open_round: Option<Round>) -> Result<()
 
 async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
     let (token, permit) = api.admit_request(&head, OutcomeQuery::ENCODED_BYTES)?;
-    let query = decode(&permit.read_body(&api.identity.deployment, body).await?)?;
+    let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
     let _read_permit = api.admission.admit_public_read().await?;
     Ok(api.ingest.handle_outcome_query(query, token).await?.encode())
 }
@@ -277,7 +281,7 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
     let sealing_keys =
         sealing_keys.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "the other operator is unreachable"))?;
     let directory = api.view.get_directory(Side::Own);
-    let Query(ServiceQuery { count, out_of_service }) = Query::try_from_uri(&head.uri).unwrap_or_default();
+    let Query(ServiceQuery { count, out_of_service, skip_pacing }) = Query::try_from_uri(&head.uri).unwrap_or_default();
     let count = count.unwrap_or(MAX_ENDPOINT_COUNT).min(MAX_ENDPOINT_COUNT);
     let endpoints = match find_balancer_url(&directory, &head).filter(|_| !api.identity.is_url_configured) {
         Some(url) => vec![Endpoint { url, weight: 1 }],
@@ -291,7 +295,7 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
         endpoints,
         out_of_service_urls,
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
-        pacing: api.pacer.advise_phone(),
+        pacing: if skip_pacing { Pacer::WITHOUT_DEFERRAL } else { api.pacer.advise_phone() },
     }))
 }
 

@@ -18,6 +18,9 @@ use crate::Failure;
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// An upload takes 15 s at 100 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A longer body has the time that it takes at this rate. A link that carries a session's upload, which omits the shared
+/// levels, thus also carries the whole upload from the outbox.
+const MIN_BYTES_PER_SECOND: u32 = 1500;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Keeps the buffers of finished requests, because the allocator would return their pages to the kernel.
@@ -38,11 +41,14 @@ impl BufferPool {
     }
 
     /// Returns a body of at most `max_bytes`. Its buffer returns to the pool with the last reference to it.
+    ///
+    /// `sent_bytes` is the length that the client has declared, or 0.
     pub(super) async fn read_body(
         self: &Arc<Self>,
         deployment: &Deployment,
         body: Body,
         max_bytes: usize,
+        sent_bytes: u64,
     ) -> Result<Bytes, Failure> {
         let create_size_failure = || Failure::new(ErrorCode::TooLarge, format!("the body exceeds {max_bytes} bytes"));
         if body.size_hint().lower() > MAX_REQUEST_BYTES as u64 {
@@ -51,7 +57,8 @@ impl BufferPool {
         let idle_buffer = self.idle_buffers.lock().get_mut(&max_bytes).and_then(Vec::pop);
         let bytes = idle_buffer.unwrap_or_else(|| Vec::with_capacity(max_bytes));
         let mut buffer = PooledBuffer { pool: self.clone(), bytes };
-        let deadline = Instant::now() + BODY_TIMEOUT;
+        let transfer_time = Duration::from_secs(sent_bytes.min(max_bytes as u64)) / MIN_BYTES_PER_SECOND;
+        let deadline = Instant::now() + BODY_TIMEOUT.max(transfer_time);
         let mut chunks = body.into_data_stream();
         loop {
             let length = buffer.bytes.len();
@@ -108,7 +115,7 @@ mod tests {
     #[tokio::test]
     async fn a_body_may_not_exceed_max_bytes_and_shows_nothing_of_its_buffers_last_use() {
         let (pool, deployment) = (BufferPool::new(MAX_BYTES), create_deployment());
-        let read = |length| pool.read_body(&deployment, Body::from_stream(create_chunks(length)), MAX_BYTES);
+        let read = |length| pool.read_body(&deployment, Body::from_stream(create_chunks(length)), MAX_BYTES, 0);
         assert_eq!(read(MAX_BYTES + 1).await.unwrap_err().code, ErrorCode::TooLarge);
         let idle_address = pool.idle_buffers.lock()[&MAX_BYTES][0].as_ptr();
         let (short, full) = (read(2).await.unwrap(), read(MAX_BYTES).await.unwrap());
@@ -129,7 +136,7 @@ mod tests {
                 profile
             });
             let upload = create_upload(&Deployment::new(leader, helper).unwrap(), 0);
-            let body = pool.read_body(&deployment, upload.as_bytes().clone().into(), max_bytes).await;
+            let body = pool.read_body(&deployment, upload.as_bytes().clone().into(), max_bytes, 0).await;
             let result = body.and_then(|bytes| Ok(Request::decode(&deployment, RequestKind::Upload, bytes)?));
             let code = result.err().unwrap().code;
             assert_eq!(
@@ -138,6 +145,18 @@ mod tests {
                 "{catalog_rows} rows"
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_whole_upload_arrives_on_a_link_that_just_carries_a_session() {
+        // 200,000 bytes at 20 kbit/s.
+        let chunks = stream::iter(0..80).then(|_| async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(vec![0; 2500])
+        });
+        let (pool, deployment) = (BufferPool::new(0), create_deployment());
+        let bytes = pool.read_body(&deployment, Body::from_stream(chunks), 200_000, 200_000).await.unwrap();
+        assert_eq!(bytes.len(), 200_000);
     }
 
     #[tokio::test(start_paused = true)]
@@ -151,7 +170,7 @@ mod tests {
                 chunk
             });
             let start_time = Instant::now();
-            let failure = pool.read_body(&deployment, Body::from_stream(chunks), MAX_BYTES).await.unwrap_err();
+            let failure = pool.read_body(&deployment, Body::from_stream(chunks), MAX_BYTES, 0).await.unwrap_err();
             assert_eq!((failure.code, start_time.elapsed()), (ErrorCode::SlowRequest, expected_duration));
         }
     }

@@ -120,8 +120,15 @@ impl AdmissionControl {
 
 impl RequestPermit<'_> {
     /// Returns the request's body. A client that expects `100 Continue` sends it only now.
-    pub(super) async fn read_body(&self, deployment: &Deployment, body: Body) -> Result<Bytes, Failure> {
-        self.admission.buffers.read_body(deployment, body, self.max_bytes).await
+    ///
+    /// `sent_bytes` is the length that the client has declared, or 0.
+    pub(super) async fn read_body(
+        &self,
+        deployment: &Deployment,
+        body: Body,
+        sent_bytes: u64,
+    ) -> Result<Bytes, Failure> {
+        self.admission.buffers.read_body(deployment, body, self.max_bytes, sent_bytes).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::TIMING;
-use duet_control::WorkerId;
+use duet_control::{WorkerId, WorkerShortage};
 use duet_dpf::{CheckState, UpdateKey};
 use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult};
 use duet_protocol::Request;
@@ -48,7 +48,14 @@ impl Ingest {
             return Err(refusal);
         }
         self.storage.check_space()?;
-        self.network.check_peer_links()
+        self.network.check_peer_links()?;
+        match self.view.get_status()?.worker_shortage {
+            Some(WorkerShortage::TooFew) => {
+                Err(Failure::new(ErrorCode::Unavailable, "an operator has fewer workers than its copy_count"))
+            }
+            Some(WorkerShortage::DisksFull) => Err(create_disk_full_failure()),
+            None => Ok(()),
+        }
     }
 
     /// Returns the encoded ack of `request`.
