@@ -22,6 +22,8 @@ pub enum Error {
     InvalidResponse { url: String, cause: Box<dyn std::error::Error + Send + Sync> },
     #[error("no sealing keys are known, because service discovery failed: {0}")]
     Discovery(String),
+    #[error("{url} refused a fetch, because a sealing key has expired")]
+    ExpiredSealingKey { url: String },
     #[error("{diagnosis}: {cause}")]
     Diagnosed { diagnosis: Diagnosis, cause: String },
     #[error("the leader has enough sessions now, and defers this one by at least {} s", .0.start_seconds)]
@@ -49,6 +51,7 @@ impl Error {
             Self::Server { problem, .. } => problem.outcome,
             Self::Unreachable { .. }
             | Self::Discovery(_)
+            | Self::ExpiredSealingKey { .. }
             | Self::Diagnosed { .. }
             | Self::Deferred(_)
             | Self::MissingToken => Outcome::Refused,
@@ -106,6 +109,7 @@ impl Error {
             | Self::NoResponse { .. }
             | Self::InvalidResponse { .. }
             | Self::Discovery(_)
+            | Self::ExpiredSealingKey { .. }
             | Self::Timeout(..) => true,
             _ => false,
         }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use duet_protocol::http::Window;
 use rand::RngExt;
 
+use crate::phone::create_secret_rng;
+
 /// The bounds that a phone applies to a [`Window`] before it draws a delay.
 #[derive(Clone, Copy, Debug)]
 pub struct PacingLimits {
@@ -35,6 +37,11 @@ impl PacingLimits {
     /// Returns a uniformly random delay in `window`, after applying the limits.
     pub fn draw_delay(&self, window: Window, rng: &mut impl rand::Rng) -> Duration {
         rng.random_range(self.limit_window(window))
+    }
+
+    /// Returns the delay after a session that ends without a window from the leader, as a cancelled one does.
+    pub fn draw_failure_delay() -> Duration {
+        Self::AFTER_FAILURE.draw_delay(Window::default(), &mut create_secret_rng())
     }
 
     fn limit_window(&self, window: Window) -> RangeInclusive<Duration> {

@@ -15,6 +15,9 @@ pub struct RetryPolicy {
     pub max_retry_after: Duration,
     /// No retry starts later than this after the first attempt. Zero means one attempt.
     pub timeout: Duration,
+    /// No retry starts once the requests of a session have this many bytes. A fetch or a delivery of the outbox that is
+    /// not part of a session has the same limit.
+    pub max_sent_bytes: u64,
 }
 
 impl Default for RetryPolicy {
@@ -24,6 +27,7 @@ impl Default for RetryPolicy {
             max_backoff: Duration::from_secs(5),
             max_retry_after: Duration::from_secs(60),
             timeout: Duration::from_secs(120),
+            max_sent_bytes: 500_000,
         }
     }
 }

@@ -16,6 +16,7 @@ use super::ConnectionOptions;
 use super::dialer::Dialer;
 use super::exchange::Traffic;
 use super::pool::SocketPool;
+use super::resolver::Resolver;
 use super::worker::Worker;
 use crate::Error;
 
@@ -80,7 +81,7 @@ impl WeightedWorker {
 
 impl Directory {
     pub(super) fn new(profile: &Profile, options: ConnectionOptions, proxy_url: Option<&str>) -> Result<Self, Error> {
-        let dialer = Arc::new(Dialer::new(&profile.authority_pem, options, proxy_url)?);
+        let dialer = Arc::new(Dialer::new(&profile.authority_pem, options, proxy_url, Resolver::default())?);
         let seeds = profile.endpoints.iter().map(|url| Worker::new(url, dialer.clone())).collect::<Result<_, _>>()?;
         let pool = SocketPool::new(options.max_idle_connections);
         Ok(Self { dialer, pool, seeds, discovered: Mutex::default(), last_choice: Mutex::default() })
@@ -128,6 +129,14 @@ impl Directory {
         let discovered = self.discovered.lock();
         let workers = discovered.iter().map(|entry| &entry.worker).chain(&self.seeds);
         workers.filter(|worker| urls.iter().any(|url| url == worker.get_url())).for_each(Worker::record_failure);
+    }
+
+    /// Drops the failed connections to workers that the profile does not list, unless no other error remains. Such a
+    /// worker may have been removed since it was discovered.
+    pub(super) fn omit_unlisted_workers(&self, ReadErrors(errors): ReadErrors) -> ReadErrors {
+        let is_unlisted = |error: &Error| matches!(error, Error::Unreachable { url, .. } if self.seeds.iter().all(|seed| seed.get_url() != url));
+        let (omitted, remaining): (Vec<_>, Vec<_>) = errors.into_iter().partition(is_unlisted);
+        ReadErrors(if remaining.is_empty() { omitted } else { remaining })
     }
 
     pub(super) fn get_max_worker_count(&self) -> usize {

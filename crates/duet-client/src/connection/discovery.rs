@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use duet_protocol::http::{Pacing, SERVICE_PATH, ServiceInfo};
+use duet_protocol::http::{SERVICE_PATH, ServiceInfo, Window};
 use duet_protocol::{Party, SealingKeys};
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,8 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct ServiceCache {
     service: Option<Service>,
     attempted_at: Option<Instant>,
+    /// The result of the last refresh at the start of a session.
+    session_advice: Option<SessionAdvice>,
     last_error: String,
     /// What every worker's failure pointed to in the last two refreshes. One refresh may have reached just one worker,
     /// through a load balancer.
@@ -29,9 +31,15 @@ pub(super) struct ServiceCache {
 struct Service {
     sealing_keys: SealingKeys,
     out_of_service_urls: Vec<String>,
-    pacing: Pacing,
+    next_session: Window,
     received_at: Instant,
     max_age: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct SessionAdvice {
+    deferral: Option<Window>,
+    expires_at: Instant,
 }
 
 impl Connection {
@@ -46,9 +54,31 @@ impl Connection {
             .ok_or_else(|| Error::Discovery(cache.last_error.clone()))
     }
 
-    /// Returns the leader's last advice on the time of sessions.
-    pub(crate) fn get_pacing(&self) -> Pacing {
-        self.shared.service_cache.lock().service.as_ref().map(|service| service.pacing).unwrap_or_default()
+    /// Makes the next request wait for a refresh, because a worker has refused the cached sealing keys.
+    pub(crate) fn expire_service(&self) {
+        if let Some(service) = &mut self.shared.service_cache.lock().service {
+            service.max_age = Duration::ZERO;
+        }
+    }
+
+    /// Returns the leader's last window for the session after an ack.
+    pub(crate) fn get_next_session_window(&self) -> Window {
+        self.shared.service_cache.lock().service.as_ref().map(|service| service.next_session).unwrap_or_default()
+    }
+
+    /// Tells the leader that a session starts, unless its last answer is current, and returns its deferral. Without an
+    /// answer there is none. No other refresh counts as the start of a session.
+    pub(crate) async fn request_deferral(&self) -> Option<Window> {
+        let get_advice = || self.shared.service_cache.lock().session_advice;
+        let find_current_advice = || get_advice().filter(|advice| Instant::now() < advice.expires_at);
+        if let Some(advice) = find_current_advice() {
+            return advice.deferral;
+        }
+        let _guard = self.shared.refresh_lock.lock().await;
+        if find_current_advice().is_none() {
+            Box::pin(self.refresh_service(self.get_directory(Party::Leader).has_recent_failure(), true)).await;
+        }
+        get_advice()?.deferral
     }
 
     /// Makes the worker at `url` the first that service discovery asks, unless it has already run.
@@ -140,7 +170,7 @@ impl Connection {
         if let Ok(guard) = guard {
             let connection = self.clone();
             tokio::spawn(async move {
-                connection.refresh_service(has_failure).await;
+                connection.refresh_service(has_failure, false).await;
                 drop(guard);
             });
         }
@@ -149,13 +179,14 @@ impl Connection {
         }
     }
 
-    async fn refresh_service(&self, has_failure: bool) {
+    async fn refresh_service(&self, has_failure: bool, starts_session: bool) {
         let directory = self.get_directory(Party::Leader);
         let deployment = self.get_deployment();
         let order = if has_failure { ReadOrder::Random } else { ReadOrder::LastChoiceFirst };
         // The list can take kilobytes, which a session without a failure has no use for.
         let list_option = if has_failure || directory.may_use_unlisted_workers() { "&out_of_service=true" } else { "" };
-        let path = format!("{SERVICE_PATH}?count={}{list_option}", directory.get_max_worker_count());
+        let pacing_option = if starts_session { "" } else { "&skip_pacing=true" };
+        let path = format!("{SERVICE_PATH}?count={}{list_option}{pacing_option}", directory.get_max_worker_count());
         let result = directory.read(&path, order, MAX_SERVICE_BYTES, |body| {
             let info: ServiceInfo = serde_json::from_slice(&body)?;
             let (expected, actual) = (deployment.get_id(), info.deployment_id);
@@ -166,20 +197,28 @@ impl Connection {
             info.sealing_keys.check_expiry(read_unix_time())?;
             Ok(info)
         });
-        let result = result.await.map(|(info, source)| {
+        let result = result.await.map_err(|errors| directory.omit_unlisted_workers(errors));
+        let deferral = result.as_ref().ok().and_then(|(info, _)| info.pacing.deferral);
+        let result = result.map(|(info, source)| {
             directory.avoid_workers(&info.out_of_service_urls);
             directory.set_endpoints(info.endpoints, &source);
             let max_age = Duration::from_secs(info.max_age_seconds.into());
             Service {
                 sealing_keys: info.sealing_keys,
                 out_of_service_urls: info.out_of_service_urls,
-                pacing: info.pacing,
+                next_session: info.pacing.next_session,
                 received_at: Instant::now(),
                 max_age,
             }
         });
         let mut cache = self.shared.service_cache.lock();
-        cache.attempted_at = Some(Instant::now());
+        let now = Instant::now();
+        cache.attempted_at = Some(now);
+        if starts_session {
+            let max_age = result.as_ref().map_or(Duration::ZERO, |service| service.max_age);
+            cache.session_advice =
+                Some(SessionAdvice { deferral, expires_at: now + max_age.max(MIN_REFRESH_INTERVAL) });
+        }
         cache.diagnoses = [cache.diagnoses[1], result.as_ref().err().and_then(find_common_diagnosis)];
         match result {
             Ok(service) => (cache.service, cache.last_error) = (Some(service), String::new()),

@@ -16,13 +16,15 @@ use tokio::time::{Instant, sleep_until};
 
 use super::BodyStream;
 use super::socket::create_timeout_error;
+use super::tls::MAX_RECORD_BYTES;
 
 /// With the head, this fills TCP's initial congestion window. TCP would not send more within a round trip either, so
 /// waiting for `100 Continue` after it costs no time.
 pub(super) const EARLY_BYTES: usize = 12 << 10;
 const FRAME_HEADER_BYTES: usize = 9;
+const RECORD_HEADER_BYTES: usize = 5;
 /// A frame of this length fills one TLS record.
-const MAX_DATA_BYTES: usize = (16 << 10) - FRAME_HEADER_BYTES;
+const MAX_DATA_BYTES: usize = MAX_RECORD_BYTES - RECORD_HEADER_BYTES - FRAME_HEADER_BYTES;
 /// The limit of an error response's body.
 const MAX_PROBLEM_BYTES: usize = 16 << 10;
 
@@ -116,8 +118,8 @@ impl Exchange {
                 if offset == early_bytes {
                     self.admission.wait().await;
                 }
-                let max_length = if offset < early_bytes { early_bytes - offset } else { MAX_DATA_BYTES };
-                let length = chunk.len().min(max_length);
+                let max_length = if offset < early_bytes { early_bytes - offset } else { usize::MAX };
+                let length = chunk.len().min(max_length).min(MAX_DATA_BYTES);
                 if stream.send_data(chunk.split_to(length), false).is_err() {
                     return Ok(());
                 }

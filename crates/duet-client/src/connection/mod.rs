@@ -8,11 +8,13 @@ mod fetch;
 mod interceptor;
 mod pool;
 mod records;
+mod resolver;
 mod socket;
 mod tls;
 mod worker;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -24,7 +26,7 @@ use futures::{StreamExt, stream};
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use self::directory::Directory;
 use self::discovery::ServiceCache;
@@ -79,6 +81,8 @@ pub struct Connection {
     interceptor: Arc<dyn Interceptor>,
     /// Replaces the shared sockets for fetches and uploads.
     own_pool: Option<Arc<SocketPool>>,
+    /// The bytes of the fetches and uploads since [`Self::reset_sent_bytes`].
+    sent_bytes: Arc<AtomicU64>,
 }
 
 struct Shared {
@@ -90,6 +94,8 @@ struct Shared {
     refresh_lock: Arc<tokio::sync::Mutex<()>>,
     latest_version: watch::Sender<Option<Version>>,
     poll_lock: tokio::sync::Mutex<()>,
+    /// Notified at the end of each poll for the latest version.
+    poll_signal: Notify,
 }
 
 /// What a phone knows from its earlier requests.
@@ -148,8 +154,9 @@ impl Connection {
             refresh_lock: Arc::default(),
             latest_version: watch::Sender::default(),
             poll_lock: tokio::sync::Mutex::default(),
+            poll_signal: Notify::new(),
         };
-        Ok(Self { shared: Arc::new(shared), interceptor: Arc::new(()), own_pool: None })
+        Ok(Self { shared: Arc::new(shared), interceptor: Arc::new(()), own_pool: None, sent_bytes: Arc::default() })
     }
 
     /// Returns a clone whose fetch and upload attempts pass through `interceptor`.
@@ -161,6 +168,15 @@ impl Connection {
     /// shares service discovery and the workers' health. The sockets close with it and its clones.
     pub fn with_own_sockets(&self) -> Self {
         Self { own_pool: Some(Arc::new(SocketPool::new(self.shared.options.max_idle_connections))), ..self.clone() }
+    }
+
+    /// Starts a new count, which earlier clones do not share.
+    pub(crate) fn reset_sent_bytes(&mut self) {
+        self.sent_bytes = Arc::default();
+    }
+
+    pub(crate) fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the deployment.
@@ -319,6 +335,7 @@ struct AttemptGuard<'a> {
 impl AttemptGuard<'_> {
     fn report_attempt(&mut self, result: Result<Option<Round>, Option<&Error>>, traffic: Traffic) {
         self.is_open = false;
+        self.connection.sent_bytes.fetch_add(traffic.sent_bytes, Ordering::Relaxed);
         self.connection.interceptor.observe_attempt(&Attempt {
             request: self.request,
             worker: self.worker,

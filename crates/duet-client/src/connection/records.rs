@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use duet_protocol::http::{LISTS_PATH, OPERATOR_UPDATES_PATH, VERSIONS_PATH};
 use duet_protocol::{OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, decode_list};
+use futures::future::join;
 use tokio::time::sleep;
 
 use super::Connection;
@@ -64,6 +65,15 @@ impl Connection {
         Ok(read.await?.0)
     }
 
+    /// Returns whether `version` is published within `timeout`, or by the end of the first poll if that is later.
+    pub(crate) async fn wait_for_version_within(&self, version: Version, timeout: Duration) -> bool {
+        let poll_end = self.shared.poll_signal.notified();
+        tokio::select! {
+            () = self.wait_for_version(version) => true,
+            _ = join(sleep(timeout), poll_end) => *self.shared.latest_version.borrow() >= Some(version),
+        }
+    }
+
     /// Returns once `version` is published, however long that takes. Concurrent callers share one polling loop.
     pub async fn wait_for_version(&self, version: Version) {
         let poll_versions = async {
@@ -76,6 +86,7 @@ impl Connection {
                 if let Ok(signed) = self.read_version(Party::Leader, None, order).await {
                     self.record_version(signed.record.version);
                 }
+                self.shared.poll_signal.notify_waiters();
                 sleep(interval).await;
                 interval = MAX_POLL_INTERVAL.min(interval * 5 / 4);
             }

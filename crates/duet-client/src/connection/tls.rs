@@ -3,14 +3,20 @@
 
 use std::sync::Arc;
 
-use duet_protocol::http::WORKER_SERVER_NAME;
+use duet_protocol::http::{AUTHORITY_NAME_PREFIX, WORKER_SERVER_NAME};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
-use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, RootCertStore, SignatureScheme};
+use rustls::{
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, RootCertStore, SignatureScheme,
+};
 use tokio_rustls::TlsConnector;
+
+/// A worker can answer only whole records and frames. One of this length crosses an uplink of 12 kbit/s in under 3 s, so
+/// the worker's reports of progress arrive before the phone takes it for dead.
+pub(super) const MAX_RECORD_BYTES: usize = 4000;
 
 /// Returns a TLS 1.3 client that trusts only the certificates in `authority_pem`.
 pub(super) fn build_connector(authority_pem: &str) -> Result<TlsConnector, Box<dyn std::error::Error>> {
@@ -37,10 +43,18 @@ pub(super) fn build_connector(authority_pem: &str) -> Result<TlsConnector, Box<d
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(WorkerVerifier(verifier)))
         .with_no_client_auth();
+    config.max_fragment_size = Some(MAX_RECORD_BYTES);
     config.alpn_protocols = vec![b"h2".to_vec()];
     // A session ticket would link the sessions of a phone, and mostly reach a worker that did not issue it.
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config).into())
+}
+
+/// Returns whether the issuer of `certificate` is named like an operator's authority. Anybody can forge that name.
+fn has_operator_issuer(certificate: &CertificateDer<'_>) -> bool {
+    let prefix = AUTHORITY_NAME_PREFIX.as_bytes();
+    webpki::EndEntityCert::try_from(certificate)
+        .is_ok_and(|certificate| certificate.issuer().windows(prefix.len()).any(|window| window == prefix))
 }
 
 /// The standard verifier, always applied to [`WORKER_SERVER_NAME`].
@@ -59,7 +73,15 @@ impl ServerCertVerifier for WorkerVerifier {
         let name = ServerName::try_from(WORKER_SERVER_NAME).expect("it is a DNS name");
         // The name is checked first, so that an error about the issuer or the dates always concerns a worker.
         verify_server_name(&ParsedCertificate::try_from(end_entity)?, &name)?;
-        self.0.verify_server_cert(end_entity, intermediates, &name, ocsp_response, now)
+        let result = self.0.verify_server_cert(end_entity, intermediates, &name, ocsp_response, now);
+        // A portal that inspects TLS copies the workers' name into a certificate of its own authority.
+        result.map_err(|error| {
+            if has_operator_issuer(end_entity) {
+                error
+            } else {
+                CertificateError::ApplicationVerificationFailure.into()
+            }
+        })
     }
 
     fn verify_tls12_signature(

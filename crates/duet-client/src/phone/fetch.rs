@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{FetchedTree, Phone, create_secret_rng, wait_for_deadline};
-use crate::{Error, FetchedRows, SealedFetch};
+use crate::{Error, ErrorCode, FetchedRows, SealedFetch};
 
 /// Key generation is faster for rows that are close together, and loading the state is slower with more ratings. A fetch
 /// is therefore sent 1 to 2 times this long after both start. It is 100 times a key's generation on a server core.
@@ -20,6 +20,7 @@ impl Phone {
     /// The rows are verified, and their version is stored before they are returned. After a response that fails
     /// verification, the phone fetches again from another worker with a new key.
     pub async fn fetch_rows(&mut self, row_indices: &[u32]) -> Result<FetchedRows, Error> {
+        self.connection.reset_sent_bytes();
         Ok(self.fetch_rows_and_tree(row_indices).await?.0)
     }
 
@@ -41,6 +42,10 @@ impl Phone {
             match phone.connection.send_fetch(&worker, token, &fetch).await {
                 Ok(fetched) => Ok((fetched, FetchedTree::new(tree, worker))),
                 Err(error @ Error::InvalidResponse { .. }) => Err(error),
+                Err(error) if error.get_code() == Some(ErrorCode::KeyExpired) => {
+                    phone.connection.expire_service();
+                    Err(Error::ExpiredSealingKey { url: worker.get_url().into() })
+                }
                 Err(error) => {
                     *reusable_fetch.lock() = Some((fetch, tree));
                     Err(error)

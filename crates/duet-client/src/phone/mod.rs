@@ -145,6 +145,9 @@ impl Phone {
             // Boxing keeps the future of a waiting phone small.
             match Box::pin(attempt(worker.clone())).await {
                 Ok(value) => return Ok(value),
+                Err(error) if self.connection.get_sent_bytes() >= self.options.retry.max_sent_bytes => {
+                    return Err(error);
+                }
                 Err(error) => {
                     (preferred, excluded) =
                         if may_succeed_elsewhere(&error) { (preferred, Some(worker)) } else { (Some(worker), None) };
@@ -157,7 +160,7 @@ impl Phone {
 
 /// Returns a generator that the operating system has just seeded. The thread's own generator repeats its output after a
 /// fork or a restored snapshot, and two keys with the same seeds would reveal their rows.
-fn create_secret_rng() -> ChaCha12Rng {
+pub(crate) fn create_secret_rng() -> ChaCha12Rng {
     ChaCha12Rng::try_from_rng(&mut SysRng).expect("the operating system supplies random bytes")
 }
 

@@ -89,6 +89,11 @@ impl Phone {
     /// After an error the upload stays in the outbox, unless [`Error::ends_upload`] is true. An upload that an SDK of an
     /// earlier wire version left there is not sent. It is acked if it is in a round, and has expired otherwise.
     pub async fn flush_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
+        self.connection.reset_sent_bytes();
+        self.deliver_outbox().await
+    }
+
+    pub(super) async fn deliver_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
         // The time to load the state grows with the number of ratings, so it must not follow the wait.
         let connection = self.connection.clone();
         let prepare = move |outbox| prepare_delivery(connection.get_deployment(), outbox);

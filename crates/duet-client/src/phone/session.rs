@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use duet_model::{Listener, SessionInput, select_cover_rows, select_ratings, train};
 use duet_protocol::{MutableParameters, Version};
+use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
-use tokio::time::timeout;
 
 use super::outbox::Draft;
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
+use crate::retry::Backoff;
 use crate::{Error, PacingLimits, Rating, Row, VerifiedAck};
 
 /// The most candidates in one call of [`Phone::recommend`]: 100 fetches, or about 15 MB of traffic.
@@ -56,9 +57,12 @@ impl Phone {
     /// If the outbox holds the upload of an interrupted session, it delivers that upload instead, or trains again if that
     /// upload has expired. It fails with [`Error::Deferred`] while the leader has enough sessions.
     pub async fn run_session(&mut self, ratings: &[Rating]) -> Result<SessionReport, Error> {
+        // This delay remains if the future is dropped.
+        self.next_session_delay = PacingLimits::draw_failure_delay();
+        self.connection.reset_sent_bytes();
         let result = self.deliver_update(ratings).await;
         let (limits, window) = match &result {
-            Ok(_) => (PacingLimits::AFTER_ACK, self.connection.get_pacing().next_session),
+            Ok(_) => (PacingLimits::AFTER_ACK, self.connection.get_next_session_window()),
             Err(error) => (PacingLimits::AFTER_FAILURE, error.get_retry_window().unwrap_or_default()),
         };
         self.next_session_delay = limits.draw_delay(window, &mut create_secret_rng());
@@ -80,7 +84,8 @@ impl Phone {
         })
     }
 
-    /// Returns the time from the end of the last [`Phone::run_session`], also of one that failed, to the next session.
+    /// Returns the time from the end of the last [`Phone::run_session`], also of one that failed or was dropped, to the
+    /// next session.
     pub fn get_next_session_delay(&self) -> Duration {
         self.next_session_delay
     }
@@ -89,7 +94,7 @@ impl Phone {
     async fn deliver_update(&mut self, ratings: &[Rating]) -> Result<(VerifiedAck, Option<usize>), Error> {
         let mut trained_drop_count = None;
         loop {
-            match self.flush_outbox().await {
+            match self.deliver_outbox().await {
                 Ok(Some(ack)) => return Ok((ack, trained_drop_count)),
                 Err(error) if trained_drop_count.is_some() || !error.ends_upload() => return Err(error),
                 Ok(None) | Err(_) => {}
@@ -107,11 +112,20 @@ impl Phone {
 
     async fn check_deferral(&self) -> Result<(), Error> {
         self.get_token()?;
-        self.get_sealing_keys().await?;
-        self.connection.get_pacing().deferral.map_or(Ok(()), |window| Err(Error::Deferred(window)))
+        let mut backoff = Backoff::new(self.options.retry);
+        loop {
+            if let Some(window) = self.connection.request_deferral().await {
+                return Err(Error::Deferred(window));
+            }
+            match self.connection.get_sealing_keys().await {
+                Ok(_) => return Ok(()),
+                Err(error) => backoff.wait_after(error).await?,
+            }
+        }
     }
 
-    /// Waits until this phone's last acked upload is published, for at most the retry policy's timeout.
+    /// Waits until this phone's last acked upload is published. It gives up after the retry policy's timeout, but not before
+    /// it has asked once.
     ///
     /// Later fetches return a version that includes that upload.
     pub async fn wait_for_publication(&mut self) -> Result<(), Error> {
@@ -121,15 +135,14 @@ impl Phone {
             return Ok(());
         }
         let limit = self.options.retry.timeout;
-        let wait = async {
-            tokio::select! {
-                () = Box::pin(self.connection.wait_for_version(version)) => Ok(()),
-                error = self.connection.wait_for_diagnosis() => Err(error),
-            }
+        let is_published = tokio::select! {
+            is_published = Box::pin(self.connection.wait_for_version_within(version, limit)) => is_published,
+            error = self.connection.wait_for_diagnosis() => return Err(error),
         };
-        timeout(limit, wait).await.map_err(|_| {
-            Error::Timeout(format!("version {version}, which holds the phone's last upload, was not published"), limit)
-        })??;
+        if !is_published {
+            let event = format!("version {version}, which holds the phone's last upload, was not published");
+            return Err(Error::Timeout(event, limit));
+        }
         self.raise_min_version(version).await
     }
 
@@ -140,6 +153,7 @@ impl Phone {
         ratings: &[Rating],
         rng: &mut ChaCha12Rng,
     ) -> Result<TrainingInput, Error> {
+        self.connection.reset_sent_bytes();
         let (selected_ratings, cover_indices) = self.select_rows(ratings, rng).await?;
         self.wait_for_publication().await?;
         self.fetch_selected_rows(selected_ratings, cover_indices).await
@@ -193,6 +207,7 @@ impl Phone {
     /// Returns the best `count` of the `candidates` that are not in `ratings`, best first, with predicted ratings.
     ///
     /// It makes one fetch for the ratings and one for each 300 candidates. Each is like a training session's fetch.
+    /// On one version, the same set of ratings and the same candidates give the same result.
     pub async fn recommend(
         &mut self,
         ratings: &[Rating],
@@ -205,7 +220,11 @@ impl Phone {
         }
         self.validate_row_indices(candidates.iter().copied())?;
         let mut excluded_rows = self.validate_ratings(ratings)?;
-        let selected_ratings = select_ratings(ratings, &mut rand::rng());
+        let mut sorted_ratings = ratings.to_vec();
+        sorted_ratings.sort_unstable_by_key(|rating| rating.row);
+        // The sample needs no secret seed, because no update is computed from it.
+        let selected_ratings = select_ratings(&sorted_ratings, &mut ChaCha12Rng::seed_from_u64(0));
+        self.connection.reset_sent_bytes();
         let input = self.fetch_selected_rows(selected_ratings, Vec::new()).await?;
         // Candidates are filtered only after the last fetch, so that no fetch depends on the ratings.
         let mut rows = Vec::with_capacity(candidates.len());

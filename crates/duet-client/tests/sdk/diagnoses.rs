@@ -29,9 +29,13 @@ async fn start_server<F: Future<Output = Option<TcpStream>> + Send>(
     url
 }
 
-/// Returns the URL of a server with a certificate for `role` that ended `validity` after now.
+/// Returns the URL of a server with another Duet authority's certificate for `role` that ended `validity` after now.
 async fn start_tls_server(role: Role, validity: Duration) -> String {
-    let credential = issue_credential(&generate_authority("other").unwrap(), role, &[], validity).unwrap();
+    start_server_of_authority("Duet leader", role, validity).await
+}
+
+async fn start_server_of_authority(authority_name: &str, role: Role, validity: Duration) -> String {
+    let credential = issue_credential(&generate_authority(authority_name).unwrap(), role, &[], validity).unwrap();
     let certificate = CertificateDer::from_pem_slice(credential.as_bytes()).unwrap();
     let key = PrivateKeyDer::from_pem_slice(credential.as_bytes()).unwrap();
     #[expect(deprecated, reason = "the client uses ring")]
@@ -63,6 +67,7 @@ async fn each_wrong_server_has_its_own_diagnosis() {
     let cases = [
         (start_server(redirect).await, Diagnosis::CaptivePortal),
         (start_tls_server(Role::Admin, Duration::from_hours(1)).await, Diagnosis::CaptivePortal),
+        (start_server_of_authority("Portal", Role::Worker, Duration::from_hours(1)).await, Diagnosis::CaptivePortal),
         (start_tls_server(Role::Worker, Duration::from_hours(1)).await, Diagnosis::OutdatedDeployment),
         (start_tls_server(Role::Worker, Duration::ZERO).await, Diagnosis::WrongClock),
     ];
@@ -83,6 +88,18 @@ async fn workers_of_another_deployment_end_a_session_and_keep_its_outbox() {
     cluster.lock().service.deployment_id = Default::default();
     assert_eq!(diagnose_session(cluster.deployment.clone(), storage).await, Some(Diagnosis::OutdatedDeployment));
     assert!(phone.get_outbox().await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_stored_worker_that_was_removed_does_not_hide_the_diagnosis() {
+    let mut cluster = MockCluster::start(2);
+    cluster.lock().service.endpoints.remove(0);
+    let storage = MemoryStorage::default();
+    open_phone(cluster.connect(), storage.clone()).run_session(&create_ratings(5)).await.unwrap();
+    cluster.workers[1].stop();
+    cluster.lock().service.deployment_id = Default::default();
+    let diagnosis = tokio::time::timeout(Duration::from_mins(1), diagnose_session(cluster.deployment.clone(), storage));
+    assert_eq!(diagnosis.await, Ok(Some(Diagnosis::OutdatedDeployment)));
 }
 
 #[tokio::test]

@@ -79,6 +79,19 @@ async fn expired_keys_are_refreshed_and_outlive_a_failed_refresh() {
 }
 
 #[tokio::test]
+async fn a_fetch_with_an_expired_key_is_sealed_again_to_the_current_keys() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, _) = cluster.create_phone();
+    phone.fetch_rows(&[1]).await.unwrap();
+    let new_id = SealingKeyId::new(Day(u16::MAX), [1; 10]);
+    cluster.lock().rotate_sealing_keys(new_id);
+    cluster.lock().faults.push_back(Fault::EarlyError(ErrorCode::KeyExpired));
+    tokio::time::sleep(REFRESH_INTERVAL).await;
+    phone.fetch_rows(&[1]).await.unwrap();
+    assert_eq!(cluster.lock().requests.last().unwrap().get_key_id(Party::Helper), new_id);
+}
+
+#[tokio::test]
 async fn session_survives_while_any_discovered_worker_or_seed_is_up() {
     for surviving_index in [0, 2] {
         let mut cluster = MockCluster::start(3);

@@ -73,6 +73,59 @@ async fn an_upload_that_is_queued_before_a_slow_link_is_sent_once() {
     assert!(link.get_sent_bytes().len() < upload_bytes + 5000);
 }
 
+/// The first 12 KiB of the upload take 12 s, and the phone abandons a worker after a silence of 10 s.
+#[tokio::test]
+async fn a_link_that_is_too_slow_for_the_early_bytes_is_not_abandoned() {
+    let cluster = MockCluster::start(1);
+    let (_link, deployment) =
+        cluster.start_link(LinkOptions { chunk_time: Duration::from_secs(4), is_proxy: false }).await;
+    let (probe_delay, connect_timeout) = (Duration::from_millis(10), Duration::from_secs(10));
+    let options = ConnectionOptions { probe_delay, connect_timeout, ..Default::default() };
+    let (mut phone, _) = cluster.create_phone();
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    let (request, connection) = (phone.get_outbox().await.unwrap().unwrap(), Connection::new(deployment, options));
+    let connection = connection.unwrap();
+    let worker = connection.choose_worker(None).await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(15), connection.send_upload(&worker, TOKEN, &request)).await;
+    assert!(result.is_err(), "the attempt ended with {result:?}");
+}
+
+/// Returns the bytes that `call_count` sessions send while every upload is refused after its body.
+async fn measure_refused_sessions(call_count: usize) -> usize {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    let refusals = [Fault::Error(ErrorCode::Unavailable); 30];
+    cluster.lock().faults.extend([Fault::SlowResponse].into_iter().chain(refusals));
+    let connection_options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
+    let mut options = create_phone_options();
+    options.retry.max_sent_bytes = RetryPolicy::default().max_sent_bytes;
+    let connection = Connection::new(deployment, connection_options).unwrap();
+    let mut phone = Phone::open(connection, MemoryStorage::default(), options).unwrap();
+    phone.set_token(TOKEN);
+    for _ in 0..call_count {
+        assert!(phone.run_session(&create_ratings(5)).await.unwrap_err().is_transient());
+    }
+    let sent_bytes = link.get_sent_bytes().len();
+    cluster.lock().faults.truncate(1);
+    assert!(phone.run_session(&create_ratings(5)).await.unwrap().is_resumed);
+    sent_bytes
+}
+
+#[tokio::test]
+async fn a_call_ends_at_max_sent_bytes_and_keeps_its_outbox() {
+    let sent_bytes = measure_refused_sessions(1).await;
+    assert!(sent_bytes < 700_000, "{sent_bytes} bytes");
+}
+
+mod known_issues {
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the calls of one round sent over 1 MB")]
+    async fn repeated_calls_in_one_round_share_max_sent_bytes() {
+        assert!(super::measure_refused_sessions(2).await < 1_000_000, "the calls of one round sent over 1 MB");
+    }
+}
+
 #[tokio::test]
 async fn a_silently_dropped_connection_is_replaced_before_the_response_timeout() {
     let cluster = MockCluster::start(1);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use duet_client::*;
 use duet_protocol::RequestKind;
+use futures::FutureExt;
 
 use crate::mock::*;
 
@@ -59,4 +60,37 @@ async fn a_session_trains_again_after_its_outbox_has_expired() {
     let report = phone.run_session(&create_ratings(5)).await.unwrap();
     assert!(!report.is_resumed && report.ack.get_upload_id() != expired_id);
     assert_eq!(cluster.lock().lists, [[report.ack.get_upload_id()]]);
+}
+
+#[tokio::test]
+async fn only_a_training_session_counts_as_a_start() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, ratings) = (cluster.create_phone().0, create_ratings(5));
+    cluster.lock().service.pacing.deferral = Some(WINDOW);
+    phone.recommend(&ratings, &[1, 3], 1).await.unwrap();
+    assert_eq!(cluster.lock().session_start_count, 0);
+    assert!(matches!(phone.run_session(&ratings).await, Err(Error::Deferred(WINDOW))));
+    assert_eq!(cluster.lock().session_start_count, 1);
+}
+
+#[tokio::test]
+async fn an_expired_deferral_is_not_repeated_after_a_failed_refresh() {
+    let mut cluster = MockCluster::start(1);
+    cluster.lock().service.pacing.deferral = Some(WINDOW);
+    cluster.lock().service.max_age_seconds = 0;
+    let (mut phone, ratings) = (cluster.create_phone_without_retries(), create_ratings(5));
+    assert!(matches!(phone.run_session(&ratings).await, Err(Error::Deferred(WINDOW))));
+    cluster.workers[0].stop();
+    // A connection refreshes at most twice a second.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let error = phone.run_session(&ratings).await.unwrap_err();
+    assert!(error.is_transient() && error.get_retry_window().is_none(), "{error}");
+}
+
+#[tokio::test]
+async fn a_cancelled_session_has_the_delay_of_a_failure() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, ratings) = (cluster.create_phone().0, create_ratings(5));
+    assert!(phone.run_session(&ratings).now_or_never().is_none());
+    assert!((Duration::from_mins(1)..=Duration::from_mins(16)).contains(&phone.get_next_session_delay()));
 }

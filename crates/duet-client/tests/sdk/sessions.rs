@@ -200,6 +200,35 @@ async fn recommend_ranks_unrated_candidates_with_ordinary_fetches() {
 }
 
 #[tokio::test]
+async fn recommendations_depend_only_on_the_set_of_ratings() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, mut ratings) = (cluster.create_phone().0, create_ratings(500));
+    let candidates = Vec::from_iter(0..100);
+    let expected = phone.recommend(&ratings, &candidates, 10).await.unwrap();
+    assert!(phone.recommend(&ratings, &candidates, 10).await.unwrap() == expected, "two equal calls differ");
+    ratings.reverse();
+    assert!(phone.recommend(&ratings, &candidates, 10).await.unwrap() == expected, "the order has an effect");
+}
+
+#[tokio::test]
+async fn a_phone_without_retries_finds_its_last_upload_published() {
+    let cluster = MockCluster::start(1);
+    // The link delays every request beyond the resolution of a timer.
+    let options = LinkOptions { chunk_time: Duration::from_millis(20), is_proxy: false };
+    let (_link, deployment) = cluster.start_link(options).await;
+    let connection_options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
+    let (storage, mut options) = (MemoryStorage::default(), create_phone_options());
+    options.retry.timeout = Duration::ZERO;
+    for round in 0..2 {
+        let connection = Connection::new(deployment.clone(), connection_options).unwrap();
+        let mut phone = Phone::open(connection, storage.clone(), options.clone()).unwrap();
+        phone.set_token(TOKEN);
+        assert_eq!(phone.run_session(&create_ratings(5)).await.unwrap().ack.get_round(), Round(round));
+        cluster.lock().publish_version();
+    }
+}
+
+#[tokio::test]
 async fn invalid_arguments_are_refused_before_any_request() {
     let cluster = MockCluster::start(1);
     let (mut phone, _) = cluster.create_phone();

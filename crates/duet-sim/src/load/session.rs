@@ -130,7 +130,8 @@ impl Load {
 
     fn open_phone(&self, idle: &IdlePhone, interceptor: &Arc<SessionInterceptor>) -> Result<Phone> {
         let timeout = self.scenario.phones.retry_timeout_seconds.map_or(SESSION_TIMEOUT, Duration::from_secs_f64);
-        let retry = RetryPolicy { timeout, ..RetryPolicy::default() };
+        // A scenario expects a verdict for each upload, however many attempts its faults cause.
+        let retry = RetryPolicy { timeout, max_sent_bytes: u64::MAX, ..RetryPolicy::default() };
         let options = PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO };
         let connection = self.connection.with_own_sockets().with_interceptor(interceptor.clone());
         let mut phone = Phone::open(connection, idle.storage.clone(), options)?;

@@ -61,7 +61,8 @@ impl ClusterBackend {
 
         let options = ConnectionOptions { max_worker_count: 32, ..ConnectionOptions::default() };
         let connection = Connection::new(cluster.get_deployment().clone(), options)?;
-        let options = PhoneOptions { upload_delay: Duration::ZERO..=Duration::ZERO, ..PhoneOptions::default() };
+        let mut options = PhoneOptions { upload_delay: Duration::ZERO..=Duration::ZERO, ..PhoneOptions::default() };
+        options.retry.max_sent_bytes = u64::MAX;
         let enroll_phone = |user| {
             let mut phone = Phone::open(connection.clone(), MemoryStorage::default(), options.clone())?;
             phone.set_token(cluster.issue_token(&format!("phone-{user}"), &phone.get_public_key()));

@@ -1,11 +1,13 @@
-//! A phone that is refused again and again sends its upload at most once.
+//! A phone that is refused again and again sends its upload at most once, and only sessions cause deferrals.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::ensure;
-use duet_client::{Attempt, ErrorCode, Interceptor, MemoryStorage, Phone};
+use duet_client::{Attempt, Connection, ErrorCode, Interceptor, MemoryStorage, Phone};
 use duet_ledger::Change;
+use duet_local::NodeRole;
 use duet_protocol::{Party, Request, RequestKind, Round, Version};
 
 use crate::support::{TestCluster, wait_until_ok};
@@ -17,12 +19,14 @@ const OVERHEAD_BYTES: u64 = 20_000;
 #[derive(Default)]
 struct RefusalCounter {
     refusal_count: AtomicU64,
+    unavailable_count: AtomicU64,
     sent_bytes: AtomicU64,
 }
 
 impl Interceptor for RefusalCounter {
     fn observe_attempt(&self, attempt: &Attempt<'_>) {
         let code = attempt.error.and_then(duet_client::Error::get_code);
+        self.unavailable_count.fetch_add((code == Some(ErrorCode::Unavailable)).into(), Ordering::SeqCst);
         if attempt.result.is_ok() || matches!(code, Some(ErrorCode::DeviceBusy | ErrorCode::Unavailable)) {
             self.sent_bytes.fetch_add(attempt.sent_bytes, Ordering::SeqCst);
             self.refusal_count.fetch_add(code.is_some().into(), Ordering::SeqCst);
@@ -64,6 +68,29 @@ async fn a_reinstalled_phone_sends_its_upload_once_and_is_acked_in_the_next_roun
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_worker_without_a_primary_sends_a_busy_device_elsewhere() {
+    let cluster = TestCluster::start(2, |_| {}).await;
+    install_phone(&cluster).await.0.flush_outbox().await.unwrap();
+    let (mut phone, counter) = install_phone(&cluster).await;
+    let stop_primary = async {
+        wait_for_refusals(&counter).await;
+        let earlier_count = counter.unavailable_count.load(Ordering::SeqCst);
+        let mut nodes = cluster.nodes.list_nodes().iter();
+        let primary = nodes.find(|node| node.id.party == Party::Leader && node.id.role == NodeRole::Coordinator);
+        cluster.nodes.kill(primary.unwrap().id).unwrap();
+        wait_until_ok(async || {
+            ensure!(counter.unavailable_count.load(Ordering::SeqCst) > earlier_count, "the device is still busy");
+            Ok(())
+        })
+        .await;
+    };
+    tokio::select! {
+        result = phone.flush_outbox() => panic!("the flush ended with {result:?}"),
+        () = stop_primary => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_paused_cluster_receives_no_upload() {
     let cluster = TestCluster::start(2, |_| {}).await;
     let (mut phone, counter) = install_phone(&cluster).await;
@@ -87,4 +114,49 @@ async fn a_paused_cluster_receives_no_upload() {
         admin.configure(Change::SetPaused(false)).await.unwrap();
     };
     assert_eq!(tokio::join!(phone.flush_outbox(), resume).0.unwrap().unwrap().get_round(), Round(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_that_lacks_workers_receives_no_upload() {
+    for party in [Party::Leader, Party::Helper] {
+        let cluster = TestCluster::start(2, |options| options.workers_per_operator = 2).await;
+        let probe = cluster.create_upload(&cluster.create_device(), 0).await;
+        let mut nodes = cluster.nodes.list_nodes().iter();
+        let worker = nodes.rfind(|node| node.id.party == party && node.id.role == NodeRole::Worker).unwrap();
+        cluster.nodes.kill(worker.id).unwrap();
+        let send_probe = async || {
+            let counter = Arc::<RefusalCounter>::default();
+            let connection = cluster.connection.with_interceptor(counter.clone());
+            let worker = connection.choose_worker(None).await?;
+            let error = connection.send_upload(&worker, &probe.token, &probe.request).await.unwrap_err();
+            ensure!(error.to_string().contains("fewer workers than its copy_count"), "{error}");
+            ensure!((1..OVERHEAD_BYTES).contains(&counter.sent_bytes.load(Ordering::SeqCst)), "the body was sent");
+            Ok(())
+        };
+        wait_until_ok(send_probe).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recommendations_defer_no_session() {
+    let cluster = TestCluster::create(2, |options| options.round_deadline = Duration::from_hours(2));
+    let path = cluster.nodes.get_config_path(Party::Leader);
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, config.replace("round_interval_ms = 0", "round_interval_ms = 3600000")).unwrap();
+    cluster.start_nodes().await;
+    let open_phone = || {
+        let connection = Connection::new(cluster.nodes.get_deployment().clone(), Default::default()).unwrap();
+        cluster.open_phone(connection, MemoryStorage::default()).unwrap()
+    };
+    for _ in 0..20 {
+        open_phone().recommend(&[], &[1], 1).await.unwrap();
+    }
+    open_phone().run_session(&[]).await.unwrap();
+    // Each worker admits one session at this pace.
+    wait_until_ok(async || {
+        let result = open_phone().run_session(&[]).await;
+        ensure!(matches!(result, Err(duet_client::Error::Deferred(_))), "the session was not deferred");
+        Ok(())
+    })
+    .await;
 }

@@ -91,7 +91,12 @@ impl TestCluster {
     }
 
     pub fn open_phone(&self, connection: Connection, storage: impl Storage) -> Result<Phone, Error> {
-        let retry = RetryPolicy { timeout: TIMEOUT, max_retry_after: POLL_INTERVAL, ..RetryPolicy::default() };
+        let retry = RetryPolicy {
+            timeout: TIMEOUT,
+            max_retry_after: POLL_INTERVAL,
+            max_sent_bytes: u64::MAX,
+            ..RetryPolicy::default()
+        };
         let mut phone =
             Phone::open(connection, storage, PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO })?;
         phone.set_token(self.nodes.issue_token(&phone.get_public_key().to_string(), &phone.get_public_key()));

@@ -35,7 +35,7 @@ impl MockCluster {
     }
 
     pub fn start_with_settings(worker_count: usize, learning: Settings) -> Self {
-        let authority = generate_authority("mock").unwrap();
+        let authority = generate_authority("Duet mock").unwrap();
         let credential = issue_credential(&authority, Role::Worker, &[], Duration::from_hours(1)).unwrap();
         let credential_file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&credential_file, credential).unwrap();
@@ -102,8 +102,13 @@ impl MockCluster {
 
 pub fn create_phone_options() -> PhoneOptions {
     let backoff = Duration::from_millis(5);
-    let retry =
-        RetryPolicy { initial_backoff: backoff, max_backoff: backoff, max_retry_after: backoff, ..Default::default() };
+    let retry = RetryPolicy {
+        initial_backoff: backoff,
+        max_backoff: backoff,
+        max_retry_after: backoff,
+        max_sent_bytes: u64::MAX,
+        ..Default::default()
+    };
     PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO }
 }
 

@@ -56,6 +56,8 @@ pub struct Operators {
     /// What the records of further versions name.
     pub changed_parameters: Option<MutableParameters>,
     pub faults: VecDeque<Fault>,
+    /// The service discoveries that a worker counts as the start of a session.
+    pub session_start_count: usize,
     /// Every fetch and upload that arrived whole.
     pub requests: Vec<Request>,
     /// The list of each round, the open one last.
@@ -97,6 +99,7 @@ impl Operators {
             service,
             changed_parameters,
             faults,
+            session_start_count: 0,
             requests,
             lists,
             versions,

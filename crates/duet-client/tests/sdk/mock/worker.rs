@@ -134,7 +134,10 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
 }
 
 async fn answer_service(State(operators): SharedOperators, Query(query): Query<ServiceQuery>) -> Json<ServiceInfo> {
-    let mut service = operators.lock().service.clone();
+    let mut operators = operators.lock();
+    operators.session_start_count += usize::from(!query.skip_pacing);
+    let mut service = operators.service.clone();
+    service.pacing.deferral.take_if(|_| query.skip_pacing);
     service.out_of_service_urls.retain(|_| query.out_of_service);
     Json(service)
 }

@@ -62,7 +62,12 @@ impl Phones {
 
     /// Opens the phone whose state is in `storage`, and gives it a token.
     pub fn open_phone(&self, storage: impl Storage) -> Phone {
-        let retry = RetryPolicy { timeout: TEST_TIMEOUT, max_retry_after: Default::default(), ..Default::default() };
+        let retry = RetryPolicy {
+            timeout: TEST_TIMEOUT,
+            max_retry_after: Default::default(),
+            max_sent_bytes: u64::MAX,
+            ..Default::default()
+        };
         let options = PhoneOptions { retry, upload_delay: Default::default()..=Default::default() };
         let mut phone = Phone::open(self.connection.clone(), storage, options).unwrap();
         let device_key = phone.get_public_key();
