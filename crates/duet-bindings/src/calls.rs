@@ -4,12 +4,13 @@
 //! would keep the state directory locked.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, process, thread};
 
-use duet_client::FileStorage;
+use duet_client::{Error, FileStorage};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -21,6 +22,9 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The calls that were still running when their phone was closed, by state directory.
 static ORPHANED_CALLS: Mutex<Vec<(PathBuf, AbortHandle)>> = Mutex::new(Vec::new());
+
+/// The runtime of all calls, with the ID of the process that has its thread.
+static RUNTIME: OnceLock<(u32, Handle)> = OnceLock::new();
 
 /// Cancels the calls that it is passed to. Swift needs it, because cancelling a task does not reach the SDK there.
 #[derive(Default, uniffi::Object)]
@@ -69,21 +73,48 @@ impl Calls {
         call: F,
     ) -> impl Future<Output = Result<T, DuetError>> + use<T, F> {
         let (mut task, cancellation) = (JoinSet::new(), cancellation.unwrap_or_default());
-        let mut tasks = self.tasks.lock();
-        tasks.retain(|task| !task.is_finished());
-        tasks.push(task.spawn(async move {
-            tokio::select! {
-                biased;
-                _ = cancellation.0.wait() => Err(DuetError::Cancelled),
-                result = call => result,
-            }
-        }));
+        RUNTIME.get_or_init(|| (process::id(), Handle::current()));
+        let result = get_runtime().map(|runtime| {
+            let cancellable_call = async move {
+                tokio::select! {
+                    biased;
+                    _ = cancellation.0.wait() => Err(DuetError::Cancelled),
+                    result = call => result,
+                }
+            };
+            let mut tasks = self.tasks.lock();
+            tasks.retain(|task| !task.is_finished());
+            tasks.push(task.spawn_on(cancellable_call, runtime));
+        });
         async move {
+            let message = "this process was forked after a call of the SDK, and lacks its thread: start a new process, \
+                as multiprocessing's spawn method does";
+            result.ok_or_else(|| Error::InvalidArgument(message.into()))?;
             task.join_next().await.expect("the set has one task").unwrap_or_else(|error| {
                 Err(if error.is_cancelled() { DuetError::Cancelled } else { DuetError::Internal(error.to_string()) })
             })
         }
     }
+
+    /// Aborts the running calls, and waits until their callers have been notified.
+    pub(crate) fn abort_calls(&self) {
+        let Some(runtime) = get_runtime() else { return };
+        let (tasks, (sender, receiver)) = (std::mem::take(&mut *self.tasks.lock()), mpsc::channel());
+        tasks.iter().for_each(AbortHandle::abort);
+        // The runtime has one thread, so this task cannot run between the end of a call and the notification.
+        runtime.spawn(async move {
+            while !tasks.iter().all(AbortHandle::is_finished) {
+                tokio::task::yield_now().await;
+            }
+            sender.send(())
+        });
+        let _ = receiver.recv_timeout(LOCK_TIMEOUT);
+    }
+}
+
+/// Returns `None` before the first call, and in a process that was forked after it.
+fn get_runtime() -> Option<&'static Handle> {
+    RUNTIME.get().filter(|(process_id, _)| *process_id == process::id()).map(|(_, runtime)| runtime)
 }
 
 impl Drop for Calls {

@@ -9,8 +9,8 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use duet_client::{Connection, Diagnosis, Error, VerifiedAck};
-use tokio::sync::{Mutex, MutexGuard};
+use duet_client::{Connection, Diagnosis, Error, PacingLimits, VerifiedAck};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use self::calls::Calls;
 pub use self::calls::Cancellation;
@@ -27,11 +27,14 @@ pub struct Phone {
     device: Arc<Device>,
     calls: Calls,
     public_key: String,
+    /// The time from a cancelled session to the next.
+    cancellation_delay_ms: u64,
 }
 
 /// What a running call holds. It does not hold the [`Phone`], which thus ends when the app closes it.
 struct Device {
-    phone: Mutex<duet_client::Phone>,
+    /// `None` once the phone is shut down.
+    phone: parking_lot::Mutex<Option<Arc<Mutex<duet_client::Phone>>>>,
     /// A token that the next call installs, so that `set_token` never waits for a running call.
     next_token: parking_lot::Mutex<Option<String>>,
     next_session_delay_ms: AtomicU64,
@@ -40,7 +43,7 @@ struct Device {
 #[uniffi::export(async_runtime = "tokio")]
 impl Phone {
     /// Opens the device whose state is in `state_directory`, or creates it. `deployment_json` is the text of the
-    /// deployment file. The directory stays locked until this object is destroyed.
+    /// deployment file. The directory stays locked until this object is destroyed or shut down.
     #[uniffi::constructor(default(options = None))]
     pub fn new(
         deployment_json: &str,
@@ -49,6 +52,12 @@ impl Phone {
     ) -> Result<Arc<Self>, DuetError> {
         catch_unwind(|| Self::open(deployment_json, state_directory, options.unwrap_or_default()))
             .unwrap_or_else(|_| Err(DuetError::Internal("opening the phone panicked".into())))
+    }
+
+    /// Unlocks the state directory, and makes running and later calls fail with `Cancelled`.
+    pub fn shut_down(&self) {
+        self.device.phone.lock().take();
+        self.calls.abort_calls();
     }
 
     /// Returns the Ed25519 key that the device token must certify, in hex.
@@ -66,7 +75,7 @@ impl Phone {
         *self.device.next_token.lock() = Some(token);
     }
 
-    /// Returns the time from the end of the last `run_session`, also of one that failed, to the next session.
+    /// Returns the time from the end of the last `run_session`, also of a failed or cancelled one, to the next session.
     pub fn get_next_session_delay_ms(&self) -> u64 {
         self.device.next_session_delay_ms.load(Ordering::Relaxed)
     }
@@ -79,8 +88,9 @@ impl Phone {
         ratings: Vec<Rating>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SessionReport, DuetError> {
+        self.device.next_session_delay_ms.store(self.cancellation_delay_ms, Ordering::Relaxed);
         let call = self.start_call(cancellation, async move |device| {
-            let mut phone = device.lock_phone().await;
+            let mut phone = device.lock_phone().await?;
             let result = phone.run_session(&convert_ratings(ratings)).await;
             let next_session_delay_ms = phone.get_next_session_delay().as_millis() as u64;
             device.next_session_delay_ms.store(next_session_delay_ms, Ordering::Relaxed);
@@ -97,8 +107,10 @@ impl Phone {
         self: Arc<Self>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<Option<Ack>, DuetError> {
-        self.start_call(cancellation, async |device| Ok(device.lock_phone().await.flush_outbox().await?.map(Ack::from)))
-            .await
+        self.start_call(cancellation, async |device| {
+            Ok(device.lock_phone().await?.flush_outbox().await?.map(Ack::from))
+        })
+        .await
     }
 
     /// Returns the best `count` of the `candidates` that are not in `ratings`, best first, with predicted ratings.
@@ -112,7 +124,7 @@ impl Phone {
     ) -> Result<Vec<Rating>, DuetError> {
         let call = self.start_call(cancellation, async move |device| {
             let ratings = convert_ratings(ratings);
-            let ranked = device.lock_phone().await.recommend(&ratings, &candidates, count as usize).await?;
+            let ranked = device.lock_phone().await?.recommend(&ratings, &candidates, count as usize).await?;
             Ok(ranked.into_iter().map(|rating| Rating { row: rating.row, value: rating.value }).collect())
         });
         call.await
@@ -128,9 +140,13 @@ impl Phone {
         let (calls, storage) = Calls::open_storage(state_directory.as_ref()).map_err(Error::Storage)?;
         let phone = duet_client::Phone::open(connection, storage, options.build_phone_options())?;
         let public_key = phone.get_public_key().to_string();
-        let device =
-            Device { phone: Mutex::new(phone), next_token: None.into(), next_session_delay_ms: AtomicU64::default() };
-        Ok(Arc::new(Self { device: Arc::new(device), calls, public_key }))
+        let cancellation_delay_ms = PacingLimits::draw_failure_delay().as_millis() as u64;
+        let device = Device {
+            phone: Some(Arc::new(Mutex::new(phone))).into(),
+            next_token: None.into(),
+            next_session_delay_ms: AtomicU64::default(),
+        };
+        Ok(Arc::new(Self { device: Arc::new(device), calls, public_key, cancellation_delay_ms }))
     }
 
     /// Consumes the call's reference to this object.
@@ -144,12 +160,13 @@ impl Phone {
 }
 
 impl Device {
-    async fn lock_phone(&self) -> MutexGuard<'_, duet_client::Phone> {
-        let mut phone = self.phone.lock().await;
+    async fn lock_phone(&self) -> Result<OwnedMutexGuard<duet_client::Phone>, DuetError> {
+        let phone = self.phone.lock().clone().ok_or(DuetError::Cancelled)?;
+        let mut phone = phone.lock_owned().await;
         if let Some(token) = self.next_token.lock().take() {
             phone.set_token(token);
         }
-        phone
+        Ok(phone)
     }
 }
 

@@ -119,14 +119,55 @@ def test_cancellation_ends_a_call_without_its_event_loop(cluster: Cluster, tmp_p
 
     with pytest.raises(CancelledError):
         asyncio.run(run_session())
+    assert 60_000 <= phone.get_next_session_delay_ms() <= 960_000
     with pytest.raises(CancelledError):
         asyncio.run(phone.flush_outbox(cancellation))
     assert len(asyncio.run(phone.recommend(RATINGS, [1, 2], 1))) == 1
 
 
+@pytest.mark.parametrize(("row", "value"), [(-1, 3.0), (2**32, 3.0), (1, 1e40)])
+def test_number_outside_its_type_is_an_invalid_argument(
+    cluster: Cluster, tmp_path: Path, row: int, value: float
+) -> None:
+    with pytest.raises(InvalidArgumentError):
+        asyncio.run(open_phone(cluster, tmp_path).run_session([Rating(row=row, value=value)]))
+
+
+def test_closing_a_phone_ends_its_calls_and_unlocks_its_directory(cluster: Cluster, tmp_path: Path) -> None:
+    async def close_during_session() -> None:
+        with Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=3_600_000)) as phone:
+            enroll_phone(cluster, phone)
+            session = asyncio.create_task(phone.run_session(RATINGS))
+            await asyncio.sleep(0.5)
+        assert open_phone(cluster, tmp_path).get_public_key() == phone.get_public_key()
+        for call in (session, phone.flush_outbox()):
+            with pytest.raises(CancelledError):
+                await call
+
+    asyncio.run(close_during_session())
+
+
+def test_call_in_a_forked_child_fails_and_does_not_hang(cluster: Cluster, tmp_path: Path) -> None:
+    subprocess.run([sys.executable, CRATE / "tests/call_after_fork.py", cluster.deployment, tmp_path], check=True)
+
+
+def test_interpreter_exits_cleanly_during_calls(cluster: Cluster, tmp_path: Path) -> None:
+    for _ in range(20):
+        subprocess.run([sys.executable, CRATE / "tests/exit_during_calls.py", cluster.deployment, tmp_path], check=True)
+
+
 def test_kotlin_reopens_a_phone_right_after_cancelling_and_closing_it(cluster: Cluster, tmp_path: Path) -> None:
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     subprocess.run([*JAVA_COMMAND, "ReopenKt", str(cluster.deployment), str(tmp_path), token], check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_kotlin_call_ends_without_a_dispatcher(cluster: Cluster, tmp_path: Path) -> None:
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    command = [*JAVA_COMMAND, "NoDispatcherKt", str(cluster.deployment), str(tmp_path), token]
+    result = subprocess.run(command, check=False)
+    assert result.returncode != 3, "the call did not end"
+    result.check_returncode()
 
 
 @pytest.mark.skipif(not shutil.which("swiftc"), reason="swiftc is not on PATH")

@@ -1,9 +1,9 @@
 """The Duet phone SDK: private training and recommendations."""
 
-from ._generated.duet_sdk import Ack, Cancellation, DuetError, Phone, PhoneOptions, Rating, SessionReport
+from ._generated.duet_sdk import Ack, Cancellation, DuetError, PhoneOptions, Rating, SessionReport
+from ._phone import ERROR_CLASSES as _variants
+from ._phone import Phone
 
-# UniFFI attaches the subclasses of DuetError at run time, where type checkers do not see them.
-_variants: dict[str, type[DuetError]] = dict(vars(DuetError))
 CancelledError = _variants["Cancelled"]
 CaptivePortalError = _variants["CaptivePortal"]
 InternalError = _variants["Internal"]

@@ -1,0 +1,110 @@
+"""What UniFFI's Python class lacks: closing, the SDK's errors for numbers out of range, and a safe exit."""
+
+from __future__ import annotations
+
+import asyncio
+import atexit
+import os
+import threading
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from typing import TYPE_CHECKING, TypeVar
+
+from ._generated import duet_sdk as generated
+from ._generated.duet_sdk import Ack, Cancellation, DuetError, PhoneOptions, Rating, SessionReport
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+EXIT_TIMEOUT_SECONDS = 5
+EXIT_POLL_INTERVAL_SECONDS = 0.005
+
+Result = TypeVar("Result")
+
+# UniFFI attaches the subclasses of DuetError at run time, where type checkers do not see them.
+ERROR_CLASSES: dict[str, type[DuetError]] = dict(vars(DuetError))
+
+_pending_calls: dict[object, tuple[Phone, asyncio.AbstractEventLoop]] = {}
+_exit_event = threading.Event()
+_blocked_loops: set[asyncio.AbstractEventLoop] = set()
+
+
+class Phone(generated.Phone):
+    """One device. Concurrent calls run one after another, and any call may be cancelled."""
+
+    def __init__(self, deployment_json: str, state_directory: str, options: PhoneOptions | None = None) -> None:
+        """Opens the device whose state is in `state_directory`, or creates it, and locks that directory."""
+        with _convert_range_errors():
+            super().__init__(deployment_json, state_directory, options)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Unlocks the state directory, and makes running and later calls raise `CancelledError`."""
+        self.shut_down()
+
+    async def run_session(  # type: ignore[override]
+        self, ratings: list[Rating], cancellation: Cancellation | None = None
+    ) -> SessionReport:
+        """Fetches, trains and uploads, or delivers the upload of an interrupted session, and returns the ack."""
+        return await self._run_call(super().run_session, ratings, cancellation)
+
+    async def flush_outbox(self, cancellation: Cancellation | None = None) -> Ack | None:  # type: ignore[override]
+        """Delivers the upload of an interrupted session, if there is one."""
+        return await self._run_call(super().flush_outbox, cancellation)
+
+    async def recommend(  # type: ignore[override]
+        self, ratings: list[Rating], candidates: list[int], count: int, cancellation: Cancellation | None = None
+    ) -> list[Rating]:
+        """Returns the best `count` of the `candidates` that are not in `ratings`, best first."""
+        return await self._run_call(super().recommend, ratings, candidates, count, cancellation)
+
+    async def _run_call(self, method: Callable[..., Awaitable[Result]], *arguments: object) -> Result:
+        key, loop = object(), asyncio.get_running_loop()
+        # The call is registered before the check, so that either it sees the exit or `_end_calls` sees it.
+        _pending_calls[key] = (self, loop)
+        try:
+            if _exit_event.is_set():
+                raise ERROR_CLASSES["Cancelled"]("the interpreter is exiting")
+            with _convert_range_errors():
+                return await method(*arguments)
+        finally:
+            _pending_calls.pop(key, None)
+            # A daemon thread that reports an error during finalization can abort the process too.
+            if _exit_event.is_set() and threading.current_thread().daemon:
+                _blocked_loops.add(loop)
+                threading.Event().wait()
+
+
+@contextmanager
+def _convert_range_errors() -> Iterator[None]:
+    """UniFFI converts the arguments before the SDK validates them."""
+    try:
+        yield
+    except (ValueError, OverflowError) as error:
+        raise ERROR_CLASSES["InvalidArgument"](f"invalid argument: {error}") from None
+
+
+@atexit.register
+def _end_calls() -> None:
+    """Ends all calls. During finalization CPython terminates a thread that calls back from Rust, and Rust then aborts."""
+    _exit_event.set()
+    deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+    while True:
+        calls = _pending_calls.copy().values()
+        # This precedes the closing, which thus also ends a call that a loop started just before it stopped.
+        is_idle = all(loop in _blocked_loops or not loop.is_running() for _, loop in calls)
+        for phone, _ in calls:
+            phone.close()
+        if is_idle or time.monotonic() > deadline:
+            return
+        time.sleep(EXIT_POLL_INTERVAL_SECONDS)
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_pending_calls.clear)
