@@ -27,6 +27,8 @@ pub struct Fitness {
     pub worker_count: u32,
     /// Whether it has recently exchanged a check-in with the other operator's primary.
     pub reaches_peer: bool,
+    /// The same for any coordinator of the other operator. It decides when no coordinator reaches that primary.
+    pub reaches_peer_operator: bool,
     /// See [`WorkerLoad::stall_ms`](crate::WorkerLoad::stall_ms).
     pub stall_ms: u32,
     /// The time that a write to its log takes.
@@ -66,6 +68,7 @@ pub struct Leadership {
     /// When each worker last checked in.
     worker_times: BTreeMap<String, Duration>,
     peer_time: Option<Duration>,
+    peer_operator_time: Option<Duration>,
     /// When any node was last heard.
     contact_time: Duration,
     /// Each coordinator's latest fitness, this one's included, and when it was recorded.
@@ -82,6 +85,7 @@ impl Leadership {
             address,
             worker_times: BTreeMap::new(),
             peer_time: None,
+            peer_operator_time: None,
             contact_time: Duration::ZERO,
             coordinators: BTreeMap::new(),
             cause_since: None,
@@ -94,9 +98,12 @@ impl Leadership {
         self.contact_time = now;
     }
 
-    /// Records that the link to the other operator's primary works in both directions.
-    pub fn handle_peer_contact(&mut self, now: Duration) {
-        (self.peer_time, self.contact_time) = (Some(now), now);
+    /// Records that the link to a coordinator of the other operator works in both directions.
+    pub fn handle_peer_contact(&mut self, now: Duration, is_peer_primary: bool) {
+        self.peer_operator_time = Some(now);
+        if is_peer_primary {
+            (self.peer_time, self.contact_time) = (Some(now), now);
+        }
     }
 
     /// Records the fitness of another coordinator.
@@ -114,6 +121,7 @@ impl Leadership {
             is_eligible,
             worker_count: self.worker_times.len() as u32,
             reaches_peer: self.peer_time > Some(window_start),
+            reaches_peer_operator: self.peer_operator_time > Some(window_start),
             stall_ms,
             write_latency_ms: write_latency.as_millis().try_into().unwrap_or(u32::MAX),
         };
@@ -175,10 +183,11 @@ impl Leadership {
             Duration::from_millis(get_ms(fitness).into()) >= min_time
                 && has_other(&|other| get_ms(other) < get_ms(fitness) / MIN_SLOWDOWN)
         };
+        let rank_peer_links = |fitness: &Fitness| (fitness.reaches_peer, fitness.reaches_peer_operator);
         let checks = [
             (Impairment::Starved, is_late(|fitness| fitness.stall_ms, TIMING.min_late_stall_time)),
             (Impairment::SlowDisk, is_late(|fitness| fitness.write_latency_ms, TIMING.min_late_disk_time)),
-            (Impairment::PeerUnreachable, !fitness.reaches_peer && has_other(&|other| other.reaches_peer)),
+            (Impairment::PeerUnreachable, has_other(&|other| rank_peer_links(other) > rank_peer_links(fitness))),
             (
                 Impairment::WorkersUnreachable,
                 has_other(&|other| f64::from(fitness.worker_count) < MIN_WORKER_SHARE * f64::from(other.worker_count)),

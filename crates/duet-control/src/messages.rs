@@ -93,6 +93,8 @@ pub enum Event {
     TaskEnded(Task),
     /// The worker has observed a fault in this worker of its operator, which may be itself.
     Fault(WorkerId, Fault),
+    /// Other workers have outvoted this worker of the operator in the check of one upload.
+    WrongCheck(WorkerId),
     /// The worker is cordoned, and has accepted a connection from another and written and synced a file.
     ProbePassed,
     /// The worker's latest release record. It follows each registration.

@@ -145,6 +145,18 @@ impl FailureDetector {
         cordons.into_iter().take(candidates.len().saturating_sub(min_active_count)).map(|(_, _, id)| id).collect()
     }
 
+    /// Shortens the cordons of `candidates` to the duration of a first one while fewer than `min_active_count` are healthy.
+    /// A worker that has recovered is then better than one whose fault persists.
+    pub fn shorten_cordons(&mut self, now: Duration, candidates: &BTreeSet<WorkerId>, min_active_count: usize) {
+        if candidates.iter().filter(|id| !self.cordons.contains_key(id)).count() < min_active_count {
+            self.end_recovered_cordons(now, |id, cordon| {
+                candidates.contains(id)
+                    && !is_about_work(cordon.fault)
+                    && now >= cordon.start_time + TIMING.min_cordon_duration
+            });
+        }
+    }
+
     /// Turns each new sample that is late into evidence of `fault`. One that is not late refutes the earlier evidence.
     fn judge_samples(&mut self, fault: Fault, factor: u32, min_late_time: Duration) {
         let Some(samples) = self.samples.get_mut(&fault) else { return };
@@ -208,23 +220,36 @@ impl FailureDetector {
     }
 
     fn end_cordons(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
-        // A cordoned worker gets no work that could renew or refute these.
-        let is_about_work = |fault| matches!(fault, Fault::WrongResult | Fault::SlowEvaluation | Fault::TaskFailed);
         self.evidence.retain(|accusation, _| {
             let cordon = self.cordons.get(&accusation.target);
             !is_about_work(accusation.fault) || cordon.is_none_or(|cordon| accusation.fault < cordon.fault)
         });
+        let is_due = |cordon: &Cordon| now >= cordon.start_time + cordon.min_duration;
+        self.remove_cordons(now, |id, cordon| is_due(cordon) && !workers.contains(id));
+        self.end_recovered_cordons(now, |_, cordon| is_due(cordon));
+    }
+
+    /// Ends the cordons that satisfy `is_due`, and whose workers have passed a probe and have no evidence against them.
+    fn end_recovered_cordons(&mut self, now: Duration, is_due: impl Fn(&WorkerId, &Cordon) -> bool) {
         let accused = self.evidence.keys().filter(|accusation| {
             !is_about_work(accusation.fault) && accusation.reporter.is_none_or(|id| !self.is_disqualified(id))
         });
         let accused: BTreeSet<WorkerId> = accused.map(|accusation| accusation.target).collect();
-        let ended = self.cordons.extract_if(.., |id, cordon| {
+        self.remove_cordons(now, |id, cordon| {
             let has_passed = cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
-            let is_due = now >= cordon.start_time + cordon.min_duration;
-            is_due && (has_passed && !accused.contains(id) || !workers.contains(id))
+            is_due(id, cordon) && has_passed && !accused.contains(id)
         });
+    }
+
+    fn remove_cordons(&mut self, now: Duration, predicate: impl Fn(&WorkerId, &Cordon) -> bool) {
+        let ended = self.cordons.extract_if(.., |id, cordon| predicate(id, cordon));
         self.history.extend(ended.map(|(id, cordon)| (id, (cordon.min_duration, now))));
     }
+}
+
+/// Returns whether only work can renew or refute evidence of `fault`. A cordoned worker gets none.
+fn is_about_work(fault: Fault) -> bool {
+    matches!(fault, Fault::WrongResult | Fault::SlowEvaluation | Fault::TaskFailed)
 }
 
 /// Of an even number of values, returns the lower of the middle two.

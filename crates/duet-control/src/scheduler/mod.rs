@@ -201,6 +201,7 @@ impl Scheduler {
                     }
                 }
                 Event::Fault(target, fault) => self.record_fault(now, id, target, fault),
+                Event::WrongCheck(target) => self.record_wrong_check(now, target),
                 Event::Released(release) => self.add_reported_release(id, release),
                 Event::ReleaseRecorded(round) => self.add_durable_release(id, round),
                 Event::ProbePassed => self.health.record_probe(now, id),

@@ -36,6 +36,12 @@ impl Scheduler {
         self.health.record_report(now, reporter, target, fault);
     }
 
+    /// Records a wrong check of `target`. A check decodes its keys anew, so unlike a pass it repeats no earlier error.
+    pub(super) fn record_wrong_check(&mut self, now: Duration, target: WorkerId) {
+        self.add_notice(target, Notice::WrongResult);
+        self.health.record_fault(now, target, Fault::WrongResult);
+    }
+
     /// Records the `workers` that the scheduler itself has proved to have erred.
     pub(super) fn record_wrong_results(&mut self, now: Duration, workers: Vec<WorkerId>) {
         workers.into_iter().for_each(|id| self.record_fault(now, id, id, Fault::WrongResult));
@@ -86,8 +92,13 @@ impl Scheduler {
     pub(super) fn update_states(&mut self, now: Duration, chain: &Chain) {
         let workers = &self.membership.workers;
         let ids: BTreeSet<WorkerId> = workers.keys().copied().collect();
+        // A faulty worker that stays active runs no probe. Its work tests it instead, and renews the evidence if it fails.
+        for (id, _) in workers.iter().filter(|(_, worker)| worker.deferred_fault.is_some()) {
+            self.health.record_probe(now, *id);
+        }
         self.health.update(now, &ids);
         let candidates = workers.iter().filter(|(_, worker)| !worker.is_draining).map(|(id, _)| *id).collect();
+        self.health.shorten_cordons(now, &candidates, self.policy.copy_count);
         let enforced = self.health.select_cordons(&candidates, self.policy.copy_count);
         for id in ids {
             let (state, deferred_fault) = match (self.health.get_fault(id), candidates.contains(&id)) {

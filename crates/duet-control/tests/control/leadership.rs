@@ -54,14 +54,14 @@ impl World {
     fn step_coordinator(&mut self, party: usize, index: usize) -> Option<Impairment> {
         let (now, faults) = (TIMING.tick_interval * self.tick_count, self.faults[party][index]);
         let fitnesses = self.views[party].each_ref().map(Leadership::get_fitness);
-        let mut link = self.primaries;
-        link[party] = index;
         let view = &mut self.views[party][index];
         if !faults.is_isolated {
             (faults.unreachable_worker_count..WORKER_COUNT)
                 .for_each(|id| view.handle_worker_contact(now, id.to_string()));
-            if !self.broken_links.contains(&link) {
-                view.handle_peer_contact(now);
+            for peer in 0..COORDINATOR_COUNT {
+                if !self.broken_links.contains(&if party == LEADER { [index, peer] } else { [peer, index] }) {
+                    view.handle_peer_contact(now, peer == self.primaries[1 - party]);
+                }
             }
             for other in (0..COORDINATOR_COUNT).filter(|other| *other != index) {
                 view.handle_fitness(now, other.to_string(), fitnesses[other]);
@@ -150,6 +150,16 @@ fn one_end_of_a_broken_link_between_the_primaries_moves() {
         assert_eq!(world.run_for(5), [(expected_party, Impairment::PeerUnreachable)]);
         assert_eq!(world.run_for(60), []);
     }
+}
+
+#[test]
+fn two_primaries_that_are_cut_from_the_other_operator_both_hand_over() {
+    let mut world = World::new();
+    world.run_for(5);
+    world.broken_links.extend((0..COORDINATOR_COUNT).flat_map(|index| [[0, index], [index, 0]]));
+    assert_eq!(world.run_for(8), [LEADER, HELPER].map(|party| (party, Impairment::PeerUnreachable)));
+    assert!(!world.broken_links.contains(&world.primaries));
+    assert_eq!(world.run_for(60), []);
 }
 
 #[test]

@@ -25,6 +25,7 @@ fn a_cordoned_worker_loses_its_work_and_its_copies_are_restored_until_it_is_need
     assert_eq!(list_assignments(&commands), [(1, 0)]);
     assert_eq!(list_restores(&commands), Vec::from_iter(blobs.iter().map(|blob| (2, *blob))));
     assert_eq!(harness.add_holder(0, &[0]), [Round(0)]);
+    harness.workers.get_mut(&0).unwrap().load.disk_time_ms = 5000;
 
     harness.workers.remove(&2);
     harness.run_for(2 * SETTLING_MS);
@@ -45,6 +46,70 @@ fn a_new_primary_keeps_a_cordon_until_the_worker_passes_a_probe() {
     harness.report_events(2, vec![Event::ProbePassed]);
     harness.run_for(STEP_MS);
     assert_eq!(harness.scheduler.get_directory().list_active().len(), 3);
+}
+
+/// Returns the numbers of the active workers.
+fn list_active_numbers(harness: &Harness) -> Vec<u64> {
+    let directory = harness.scheduler.get_directory();
+    let is_active =
+        |registration: &Registration| directory.get_member(registration.session.worker).unwrap().is_active();
+    harness.workers.iter().filter(|(_, registration)| is_active(registration)).map(|(number, _)| *number).collect()
+}
+
+/// Runs for `seconds`, in each of which every worker reports a failed disk if it is in `failing`, and otherwise a probe.
+fn run_with_failing_disks(harness: &mut Harness, failing: &[u64], seconds: u32) {
+    for _ in 0..seconds {
+        for (number, registration) in harness.workers.clone() {
+            let fault = Event::Fault(registration.session.worker, Fault::DiskFailed);
+            harness.report_events(number, vec![if failing.contains(&number) { fault } else { Event::ProbePassed }]);
+        }
+        harness.run_for(1000);
+    }
+}
+
+/// Returns three workers, of which the first has just begun its fifth cordon, of 64 s.
+fn start_long_cordon() -> Harness {
+    let mut harness = Harness::new(0);
+    (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    for _ in 0..5 {
+        run_with_failing_disks(&mut harness, &[], 40);
+        run_with_failing_disks(&mut harness, &[0], 4);
+    }
+    harness
+}
+
+#[test]
+fn a_repaired_worker_returns_early_to_replace_a_broken_one() {
+    let mut harness = start_long_cordon();
+    run_with_failing_disks(&mut harness, &[], 10);
+    assert_eq!(list_active_numbers(&harness), [1, 2]);
+    run_with_failing_disks(&mut harness, &[1], 4);
+    assert_eq!(list_active_numbers(&harness), [0, 2]);
+}
+
+#[test]
+fn the_fault_of_a_worker_that_stays_active_ends_with_its_evidence() {
+    let mut harness = Harness::new(0);
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
+    let list_faults = |harness: &Harness| {
+        Vec::from_iter(harness.scheduler.list_workers().iter().filter_map(|worker| worker.deferred_fault))
+    };
+    run_with_failing_disks(&mut harness, &[0], 20);
+    assert_eq!(list_faults(&harness), [Fault::DiskFailed]);
+    harness.run_for(2 * SETTLING_MS);
+    assert_eq!(list_faults(&harness), []);
+}
+
+#[test]
+fn a_second_wrong_check_cordons_a_worker_although_wrong_passes_for_one_version_count_once() {
+    let mut harness = Harness::new(0);
+    (0..4).for_each(|number| _ = harness.add_holder(number, &[]));
+    let [checker, evaluator] = [0, 1].map(|number| harness.workers[&number].session.worker);
+    for expected in [&[0, 1, 2, 3][..], &[1, 2, 3]] {
+        harness.report_events(2, vec![Event::WrongCheck(checker), Event::Fault(evaluator, Fault::WrongResult)]);
+        harness.run_for(SETTLING_MS);
+        assert_eq!(list_active_numbers(&harness), expected);
+    }
 }
 
 #[test]
@@ -71,4 +136,71 @@ fn a_new_primary_takes_an_absent_worker_for_stopped_only_after_a_session_timeout
     harness.add_holder(0, &[]);
     harness.run_for(SETTLING_MS);
     assert_eq!(has_stopped(&harness), [false, true]);
+}
+
+mod known_issues {
+    use duet_control::aggregation::AggregationEvent;
+    use duet_control::{Scheduler, Task};
+    use duet_ledger::BlobId;
+    use duet_protocol::Party;
+
+    use super::*;
+
+    /// The time within which a sealed round must be published.
+    const PUBLICATION_TIMEOUT_MS: u64 = 10_000;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the cordon of 64 s has ended after 10 s")]
+    fn a_new_primary_keeps_the_duration_of_a_repeated_cordon() {
+        let mut harness = start_long_cordon();
+        let directory = harness.scheduler.get_directory().clone();
+        harness.scheduler = Scheduler::new(Party::Leader, harness.pair.policy.clone(), harness.now);
+        for (number, registration) in harness.workers.clone() {
+            let cordon = directory.get_member(registration.session.worker).unwrap().state.get_fault();
+            harness.add_worker(number, Registration { cordon, ..registration });
+        }
+        run_with_failing_disks(&mut harness, &[], 3);
+        assert_eq!(list_active_numbers(&harness), [1, 2]);
+        run_with_failing_disks(&mut harness, &[], 7);
+        assert_eq!(list_active_numbers(&harness), [1, 2], "the cordon of 64 s has ended after 10 s");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no other worker has got the batch")]
+    fn a_batch_that_its_worker_never_evaluates_moves_to_another_worker() {
+        let mut harness = Harness::new(3);
+        (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
+        let [(stuck_number, stuck_index), first, second] = list_assignments(&harness.run_for(SETTLING_MS))[..] else {
+            panic!("expected three assignments")
+        };
+        for (number, index) in [first, second] {
+            harness.report_event(number, AggregationEvent::Evaluated(Round(0), index));
+        }
+        let assignments = list_assignments(&harness.run_for(6 * PUBLICATION_TIMEOUT_MS));
+        let has_moved = assignments.iter().any(|&(number, index)| number != stuck_number && index == stuck_index);
+        assert!(has_moved, "no other worker has got the batch");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no other worker has been asked for the copy")]
+    fn a_copy_of_a_sealed_list_that_one_worker_cannot_load_is_made_by_another() {
+        let mut harness = Harness::new(1);
+        let (lists, blobs): (Vec<_>, Vec<_>) =
+            harness.pair.get_chain().list_required_blobs().partition(|blob| matches!(blob, BlobId::List { .. }));
+        for number in 0..4 {
+            let blobs = if number < 2 { blobs.clone() } else { Vec::new() };
+            harness.add_worker(number, Registration { blobs, ..create_registration(number) });
+        }
+        let [(finished_number, list), (stuck_number, _)] = list_restores(&harness.run_for(SETTLING_MS))[..] else {
+            panic!("expected two restores of {lists:?}")
+        };
+        let task = Task::Restore(list);
+        harness.report_events(finished_number, vec![Event::Stored(list), Event::TaskEnded(task)]);
+        let restores = list_restores(&harness.run_for(PUBLICATION_TIMEOUT_MS));
+        let has_moved = restores.iter().any(|&(number, blob)| number != stuck_number && blob == list);
+        assert!(has_moved, "no other worker has been asked for the copy");
+    }
 }

@@ -93,8 +93,8 @@ impl<S: StateMachine> LeadershipMonitor<S> {
     }
 
     fn handle_leader_check_in(&self, CheckInWithHelper { is_primary, was_answered }: CheckInWithHelper) -> bool {
-        if is_primary && was_answered {
-            self.leadership.lock().handle_peer_contact(self.start_time.elapsed());
+        if was_answered {
+            self.leadership.lock().handle_peer_contact(self.start_time.elapsed(), is_primary);
         }
         self.is_primary()
     }
@@ -148,8 +148,8 @@ impl<S: StateMachine> LeadershipMonitor<S> {
             let request = CheckInWithHelper { is_primary: self.is_primary(), was_answered };
             let result = self.client.call(Side::Peer, address, request, TIMING.check_in_timeout).await;
             was_answered = result.is_ok();
-            if result == Ok(true) {
-                self.leadership.lock().handle_peer_contact(self.start_time.elapsed());
+            if let Ok(is_primary) = result {
+                self.leadership.lock().handle_peer_contact(self.start_time.elapsed(), is_primary);
             }
             sleep(TIMING.fitness_interval).await;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use duet_control::aggregation::Vote;
-use duet_control::{Fault, WorkerId};
+use duet_control::{Event, WorkerId};
 use duet_transport::Side;
 use futures::future::join_all;
 
@@ -28,13 +28,13 @@ impl Voting {
     }
 
     /// Returns the result on which two workers agree. It starts from a `known` result, and has `compute` ask `candidates`
-    /// in turn. For each other result it reports the worker that `blame` names, given that result and the right one.
+    /// in turn. For each other result it reports the event that `blame` returns, given that result and the right one.
     pub(super) async fn decide_result<T: PartialEq + Clone, F: Future<Output = Result<T>>>(
         &self,
         known: Option<(WorkerId, T)>,
         candidates: &[WorkerId],
         compute: impl Fn(WorkerId) -> F,
-        blame: impl Fn(WorkerId, &T, &T) -> WorkerId,
+        blame: impl Fn(WorkerId, &T, &T) -> Event,
     ) -> Result<T> {
         let active_count = self.view.get_directory(Side::Own).list_active().len();
         let mut vote = Vote::new(active_count.max(self.view.get_status()?.copy_count as usize));
@@ -62,7 +62,7 @@ impl Voting {
         }
         let winner = vote.find_winner().expect("the loop has ended");
         for (worker, result) in results.iter().filter(|(_, result)| result != winner) {
-            self.events.report_fault(blame(*worker, result, winner), Fault::WrongResult);
+            self.events.push(blame(*worker, result, winner), false);
         }
         Ok(winner.clone())
     }

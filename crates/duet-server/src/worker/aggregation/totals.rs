@@ -200,7 +200,7 @@ impl Totals {
         };
         let find_wrong_adder = |root: WorkerId, wrong: &Total, right: &Total| {
             let index = wrong.input_hashes.iter().zip(&right.input_hashes).position(|(wrong, right)| wrong != right);
-            index.map_or(root, |index| trees.list_inputs(root, sources)[index].adder)
+            Event::Fault(index.map_or(root, |index| trees.list_inputs(root, sources)[index].adder), Fault::WrongResult)
         };
         let roots = trees.list_disjoint_roots(self.identity.id);
         let total = self.voting.decide_result(None, &roots, compute_total, find_wrong_adder).await?;

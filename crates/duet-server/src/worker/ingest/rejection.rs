@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{WorkerId, WorkerInfo};
+use duet_control::{Event, WorkerId, WorkerInfo};
 use duet_dpf::CheckState;
 use duet_protocol::http::{ErrorCode, Outcome};
 use duet_protocol::{Payload, Request, RequestKind};
@@ -92,7 +92,11 @@ impl Ingest {
             Ok(self.network.call_worker(Side::Own, worker, call, CALL_TIMEOUT).await?)
         };
         let known = Some((checker, result.clone()));
-        match self.voting.decide_result(known, &candidates, repeat_check, |worker, _, _| worker).await {
+        match self
+            .voting
+            .decide_result(known, &candidates, repeat_check, |worker, _, _| Event::WrongCheck(worker))
+            .await
+        {
             Ok(agreed) if agreed == result => Ok(()),
             Ok(_) => Err(Failure::new(ErrorCode::Unavailable, "a worker has made an error in checking an upload")),
             Err(error) => Err(Failure::from_outage("no second worker can confirm that an upload is invalid", error)),

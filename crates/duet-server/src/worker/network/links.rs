@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use duet_control::{Fault, LinkState, Member, Route, TIMING, WorkerId, WorkerState};
+use duet_control::{Fault, LinkState, Member, Route, TIMING, WorkerId, WorkerInfo, WorkerState};
 use duet_transport::{Method, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -86,10 +86,18 @@ impl Network {
         result
     }
 
-    /// Returns the neighbors that could be a proxy for `link`.
+    /// Returns the workers that could be a proxy for `link`. One is in this worker's zone if possible, because a split
+    /// between zones can cut off all neighbors.
     pub(super) fn list_proxies(&self, link: Link) -> Vec<WorkerId> {
-        let neighbors = self.list_neighbors(Side::Own, |member| (Side::Own, member.id) != link);
-        neighbors.iter().take(PROXY_CANDIDATE_COUNT).map(|neighbor| neighbor.get_id()).collect()
+        let is_candidate = |member: &Member| (Side::Own, member.id) != link;
+        let is_local = |info: &WorkerInfo| info.shares_zone(&self.identity.info);
+        let mut proxies = self.list_neighbors(Side::Own, is_candidate);
+        proxies.truncate(PROXY_CANDIDATE_COUNT);
+        if !proxies.iter().any(is_local) {
+            let local_workers = self.list_neighbors(Side::Own, |member| is_candidate(member) && is_local(&member.info));
+            proxies.extend(local_workers.into_iter().next());
+        }
+        proxies.iter().map(WorkerInfo::get_id).collect()
     }
 
     /// Returns the time after which a ping to the operator `side` is late.
@@ -190,5 +198,47 @@ impl Network {
             LinkState::Broken => tracing::warn!(address = address(), "no route to a worker works"),
             LinkState::Working | LinkState::Checking | LinkState::Late => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use duet_control::Event;
+    use duet_protocol::{Party, Payload};
+    use duet_transport::{Client, EncodedCall, RpcError};
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::Monitor;
+    use crate::fixture::{create_deployment, create_directory};
+    use crate::stall::StallMonitor;
+    use crate::worker::compute::Compute;
+    use crate::worker::{Identity, Shared};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_across_a_split_between_two_large_zones_is_reported() {
+        let mut directory = create_directory(34);
+        for (index, member) in directory.members.iter_mut().enumerate() {
+            member.info.zone = format!("zone-{}", index % 2);
+        }
+        let local_addresses =
+            Vec::from_iter(directory.members.iter().step_by(2).map(|member| member.info.address.clone()));
+        // A worker of this zone answers a `ProxyCall` with the failure of its own call.
+        let client = Client::with_carrier(Arc::new(move |call: EncodedCall| {
+            let error = RpcError::NotSent("the zones are split".into());
+            let answer = borsh::to_vec(&Err::<Payload, _>(&error)).unwrap().into();
+            std::future::ready(if local_addresses.contains(&call.address) { Ok(answer) } else { Err(error) }).boxed()
+        }));
+        let identity = Identity::new(Party::Leader, directory.members[0].info.clone(), create_deployment());
+        let (compute, meters) =
+            (Compute::create_inline(|| Duration::ZERO), (StallMonitor::start_task(), Arc::new(|| 0_u8) as _));
+        let shared = Shared::new(identity, client, compute, meters, Monitor::default());
+        let target = directory.members[1].id;
+        shared.view.set_directory(Arc::new(directory));
+
+        timeout(TIMING.probe_interval, shared.network.check_link((Side::Own, target))).await.unwrap_err();
+        assert_eq!(shared.events.take().first(), Some(&Event::Fault(target, Fault::Unreachable)));
     }
 }

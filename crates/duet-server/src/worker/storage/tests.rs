@@ -1,14 +1,19 @@
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use duet_control::RoundStatus;
+use duet_ledger::SegmentId;
 use duet_protocol::{Digest, Party, Round};
 use duet_transport::{Client, EncodedCall};
 use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::disk::FileSystemDisk;
+use super::disk::{Disk, FileSystemDisk};
+use super::store::DiskLimits;
 use super::*;
 use crate::Monitor;
 use crate::fixture::{create_deployment, create_directory};
@@ -43,4 +48,53 @@ async fn replicas_avoid_every_holders_zone_and_are_not_limited_to_the_first_neig
     let holders = directory.members.iter().filter(|member| addresses.contains(&member.info.address));
     let zones = BTreeSet::from_iter(holders.map(|member| &member.info.zone));
     assert_eq!((addresses.len(), zones.len()), (COPY_COUNT, COPY_COUNT));
+}
+
+/// Writes one file at a time, at 4 MiB a second, and keeps none.
+#[derive(Default)]
+struct CappedDisk(tokio::sync::Mutex<()>);
+
+impl Disk for CappedDisk {
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(Vec::new())
+    }
+    fn get_free_bytes(&self) -> u64 {
+        u64::MAX
+    }
+    fn write_file(&self, _: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            let _guard = self.0.lock().await;
+            sleep(Duration::from_secs(bytes.len() as u64) / (4 << 20)).await;
+            Ok(())
+        })
+    }
+    fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
+        panic!("{name} was read")
+    }
+    fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        panic!("{name} was deleted")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_segments_on_a_capped_disk_delays_neither_a_list_nor_later_segments_for_long() {
+    let limits = DiskLimits { max_bytes: None, version_bytes: 0 };
+    let store = BlobStore::open(WorkerId(1), Box::<CappedDisk>::default(), limits, Arc::default(), Default::default());
+    let (store, bytes) = (Arc::new(store.unwrap()), Payload::from(vec![0; 2 << 20]));
+    let hash = hash_bytes(&bytes);
+    let measure_write = async |id| {
+        let start_time = Instant::now();
+        store.write(id, bytes.clone()).await.unwrap();
+        start_time.elapsed()
+    };
+    let write_segment = |epoch| measure_write(BlobId::Segment(SegmentId { epoch, hash }));
+    let write_list = async {
+        sleep(Duration::from_secs(1)).await;
+        measure_write(BlobId::List { round: Round(0), hash }).await
+    };
+    let burst = timeout(TIMING.attempt_timeout, join_all((0..500).map(write_segment)));
+    let (burst_result, list_duration) = tokio::join!(burst, write_list);
+    assert!(burst_result.is_err());
+    let durations = [list_duration, write_segment(500).await];
+    assert!(durations.iter().all(|duration| duration.as_secs() < 5), "a list and a later segment took {durations:?}");
 }

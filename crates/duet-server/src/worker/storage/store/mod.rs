@@ -22,7 +22,7 @@ use duet_ledger::{BlobId, SegmentId};
 use duet_protocol::{Payload, Round, UpdateOrigin, Version, hash_bytes};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, Semaphore};
 use tokio::time::Instant;
 
 use self::damage::MARKER_PREFIX;
@@ -38,6 +38,8 @@ const RESERVE_BYTES: u64 = 64 << 20;
 /// have to store all of their shards.
 const RESERVED_VERSION_COUNT: u64 = 3;
 const FILE_LOCK_COUNT: usize = 256;
+/// The most bytes of segments that are being written. A publication's writes wait behind no more than this.
+const MAX_SEGMENT_WRITE_BYTES: usize = 16 << 20;
 
 /// When the disk counts as full.
 pub(crate) struct DiskLimits {
@@ -62,6 +64,8 @@ pub(crate) struct BlobStore {
     file_locks: [RwLock<()>; FILE_LOCK_COUNT],
     /// The blobs that may have a damage marker on the disk, and whether it is durable.
     markers: Mutex<BTreeMap<BlobId, bool>>,
+    /// Has one permit for each of [`MAX_SEGMENT_WRITE_BYTES`].
+    segment_writes: Arc<Semaphore>,
     limits: DiskLimits,
     inventory: Mutex<Inventory>,
     /// The blobs whose files a failed write or deletion may have left outside the inventory.
@@ -117,6 +121,7 @@ impl BlobStore {
             is_out_of_space: AtomicBool::new(false),
             file_locks: std::array::from_fn(|_| RwLock::default()),
             markers: Mutex::new(markers),
+            segment_writes: Arc::new(Semaphore::new(MAX_SEGMENT_WRITE_BYTES)),
             limits,
             inventory,
             leftovers: Mutex::default(),
@@ -188,9 +193,13 @@ impl BlobStore {
 
     /// Returns once `bytes`, which must have the hash in `id`, would survive a loss of power.
     pub(crate) async fn write(self: &Arc<Self>, id: BlobId, bytes: Payload) -> io::Result<()> {
+        // A segment waits here, where its caller can cancel it, so that a saturated disk builds no queue of abandoned writes.
+        let permit_count = if matches!(id, BlobId::Segment(_)) { bytes.len().min(MAX_SEGMENT_WRITE_BYTES) } else { 0 };
+        let permit = self.segment_writes.clone().acquire_many_owned(permit_count as u32).await;
         let store = self.clone();
         // A write cannot be cancelled, so it is timed and reported even if its caller gives up.
         let task = async move {
+            let _permit = permit.expect("the semaphore is never closed");
             let _guard = store.get_file_lock(&id).read().await;
             let write = store.write_file(format_name(id), bytes.clone());
             write.await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
