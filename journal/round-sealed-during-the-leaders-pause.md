@@ -6,7 +6,8 @@
 
 **Cause.** The seal was already in the pending block, which the leader tested against its approval but not against its pause.
 
-**Fix.** Both operators apply the same test to a block, and the leader voids one that fails it. If the helper has signed that block, the leader adopts it.
+**Fix.** Both operators apply the same test to a block, and the leader voids one that fails it. The leader tests it after it has found the helper's primary: a first attempt
+tested it before that search of up to 5 s, and the new test failed. If the helper has signed that block, the leader adopts it.
 
 **Cost.** A pause under load can transfer one checkpoint, and the phones of the voided block retry.
 

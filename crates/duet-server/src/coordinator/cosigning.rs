@@ -9,7 +9,7 @@ use duet_ledger::{Block, BlockBody, Checkpoint, Command, CosignReply, NextBlock,
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::commands::check_consent;
 use super::term::{PrimaryState, Responder, wait_for_signal};
@@ -107,7 +107,9 @@ impl PrimaryState {
         let coordinator = &self.coordinator;
         let send_proposal = |proposal| coordinator.peer.call(Cosign { proposal }, TIMING.cosign_timeout);
         // Earlier releases accepted the withdrawal of a change that was in the pending block.
-        // A pause can follow the proposal by any time, if the helper is unreachable.
+        // A pause can begin while the helper is unreachable, so the search for it precedes the test.
+        let search = timeout(TIMING.cosign_timeout, coordinator.peer.find_primary());
+        search.await.context("the helper has no reachable primary")?;
         let consent = coordinator.read_ledger(|ledger| check_consent(ledger, &proposal.body));
         let reply = match consent {
             Ok(()) => send_proposal(proposal.clone()).await?,
