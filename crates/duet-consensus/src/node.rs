@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use duet_transport::{Client, Router};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
@@ -14,7 +14,7 @@ use crate::{
     member::Member,
     network::{AppendEntries, Heartbeat, Recipient, RequestVote, SnapshotChunk, TransferLeadership},
     options::Slot,
-    report::{GetReport, Report, Reports, StoreReport},
+    report::{ForwardGetReport, GetReport, Report, Reports, StoreReport},
     storage::Store,
     types::{Encoded, GroupId, Vote},
 };
@@ -92,6 +92,9 @@ impl Node {
 
     pub(crate) fn build_router(self: &Arc<Self>) -> Router {
         let router = self.route(Router::new(), |node, request| async move { node.handle_get_report(request).await });
+        let router = self.route(router, |node, ForwardGetReport(request)| async move {
+            request.send(&node.client, &node.addresses).await.context("the coordinator does not answer")
+        });
         let router = self.route(router, |node, request: AppendEntries| async move {
             node.get_recipient(request.recipient)?.handle_append(request).await
         });

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_transport::{Client, Side};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::sleep;
 
 use crate::{
     network::define_method,
@@ -14,6 +15,8 @@ use crate::{
 
 /// A report needs no disk access, so this only has to cover a new connection on a busy machine.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A peer that has not answered after this long is also asked through the other peers, within the same timeout.
+const FORWARD_DELAY: Duration = Duration::from_millis(300);
 
 /// Asks for a [`Report`].
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -25,6 +28,35 @@ pub(crate) struct GetReport {
 }
 
 define_method!(GetReport, Report, is_bulk = false);
+
+/// Asks a member to send this request to the address of its slot, and to return the answer.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ForwardGetReport(pub(crate) GetReport);
+
+define_method!(ForwardGetReport, Report, is_bulk = false);
+
+impl GetReport {
+    /// Returns the report of the member in `slot`, or `None` if it does not answer.
+    pub(crate) async fn send(self, client: &Client, addresses: &[String]) -> Option<Report> {
+        let result = client.call(Side::Own, addresses.get(self.slot.index)?, self, REPORT_TIMEOUT).await;
+        result.inspect_err(|error| tracing::debug!(%error, "no report from a coordinator")).ok()
+    }
+
+    /// Like [`Self::send`], through the first of the other peers of `own_index` that reaches that member.
+    async fn forward(self, client: &Client, addresses: &[String], own_index: usize) -> Option<Report> {
+        let proxies = (0..addresses.len()).filter(|index| ![own_index, self.slot.index].contains(index));
+        let call = |index: usize| {
+            client.call(Side::Own, &addresses[index], ForwardGetReport(self), REPORT_TIMEOUT - FORWARD_DELAY)
+        };
+        let mut calls: FuturesUnordered<_> = proxies.map(call).collect();
+        while let Some(result) = calls.next().await {
+            if let Ok(report) = result {
+                return Some(report);
+            }
+        }
+        None
+    }
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Report {
@@ -59,20 +91,28 @@ impl StoreReport {
 pub(crate) struct Reports(pub(crate) Vec<Option<Report>>);
 
 impl Reports {
-    /// Asks all peers at once. The entry at `own_index` stays `None`.
+    /// Asks all peers at once. The entry at `own_index` stays `None`. With `uses_proxies`, a broken link hides no peer.
     pub(crate) async fn collect(
         client: &Client,
         addresses: &[String],
         own_index: usize,
         fence: Option<(GroupId, u64)>,
+        uses_proxies: bool,
     ) -> Self {
-        let calls = addresses.iter().enumerate().map(|(index, address)| async move {
+        let calls = (0..addresses.len()).map(|index| async move {
             if index == own_index {
                 return None;
             }
             let request = GetReport { slot: Slot { index, count: addresses.len() }, fence };
-            let result = client.call(Side::Own, address, request, REPORT_TIMEOUT).await;
-            result.inspect_err(|error| tracing::debug!(%error, "no report from a coordinator")).ok()
+            let forward = async {
+                sleep(FORWARD_DELAY).await;
+                request.forward(client, addresses, own_index).await
+            };
+            tokio::select! {
+                Some(report) = request.send(client, addresses) => Some(report),
+                Some(report) = forward, if uses_proxies => Some(report),
+                else => None,
+            }
         });
         Self(join_all(calls).await)
     }

@@ -159,7 +159,9 @@ impl Supervisor {
 
     async fn collect_reports(&self, fence: Option<(GroupId, u64)>) -> Reports {
         let node = &self.node;
-        let mut reports = Reports::collect(&node.client, &node.addresses, node.slot.index, fence).await;
+        // To start, a member may need the reports of all peers. Once it runs, it needs the links themselves.
+        let uses_proxies = node.get_member().is_none();
+        let mut reports = Reports::collect(&node.client, &node.addresses, node.slot.index, fence, uses_proxies).await;
         reports.0[node.slot.index] = node.build_report();
         let previous_reports = mem::replace(&mut *node.reports.write(), reports.clone());
         if reports.is_quorum_lost() && !previous_reports.is_quorum_lost() {

@@ -7,6 +7,22 @@ use duet_consensus::{Problem, ReplicaRole, initialize_group};
 use crate::fixture::Group;
 
 #[tokio::test]
+async fn a_group_restarts_with_one_broken_link() {
+    let mut group = Group::launch(3).await;
+    group.commit(3).await;
+    for index in 0..3 {
+        group.stop(index).await;
+    }
+    group.block_links(|source, destination| ![source, destination].contains(&1));
+    for index in 0..3 {
+        group.start(index).await;
+    }
+    group.commit(3).await;
+    group.heal();
+    group.wait_for_agreement().await;
+}
+
+#[tokio::test]
 async fn member_that_was_not_initialized_joins() {
     let mut group = Group::create(3).await;
     for index in 0..3 {
