@@ -59,7 +59,7 @@ fn small_rounds_do_not_lower_the_minimum() {
 /// The sizes and the hash are part of the released rules. The recorded logs are too short to cover hours and days.
 #[test]
 fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
-    let [second_rules_hash, _] = [Rules::V2, Rules::LATEST].map(|rules| {
+    let [second_rules_hash, third_rules_hash] = [Rules::V2, Rules::V3].map(|rules| {
         let mut pair = create_pair(1000, rules);
         let sizes = [(); 8].map(|()| {
             skip_epochs(&mut pair, EPOCHS_PER_DAY);
@@ -69,6 +69,7 @@ fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
         pair.get_chain().get_head().unwrap().header.state_hash.to_string()
     });
     assert_eq!(second_rules_hash, "e783be28d8abe85e4c174314c84789173c9799ae45e4c8818c3f6980cc7b61d5");
+    assert_eq!(third_rules_hash, "9b63619abbe17e6e8436e5fca2952a6faa1d3a56285cbd10663176751f4dca2b");
 }
 
 #[test]

@@ -73,8 +73,10 @@ impl Site {
 
 #[test]
 fn the_samples_are_safe_match_each_other_and_show_the_defaults() {
+    // The base point of Ed25519, which is a valid public key.
+    let issuer_key = format!("58{}", "66".repeat(31));
     let [minimal, complete] =
-        ["minimal.toml", "complete.toml"].map(|name| Config::parse(&read_sample(name, &"00".repeat(32))).unwrap());
+        ["minimal.toml", "complete.toml"].map(|name| Config::parse(&read_sample(name, &issuer_key)).unwrap());
     assert!(!minimal.allow_unsafe_settings && !complete.allow_unsafe_settings);
     assert_eq!((&minimal.parameters, &minimal.paths), (&complete.parameters, &complete.paths));
     assert_eq!(minimal.policy, PolicySettings { round_size: None, ..complete.policy });
