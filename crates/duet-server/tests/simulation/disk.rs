@@ -22,11 +22,15 @@ pub enum DiskMode {
     Healthy,
     /// Each operation takes up to this long.
     Slow(Duration),
+    /// Each operation takes exactly this long.
+    FixedLatency(Duration),
     Hung,
     /// Writes return `EIO`.
     Failing,
     /// The disk reports no free space, so the worker refuses uploads.
     Full,
+    /// The creation of a file returns `ENOSPC`.
+    NoInodes,
 }
 
 /// The timing and the errors of one machine's disk.
@@ -52,7 +56,9 @@ impl Device {
     async fn wait_for_operation(&self) -> DiskMode {
         let mode = *self.mode.subscribe().wait_for(|mode| *mode != DiskMode::Hung).await.expect("`self` is the sender");
         let max_duration = if let DiskMode::Slow(duration) = mode { duration } else { Duration::from_millis(4) };
-        tokio::time::sleep(max_duration.mul_f64(rand::random())).await;
+        let duration =
+            if let DiskMode::FixedLatency(latency) = mode { latency } else { max_duration.mul_f64(rand::random()) };
+        tokio::time::sleep(duration).await;
         mode
     }
 }
@@ -126,6 +132,9 @@ impl Disk for WorkerDisk {
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
         async move {
             self.device.wait_for_write().await?;
+            if *self.device.mode.borrow() == DiskMode::NoInodes {
+                return Err(rustix::io::Errno::NOSPC.into());
+            }
             if name.starts_with('.') {
                 self.files.lock().temporary_contents.insert(name.clone(), bytes);
             } else {

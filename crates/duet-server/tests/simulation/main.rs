@@ -16,6 +16,7 @@ mod checkers;
 mod disk;
 mod endpoint;
 mod faults;
+mod known_issues;
 mod network;
 mod node;
 mod phone;
@@ -27,10 +28,14 @@ mod updates;
 mod world;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::process::Command;
 
 use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use crate::topology::Topology;
 use crate::trace::Report;
 use crate::world::World;
 
@@ -86,7 +91,7 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
 #[test]
 fn every_seed_keeps_the_promises() {
     if let Some(seed) = read_variable(SEED_VARIABLE) {
-        return simulate_seed(seed);
+        return simulate_seed(seed, |directory| World::draw(Topology::draw(), directory).run());
     }
     let first_seed = read_variable("DUET_SIMULATION_FIRST_SEED").unwrap_or(0);
     let seed_count = read_variable("DUET_SIMULATION_SEEDS").unwrap_or(DEFAULT_SEED_COUNT);
@@ -126,8 +131,17 @@ fn a_seed_replays_exactly() {
 
 /// Runs `seed` in a new process, because libraries keep counters and random generators in global variables.
 fn run_process(seed: u64) -> Result<Report, String> {
+    run_test_process(&["every_seed_keeps_the_promises"], &[], seed)
+}
+
+/// Runs the test that `arguments` select with the environment `variables`, and returns the result of its [`simulate_seed`].
+fn run_test_process<T: DeserializeOwned>(
+    arguments: &[&str],
+    variables: &[(&str, &str)],
+    seed: u64,
+) -> Result<T, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args(["every_seed_keeps_the_promises", "--nocapture"]).env(SEED_VARIABLE, seed.to_string());
+    command.args(arguments).arg("--nocapture").envs(variables.iter().copied()).env(SEED_VARIABLE, seed.to_string());
     let output = command.output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     let find_line = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
@@ -137,7 +151,7 @@ fn run_process(seed: u64) -> Result<Report, String> {
     }
 }
 
-fn simulate_seed(seed: u64) {
+fn simulate_seed<T: Serialize + Send>(seed: u64, run: impl FnOnce(&Path) -> T + Send) {
     let directory = tempfile::tempdir().unwrap();
     // A runtime would catch the panic of a task, whereas a released binary aborts.
     let (path, print_panic) = (directory.path().to_owned(), std::panic::take_hook());
@@ -151,7 +165,7 @@ fn simulate_seed(seed: u64) {
         system::take_over_thread(seed);
         trace::capture_logs();
         duet_consensus::run_storage_inline(node::wait_for_sync);
-        World::draw(directory.path()).run()
+        run(directory.path())
     };
     let report = std::thread::scope(|scope| scope.spawn(simulate).join().unwrap());
     println!("{REPORT_PREFIX}{}", serde_json::to_string(&report).unwrap());

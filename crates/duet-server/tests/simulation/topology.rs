@@ -64,7 +64,7 @@ pub struct Topology {
     /// The longest time of a pass over stored uploads. In some runs it outlasts an election.
     pub pass_duration: Duration,
     /// Workers are assigned to this many zones in turn. With 0 they have none.
-    zone_count: usize,
+    pub zone_count: usize,
 }
 
 impl Topology {

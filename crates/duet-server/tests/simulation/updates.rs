@@ -21,6 +21,8 @@ pub enum UpdateKind {
     /// All phones make the same large change to one row for a few seconds.
     SuddenHit,
     FalseChecksum,
+    /// All phones make the same change to one row in every round, and it exceeds 8 bits.
+    PopularRow,
 }
 
 impl UpdateKind {
@@ -47,6 +49,7 @@ impl UpdateKind {
                 row[lane] = sign * (1 << rand::random_range(bit_count..31));
             }
             Self::Huge => row[choose(&[0, LANE_COUNT - 1])] = choose(&[i32::MAX, i32::MIN]),
+            Self::PopularRow => _ = rows.insert(0, [200; LANE_COUNT]),
             Self::SuddenHit => {
                 _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, [100; LANE_COUNT])
             }

@@ -48,8 +48,8 @@ pub struct World {
 
 impl World {
     /// The coordinators keep their files under `directory`.
-    pub fn draw(directory: &Path) -> Self {
-        let topology = Arc::new(Topology::draw());
+    pub fn draw(topology: Topology, directory: &Path) -> Self {
+        let topology = Arc::new(topology);
         print_line(format_args!(
             "{:?}\n{:?}\n{:?}",
             topology.nodes,
@@ -168,7 +168,7 @@ impl World {
     }
 
     /// Runs each process until `end_time`, and adds the passes that they start to `activities`.
-    fn run_step(&mut self, end_time: Duration, activities: &mut Vec<(NodeId, String)>) {
+    pub fn run_step(&mut self, end_time: Duration, activities: &mut Vec<(NodeId, String)>) {
         let mut exited_nodes = Vec::new();
         for node in self.nodes.values_mut() {
             trace::set_node(Some(node.id));
@@ -191,7 +191,7 @@ impl World {
         set_time(end_time);
     }
 
-    fn inspect_nodes(&mut self) {
+    pub fn inspect_nodes(&mut self) {
         for node in self.nodes.values_mut().filter(|node| node.process.is_none() && !node.conditions.is_down) {
             let client = self.network.create_endpoint(node.id).create_client();
             node.start_server(self.topology.clone(), client, self.checkers.clone());

@@ -77,3 +77,33 @@ mod tests {
         assert_eq!((state.free_bytes, state.held_bytes.len()), (8000, 0));
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use std::time::Duration;
+
+    use duet_protocol::DeviceId;
+
+    use crate::worker::admission::AdmissionControl;
+    use crate::worker::limits::Limits;
+
+    /// One request ends in each second, and a new device asks just before the one that was refused first.
+    #[tokio::test(start_paused = true)]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "later devices were admitted for 120 s")]
+    async fn a_refused_device_is_admitted_before_later_ones() {
+        let admission = AdmissionControl::default();
+        let admit = |byte| admission.admit_request(DeviceId([byte; 16]), None, Limits::MAX.body_bytes / 16).ok();
+        let mut permits = Vec::from_iter((1..100).map_while(admit));
+        assert!(admit(0).is_none());
+        for byte in 100..220 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            permits.pop().expect("a request is in progress");
+            permits.extend(admit(byte));
+            if admit(0).is_some() {
+                return;
+            }
+        }
+        panic!("later devices were admitted for 120 s, and the first was not");
+    }
+}
