@@ -11,3 +11,4 @@
 **Cost.** One more byte in `GetFitness`.
 
 **Test.** `two_primaries_that_are_cut_from_the_other_operator_both_hand_over` in `duet-control`.
+The tester's script passes with the fix.

@@ -11,3 +11,4 @@
 **Cost.** None is known.
 
 **Test.** `the_fault_of_a_worker_that_stays_active_ends_with_its_evidence` in `duet-control`.
+The tester's script passes with the fix.

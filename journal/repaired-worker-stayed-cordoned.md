@@ -13,3 +13,4 @@ Cordons for wrong results, slow evaluation and failed tasks keep their duration,
 **Cost.** A worker with an intermittent fault returns more often while its operator is short of workers.
 
 **Test.** `a_repaired_worker_returns_early_to_replace_a_broken_one` in `duet-control`.
+The tester's script passes with the fix.

@@ -12,3 +12,4 @@ zones where possible, so all were across the split.
 **Cost.** One more ping in each search for a route.
 
 **Test.** `a_worker_across_a_split_between_two_large_zones_is_reported` in `duet-server`.
+The tester's script passes with the fix.

@@ -78,13 +78,15 @@ impl<K> AccumulatorState<K> {
     /// Returns the changes of the next pass, which all have one sign, and which the caller then passes to
     /// [`Self::handle_completion`]. A round is closed once it is sealed and all its batches are assigned.
     ///
-    /// A pass reads and writes the whole accumulator, so it waits until it has enough keys or the round is sealed.
+    /// A pass reads and writes the whole accumulator, so it waits until it has enough keys or the round is sealed. The
+    /// additions of a sealed round also wait for the batches whose keys are loading, which would need another pass.
     pub fn poll_pass(&mut self, now: Duration, is_sealed: bool, is_closed: bool) -> Vec<Change<K>> {
         let overdue = self.unconfirmed.extract_if(.., |_, (deadline, _)| is_closed || now >= *deadline);
         self.changes.extend(overdue.map(|(_, (_, subtraction))| subtraction));
+        let is_loading = self.changes.iter().filter(|change| change.batch_index.is_some()).count() < self.pending.len();
         let is_due = |sign: &Sign| {
             let key_count = self.count_queued_keys(*sign);
-            key_count >= MIN_PASS_KEYS || is_sealed && key_count > 0
+            key_count >= MIN_PASS_KEYS || is_sealed && key_count > 0 && !(is_loading && *sign == Sign::Plus)
         };
         let Some(sign) = [Sign::Plus, Sign::Minus].into_iter().find(is_due) else { return Vec::new() };
         let mut key_count = 0;
@@ -168,6 +170,18 @@ mod tests {
             [(Sign::Minus, u64::MAX >> 1), (Sign::Minus, 1)]
         );
         assert_eq!(list_masks(state.poll_pass(DEADLINE, false, false)), []);
+    }
+
+    #[test]
+    fn the_small_batches_of_a_sealed_round_share_one_pass_although_they_load_at_different_times() {
+        let mut state = AccumulatorState::default();
+        let batches = [0, 1, 2].map(|index| create_uploads(index, 1 << index));
+        (0..3).for_each(|index| assert!(state.handle_assignment(index, batches[index as usize])));
+        for (index, keys) in [(0, Some(())), (1, Some(())), (2, None)] {
+            assert_eq!(list_masks(state.poll_pass(Duration::ZERO, true, true)), []);
+            state.handle_load(index, batches[index as usize], keys);
+        }
+        assert_eq!(list_masks(state.poll_pass(Duration::ZERO, true, true)), [(Sign::Plus, 0b1), (Sign::Plus, 0b10)]);
     }
 
     proptest! {
