@@ -8,7 +8,9 @@
 
 **Fix.** A primary that has restored settings records them again, with its own log's last ID and the next revision.
 
-**Still open.** A record holds all settings under one revision. A command that precedes the first registration after a restore therefore replaces the workers' other settings. A revision for each
+**Still open.** A record holds all settings under one revision. A command that precedes the first registration after a restore therefore replaces the workers' other settings. And a worker that was down
+since before the restore still has the lost log's ID, so it undoes a later change if it registers first. A revision for each
 setting, kept in the ledger too, would end that and make the log IDs needless.
 
-**Tests.** `restored_settings_do_not_undo_a_later_pause`, and `a_command_before_the_workers_register_keeps_the_settings_that_they_store`, which is expected to fail.
+**Tests.** `restored_settings_do_not_undo_a_later_pause`, and the expected failures `a_command_before_the_workers_register_keeps_the_settings_that_they_store` and
+`a_worker_that_missed_a_recovery_does_not_undo_a_later_pause`.

@@ -186,6 +186,22 @@ mod known_issues {
         assert!(deployment.run_round(stale_update.rows[0].1) > 0, "the stale upload is alone in the row");
     }
 
+    /// The confirmed rate is at least that of the earlier raters, who may have left.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the rater repeats alone")]
+    fn one_forged_upload_makes_no_rater_repeat_in_a_formerly_popular_row() {
+        let mut deployment = Deployment::new(4, 1_600);
+        deployment.run_epochs(1);
+        deployment.phones.truncate(1);
+        deployment.run_epochs(4);
+        assert!(deployment.train_phone(0).rows.is_empty());
+        let mut sum = ZERO;
+        sum[ACTIVITY_LANE] = ROUND_SIZE as i32;
+        deployment.publish_version(ROUND_SIZE, &sum);
+        assert!(deployment.train_phone(0).rows.is_empty(), "the rater repeats alone");
+    }
+
     /// All real raters of a row start in one round too.
     #[test]
     #[ignore = "known issue"]

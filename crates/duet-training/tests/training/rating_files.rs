@@ -243,3 +243,20 @@ fn every_test_line_is_kept() {
     assert_eq!(get_rows(None), [Some(0)]);
     assert_eq!(dataset.derive_settings().validate(1, 0), Ok(()));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the order of the lines changes the tracks")]
+    fn quotes_in_a_tab_separated_file_do_not_depend_on_the_order_of_lines() {
+        let create_lines = |title: &str, count| Vec::from_iter((0..count).map(|user| format!("{user}\t{title}\t4\n")));
+        let (quoted, plain) = (create_lines("\"Heroes\"", 100).concat(), create_lines("Heroes", 300).concat());
+        let counts = [[&quoted, &plain], [&plain, &quoted]].map(|[first, second]| {
+            let text = format!("user\ttrack\trating\n{first}{second}0\tLow\t1\n");
+            read_dataset(text.as_bytes(), None, ReadOptions::default()).unwrap().0.track_ids.len()
+        });
+        assert_eq!(counts[0], counts[1], "the order of the lines changes the tracks");
+    }
+}

@@ -351,6 +351,34 @@ mod known_issues {
 
     #[tokio::test]
     #[ignore = "known issue"]
+    #[should_panic(expected = "the pause is undone")]
+    async fn a_worker_that_missed_a_recovery_does_not_undo_a_later_pause() {
+        let (directory, cluster) = start_cluster(1, 2).await;
+        let admin = cluster.get_admin(Party::Helper).unwrap();
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+        let (stale, others) = workers.split_at(1);
+        let wait_for_workers = async |count| {
+            wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == count)
+                .await
+        };
+        admin.configure(Change::SetPaused(false)).await.unwrap();
+        wait_until("the worker has the settings", async || read_record(stale[0]).settings.revision > 0).await;
+        kill_nodes(&cluster, stale);
+        wipe_nodes(&cluster, &coordinators);
+        run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+        start_nodes(&cluster, &coordinators);
+        wait_for_workers(others.len()).await;
+        admin.configure(Change::SetPaused(true)).await.unwrap();
+
+        kill_nodes(&cluster, &[&coordinators[..], others].concat());
+        start_nodes(&cluster, &[&coordinators[..], stale].concat());
+        wait_for_workers(1).await;
+        assert!(admin.get_ledger_status().await.unwrap().is_paused, "the pause is undone");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
     #[should_panic(expected = "the drain is lost")]
     async fn a_command_before_the_workers_register_keeps_the_settings_that_they_store() {
         let (directory, cluster) = start_cluster(1, 2).await;
