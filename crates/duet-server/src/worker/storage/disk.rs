@@ -287,3 +287,21 @@ mod tests {
         assert!(salvage(Errno::NOMEM).is_err());
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the deleted upload is still on the disk")]
+    async fn a_deleted_segment_leaves_the_disk_within_30_seconds() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileSystemDisk::open(directory.path(), Digest::default()).unwrap();
+        disk.write_file("segment".into(), vec![7; 1 << 20].into()).await.unwrap();
+        disk.remove_file("segment".into()).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        let sizes = disk.list_files().unwrap().into_iter().map(|(_, size_bytes)| size_bytes);
+        assert_eq!(sizes.sum::<u64>(), 0, "the deleted upload is still on the disk");
+    }
+}
