@@ -2,15 +2,20 @@
 
 **Found by** a tester that is a language model, in the fix of [lost-pause.md](lost-pause.md) before its release.
 
-**How it showed.** Long after a recovery, `duet pause` succeeded while the workers were stopped. After a change of primary they started, and uploads were acked.
+**How it showed.** A worker that had been down since before a recovery registered first with a new primary, and undid a later pause. And a command
+that preceded the first registration after a recovery replaced the drain that the workers stored.
 
-**Cause.** The restored settings kept the ID of an entry in the lost log, so every later primary took them for settings that its own log had lost.
+**Cause.** A record held all settings under one revision, which came from the wall clock and lived in the primary's memory. Whether the ledger had lost
+those settings was guessed from the ID of a Raft entry.
 
-**Fix.** A primary that has restored settings records them again, with its own log's last ID and the next revision.
+**Fix.** The ledger holds a revision for each setting: a random ID of the primary's term, and a counter. A version vector says which changes a copy includes.
+The ledger merges each worker's copy setting by setting, so neither the order of the registrations nor a clock matters. Of two changes that were each
+made without the other, the one in the running ledger wins. Settings from earlier releases now reach the workers too, without a new command.
 
-**Still open.** A record holds all settings under one revision. A command that precedes the first registration after a restore therefore replaces the workers' other settings. And a worker that was down
-since before the restore still has the lost log's ID, so it undoes a later change if it registers first. A revision for each
-setting, kept in the ledger too, would end that and make the log IDs needless.
+**Cost.** Each status carries 16 bytes for every term in which a setting was changed.
 
-**Tests.** `restored_settings_do_not_undo_a_later_pause`, and the expected failures `a_command_before_the_workers_register_keeps_the_settings_that_they_store` and
-`a_worker_that_missed_a_recovery_does_not_undo_a_later_pause`.
+**Limit.** After two losses of the ledger, two changes of one setting can each have been made while every copy of the other was offline. Nothing but a clock
+orders those, and the one that the ledger holds first stays.
+
+**Tests.** `a_command_before_the_workers_register_keeps_the_settings_that_they_store`, `a_worker_that_missed_a_recovery_does_not_undo_a_later_pause`,
+`restored_settings_do_not_undo_a_later_pause` and `a_restored_ledger_merges_to_the_values_of_one_that_was_never_lost`.

@@ -22,7 +22,7 @@ use crate::{
     report::Reports,
     status::{build_status, find_primary_address},
     supervisor::Supervisor,
-    types::{Command, LogId},
+    types::Command,
 };
 
 /// The size limit of a serialized command. The rest of a bulk message is room for the entries sent with it.
@@ -192,16 +192,6 @@ impl<S: StateMachine> Replica<S> {
     /// Returns the address of the primary, if this replica has heard from one recently.
     pub fn get_primary_address(&self) -> Option<String> {
         find_primary_address(&self.node, &self.node.get_member()?.get_metrics())
-    }
-
-    /// Returns the term and the index of the last entry in this replica's log.
-    pub fn get_last_log_id(&self) -> Option<(u64, u64)> {
-        self.node.get_phase().get_store()?.get_last_log_id().map(|log_id| (log_id.leader_id.term, log_id.index))
-    }
-
-    /// Returns whether this replica's log is known to lack an entry that [`Self::get_last_log_id`] has returned on any replica.
-    pub fn lacks_entry(&self, (term, index): (u64, u64)) -> bool {
-        self.node.get_phase().get_store().is_some_and(|store| store.log.lacks_entry(LogId::new_term_index(term, index)))
     }
 
     /// Returns this replica's view of the group, without any I/O.

@@ -30,7 +30,7 @@ pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, W
 pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
-pub use ledger_record::{LedgerRecord, RecordedSettings};
+pub use ledger_record::LedgerRecord;
 pub use messages::{
     Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand,
     WorkerLoad, may_use_reserve,

@@ -1,12 +1,11 @@
 //! The commands of a ledger, and the messages that carry a block between the operators.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion};
 
-use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy};
+use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy, Settings, TermId};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -19,7 +18,7 @@ pub enum Command {
     Commit(Box<CosignedHeader>),
     /// Replaces the chain with a longer one from the other operator, and drops the pending block.
     Adopt(Box<Checkpoint>),
-    /// Changes the operator's settings.
+    /// Changes the operator's settings without a revision. Only logs of formats 1 and 2 hold it.
     Configure(Change),
     /// Adds records from the other operator that an adopted checkpoint omitted.
     Backfill(Vec<Arc<SignedVersion>>),
@@ -27,6 +26,10 @@ pub enum Command {
     SetRetention(RetentionPolicy),
     /// Replaces the set of retained versions that neither operator stores.
     SetMissing(MissingVersions),
+    /// Changes one of the operator's settings, in the term with this ID.
+    ChangeSetting(Change, TermId),
+    /// Takes each later value in a worker's copy of the settings.
+    MergeSettings(Box<Settings>),
 }
 
 /// A block that the leader has committed and signed.
@@ -69,37 +72,9 @@ pub enum Change {
     DeleteSealingKeys(Day),
 }
 
-/// The settings that an administrator changes at run time. The other operator does not sign them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Settings {
-    /// Whether uploads are refused and rounds stay open.
-    pub is_paused: bool,
-    /// The salt from which the ID of each day's HPKE key derives.
-    pub sealing_key_id: SealingKeyId,
-    /// The addresses of the workers that are being drained.
-    pub draining_addresses: BTreeSet<String>,
-    /// The latest approval, which may have been used. See [`Ledger::get_approval`](crate::Ledger::get_approval).
-    pub approval: Option<Arc<Approval>>,
-    /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
-    pub first_key_expiry: Day,
-}
-
 impl Proposal {
     /// Returns the header with both signatures, without checking `helper_signature`.
     pub fn attach_signature(&self, helper_signature: Signature) -> CosignedHeader {
         CosignedHeader { header: self.header.value.clone(), leader_signature: self.header.signature, helper_signature }
-    }
-}
-
-impl Settings {
-    pub(crate) fn apply_change(&mut self, change: Change) {
-        match change {
-            Change::SetApproval(approval) => self.approval = approval,
-            Change::DeleteSealingKeys(day) => self.first_key_expiry = self.first_key_expiry.max(day),
-            Change::SetPaused(is_paused) => self.is_paused = is_paused,
-            Change::RotateSealingKey(id) => self.sealing_key_id = id,
-            Change::SetDraining { address, is_draining: true } => _ = self.draining_addresses.insert(address),
-            Change::SetDraining { address, is_draining: false } => _ = self.draining_addresses.remove(&address),
-        }
     }
 }

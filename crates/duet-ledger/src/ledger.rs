@@ -102,8 +102,8 @@ impl Ledger {
             }
             Command::Commit(head) => self.match_pending(head).map(drop),
             Command::Adopt(checkpoint) => self.check_checkpoint(checkpoint),
-            Command::Configure(Change::SetApproval(Some(approval))) => self.check_approval(approval),
-            Command::Configure(_) => Ok(()),
+            Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
+            Command::Configure(_) | Command::ChangeSetting(..) | Command::MergeSettings(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
             Command::SetRetention(_) | Command::SetMissing(_) => Ok(()),
         }
@@ -180,7 +180,9 @@ impl Ledger {
                 }
                 self.pending = None;
             }
-            Command::Configure(change) => self.settings.apply_change(change),
+            Command::Configure(change) => self.settings.apply_legacy_change(change),
+            Command::ChangeSetting(change, term_id) => self.settings.apply_change(change, term_id),
+            Command::MergeSettings(settings) => self.settings.merge(&settings),
             Command::Backfill(versions) => {
                 self.chain.check_records(&versions)?;
                 self.chain.add_records(versions);

@@ -15,6 +15,7 @@ mod ledger;
 mod policy;
 mod proposer;
 mod rules;
+mod settings;
 mod time;
 
 pub use approval::{Agreement, Approval, CosignedChange, Endorsement};
@@ -27,11 +28,12 @@ pub use chain::{
     Chain, Checkpoint, MissingVersions, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange, SealedRound,
     compute_min_round_size,
 };
-pub use command::{Change, Command, CosignReply, Proposal, Settings};
+pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;
 pub use format::{LedgerSnapshot, LogEntry};
 pub use ledger::Ledger;
 pub use policy::{Policy, RetentionPolicy};
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
+pub use settings::{Settings, TermId};
 pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard};

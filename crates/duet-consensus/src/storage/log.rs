@@ -115,15 +115,6 @@ impl Log {
         own.map_or(log_id > committed, |entry| entry.log_id != log_id)
     }
 
-    /// Returns whether the log ends before `log_id`, or has another entry there. A purged entry counts as present.
-    pub(crate) fn lacks_entry(&self, log_id: LogId) -> bool {
-        let contents = &self.state.lock().contents;
-        match contents.purged {
-            Some(purged) if log_id.index <= purged.index => log_id > purged,
-            _ => contents.entries.get(&log_id.index).is_none_or(|entry| entry.log_id != log_id),
-        }
-    }
-
     pub(super) fn get_last_membership(&self) -> Option<(LogId, Membership)> {
         self.state.lock().memberships.values().next_back().cloned()
     }

@@ -59,10 +59,9 @@ impl LogEntry {
     pub fn has_cosigned_block(&self) -> bool {
         match &self.0 {
             Stored::Format1(command) => !matches!(command, v1::Command::Propose(_) | v1::Command::Configure(_)),
-            Stored::Format2(command) | Stored::Format3(command) => !matches!(
-                command,
-                Command::Propose(_) | Command::Configure(_) | Command::SetRetention(_) | Command::SetMissing(_)
-            ),
+            Stored::Format2(command) | Stored::Format3(command) => {
+                matches!(command, Command::Append(_) | Command::Commit(_) | Command::Adopt(_) | Command::Backfill(_))
+            }
         }
     }
 }

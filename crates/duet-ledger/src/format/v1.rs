@@ -82,7 +82,8 @@ impl From<Checkpoint> for crate::Checkpoint {
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
         let Settings { is_paused, sealing_key_id, draining_addresses } = settings;
-        let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() };
+        let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() }
+            .with_legacy_revisions();
         Self {
             checkpoint: checkpoint.into(),
             pending: pending.map(|body| (body.into(), None)),

@@ -27,7 +27,8 @@ impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
         let Settings { is_paused, sealing_key_id, draining_addresses, approval } = settings;
         let settings =
-            crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() };
+            crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() }
+                .with_legacy_revisions();
         Self { checkpoint, pending, settings, retention: Default::default() }
     }
 }

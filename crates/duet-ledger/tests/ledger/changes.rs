@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use duet_ledger::{
     Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCHS_PER_HOUR, Endorsement, LedgerError,
-    Manifest, Policy, Proposer, Rules, Verdict,
+    Manifest, Policy, Proposer, Rules, TermId, Verdict,
 };
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
@@ -223,7 +223,7 @@ fn a_pause_holds_back_neither_a_change_nor_a_reversal() {
 fn an_operator_has_one_valid_approval_at_a_time() {
     let mut pair = LedgerPair::with_initial_version(4);
     let approve = |sequence_number, change| {
-        Command::Configure(Change::SetApproval(Some(Arc::new(Approval { sequence_number, change }))))
+        Command::ChangeSetting(Change::SetApproval(Some(Arc::new(Approval { sequence_number, change }))), TermId(1))
     };
     let error = pair.helper.validate(&approve(0, create_size_change(&pair, 0, 5))).unwrap_err();
     assert!(error.to_string().contains("min_round_size=0"), "{error}");

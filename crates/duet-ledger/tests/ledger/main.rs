@@ -13,4 +13,5 @@ mod reference;
 mod replay;
 mod retention;
 mod round_size;
+mod settings;
 mod time;

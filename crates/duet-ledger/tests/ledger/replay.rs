@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{
-    BlockBody, Change, CheckedUpload, Command, Ledger, LedgerError, LogEntry, Policy, ProposalGuard, Rules, Verdict,
+    BlockBody, Change, CheckedUpload, Command, Ledger, LedgerError, LogEntry, Policy, ProposalGuard, Rules, TermId,
+    Verdict,
 };
 use duet_protocol::{CosignedHeader, Deployment, Parameters, Party, Round, Version};
 use rand::rngs::ChaCha8Rng;
@@ -251,7 +252,8 @@ fn record_the_latest_rules() {
                 Command::Adopt(Box::new(pair.get_chain().export_checkpoint())),
                 Command::Append(Box::new(proposal)),
                 Command::Backfill(pair.get_chain().list_records(Version(0)..Version(2))),
-                Command::Configure(Change::SetDraining { address: "a".into(), is_draining: true }),
+                Command::ChangeSetting(Change::SetDraining { address: "a".into(), is_draining: true }, TermId(1)),
+                Command::MergeSettings(Box::default()),
             ],
             _ => vec![Command::Append(Box::new(proposal))],
         };

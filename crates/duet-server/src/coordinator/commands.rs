@@ -17,8 +17,10 @@ impl PrimaryState {
         match command {
             Command::Propose(body) => coordinator.read_ledger(|ledger| check_agreement(ledger, body))?,
             Command::Append(proposal) => self.check_consent(&proposal.body)?,
-            Command::Configure(Change::SetApproval(None)) => coordinator.read_ledger(check_withdrawal)?,
-            Command::Configure(Change::SetDraining { address, is_draining: true }) => self.check_drain(address)?,
+            Command::ChangeSetting(Change::SetApproval(None), _) => coordinator.read_ledger(check_withdrawal)?,
+            Command::ChangeSetting(Change::SetDraining { address, is_draining: true }, _) => {
+                self.check_drain(address)?
+            }
             _ => {}
         }
         Ok(())

@@ -55,7 +55,7 @@ impl PrimaryState {
     }
 
     fn create_ledger_record(&self) -> LedgerRecord {
-        let settings = self.recorded_settings.lock().clone();
+        let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
         let (mut acked_height, now) = (self.acked_height.lock(), self.get_time());
         let acked_height = match self.coordinator.party {
             Party::Leader => self.coordinator.read_chain(|chain| acked_height.sample_chain(now, chain)),

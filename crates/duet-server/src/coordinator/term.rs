@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Cosigner, KeySchedule, RecordedSettings, Scheduler, WorkerId};
-use duet_ledger::{Chain, Change, Command, ProposalGuard, Proposer, SubmissionResult};
+use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
+use duet_ledger::{Chain, Change, Command, ProposalGuard, Proposer, SubmissionResult, TermId};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -25,10 +25,9 @@ pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
 pub(super) struct PrimaryState {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
-    /// Held while the recorded settings change. It holds whether any have been restored from a worker.
-    pub(super) settings_lock: tokio::sync::Mutex<bool>,
-    /// The latest settings that an administrator has made or a worker has reported.
-    pub(super) recorded_settings: Mutex<RecordedSettings>,
+    pub(super) term_id: TermId,
+    /// Held while a worker's settings are merged, so that equal copies cost one commit.
+    pub(super) settings_lock: tokio::sync::Mutex<()>,
     /// Held from the validation of a command until it is applied.
     command_lock: Arc<tokio::sync::Mutex<()>>,
     pub(super) scheduler: Mutex<Scheduler>,
@@ -62,7 +61,7 @@ impl PrimaryState {
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             settings_lock: tokio::sync::Mutex::default(),
-            recorded_settings: Mutex::default(),
+            term_id: TermId(rand::random()),
             acked_height: Mutex::default(),
             throughput: Mutex::default(),
             key_schedule: Mutex::default(),
@@ -96,7 +95,7 @@ impl PrimaryState {
     /// Validates, commits and applies `command`, one at a time. A replica stops at a logged command that is invalid.
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
         let guard = self.command_lock.clone().lock_owned().await;
-        if let Command::Configure(Change::DeleteSealingKeys(first_expiry)) = command {
+        if let Command::ChangeSetting(Change::DeleteSealingKeys(first_expiry), _) = command {
             self.start_key_deletion(first_expiry)?;
         }
         // A block or an adoption deletes by the logged retention, which must therefore be this primary's.

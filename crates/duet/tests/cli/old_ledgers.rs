@@ -297,12 +297,11 @@ async fn restored_settings_do_not_undo_a_later_pause() {
     let [coordinators, workers] =
         [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
     admin.configure(Change::SetPaused(false)).await.unwrap();
-    let revision = workers.iter().map(|worker| read_record(worker).settings.revision).max().unwrap();
     wipe_nodes(&cluster, &coordinators);
     run_duet(directory.path(), &format_recovery(coordinators[0])).await;
     start_nodes(&cluster, &coordinators);
-    let is_recorded = async || workers.iter().all(|worker| read_record(worker).settings.revision > revision);
-    wait_until("the workers have the settings of the new log", is_recorded).await;
+    wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == workers.len())
+        .await;
 
     kill_nodes(&cluster, &workers);
     admin.configure(Change::SetPaused(true)).await.unwrap();
@@ -346,57 +345,52 @@ async fn a_restored_approval_is_not_used_before_the_workers_show_its_withdrawal(
     assert_eq!(cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().open_round, Round(0));
 }
 
+#[tokio::test]
+async fn a_worker_that_missed_a_recovery_does_not_undo_a_later_pause() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let admin = cluster.get_admin(Party::Helper).unwrap();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    let (stale, others) = workers.split_at(1);
+    let wait_for_workers = async |count| {
+        wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == count).await
+    };
+    admin.configure(Change::SetPaused(false)).await.unwrap();
+    wait_until("the worker has the settings", async || read_record(stale[0]).settings != Default::default()).await;
+    kill_nodes(&cluster, stale);
+    wipe_nodes(&cluster, &coordinators);
+    run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+    start_nodes(&cluster, &coordinators);
+    wait_for_workers(others.len()).await;
+    admin.configure(Change::SetPaused(true)).await.unwrap();
+
+    kill_nodes(&cluster, &[&coordinators[..], others].concat());
+    start_nodes(&cluster, &[&coordinators[..], stale].concat());
+    wait_for_workers(1).await;
+    assert!(admin.get_ledger_status().await.unwrap().is_paused, "the pause is undone");
+}
+
+#[tokio::test]
+async fn a_command_before_the_workers_register_keeps_the_settings_that_they_store() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let admin = cluster.get_admin(Party::Helper).unwrap();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    let address = workers[0].rpc.advertised.to_string();
+    admin.configure(Change::SetDraining { address, is_draining: true }).await.unwrap();
+    kill_nodes(&cluster, &workers);
+    wipe_nodes(&cluster, &coordinators);
+    run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+    start_nodes(&cluster, &coordinators);
+    wait_until("the pause succeeds", async || admin.configure(Change::SetPaused(true)).await.is_ok()).await;
+    start_nodes(&cluster, &workers);
+    let has_workers = |status: &LedgerStatus| status.workers.len() == workers.len();
+    wait_for_status(&cluster, Party::Helper, "the workers register", has_workers).await;
+    assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
+}
+
 mod known_issues {
     use super::*;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the pause is undone")]
-    async fn a_worker_that_missed_a_recovery_does_not_undo_a_later_pause() {
-        let (directory, cluster) = start_cluster(1, 2).await;
-        let admin = cluster.get_admin(Party::Helper).unwrap();
-        let [coordinators, workers] =
-            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
-        let (stale, others) = workers.split_at(1);
-        let wait_for_workers = async |count| {
-            wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == count)
-                .await
-        };
-        admin.configure(Change::SetPaused(false)).await.unwrap();
-        wait_until("the worker has the settings", async || read_record(stale[0]).settings.revision > 0).await;
-        kill_nodes(&cluster, stale);
-        wipe_nodes(&cluster, &coordinators);
-        run_duet(directory.path(), &format_recovery(coordinators[0])).await;
-        start_nodes(&cluster, &coordinators);
-        wait_for_workers(others.len()).await;
-        admin.configure(Change::SetPaused(true)).await.unwrap();
-
-        kill_nodes(&cluster, &[&coordinators[..], others].concat());
-        start_nodes(&cluster, &[&coordinators[..], stale].concat());
-        wait_for_workers(1).await;
-        assert!(admin.get_ledger_status().await.unwrap().is_paused, "the pause is undone");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the drain is lost")]
-    async fn a_command_before_the_workers_register_keeps_the_settings_that_they_store() {
-        let (directory, cluster) = start_cluster(1, 2).await;
-        let admin = cluster.get_admin(Party::Helper).unwrap();
-        let [coordinators, workers] =
-            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
-        let address = workers[0].rpc.advertised.to_string();
-        admin.configure(Change::SetDraining { address, is_draining: true }).await.unwrap();
-        kill_nodes(&cluster, &workers);
-        wipe_nodes(&cluster, &coordinators);
-        run_duet(directory.path(), &format_recovery(coordinators[0])).await;
-        start_nodes(&cluster, &coordinators);
-        wait_until("the pause succeeds", async || admin.configure(Change::SetPaused(true)).await.is_ok()).await;
-        start_nodes(&cluster, &workers);
-        let has_workers = |status: &LedgerStatus| status.workers.len() == workers.len();
-        wait_for_status(&cluster, Party::Helper, "the workers register", has_workers).await;
-        assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
-    }
 
     #[tokio::test]
     #[ignore = "known issue"]
