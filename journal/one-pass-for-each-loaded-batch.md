@@ -8,7 +8,7 @@
 **Cause.** In a sealed round a pass started as soon as one batch was loaded. The others needed a second pass, after one for new uploads.
 
 **Fix.** Unless they fill a pass, the additions of a sealed round wait for the batches that are still loading. The accumulator is of no use without those.
-The change gives that seed other faults, so the run that failed could not be repeated with it. It saves passes and bounds nothing: the first pass still has no deadline, so a worker that is slow enough delays its round until it is cordoned.
+The change gives that seed other faults, so the run that failed could not be repeated with it. It saves passes and bounds nothing. The bound is the [deadline of the first pass](first-pass-had-no-deadline.md).
 
 **Cost.** A pass of fewer than 16 keys no longer overlaps with the loading of other batches.
 

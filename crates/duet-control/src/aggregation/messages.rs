@@ -49,6 +49,8 @@ pub enum AggregationCommand {
     VerifyAccumulator(Round, MultisetHash),
     /// Evaluates these uploads in a further pass.
     EvaluatePart(PartId, Arc<Vec<UploadSet>>),
+    /// Drops the round's accumulator with all assignments to it, because its batches go to other accumulators.
+    DiscardAccumulator(Round),
 }
 
 /// One batch to evaluate in a round's first pass.

@@ -7,6 +7,11 @@ const MEDIAN_FACTOR: u32 = 3;
 /// Covers the reports and commands around a task that takes no time.
 const SLACK: Duration = Duration::from_secs(2);
 
+/// Returns the time limit of a task whose peers take `median`.
+pub fn compute_time_limit(median: Duration) -> Duration {
+    MEDIAN_FACTOR * median + SLACK
+}
+
 /// The durations of the finished tasks of one kind, in ascending order.
 #[derive(Default)]
 pub(super) struct PeerDeadline(Vec<Duration>);
@@ -18,6 +23,6 @@ impl PeerDeadline {
 
     /// Returns the time limit of each of `task_count` tasks. There is none until half of them have finished.
     pub(super) fn get_time_limit(&self, task_count: usize) -> Duration {
-        self.0.get(task_count.saturating_sub(1) / 2).map_or(Duration::MAX, |median| MEDIAN_FACTOR * *median + SLACK)
+        self.0.get(task_count.saturating_sub(1) / 2).map_or(Duration::MAX, |median| compute_time_limit(*median))
     }
 }

@@ -1,7 +1,8 @@
 //! Assigns each co-signed batch to exactly one worker's accumulator, for the first pass of its round.
 //!
 //! A batch goes to the worker that has claimed its segment, which has usually evaluated it already. One that has lost its
-//! worker goes to an evaluating worker with a short queue, if possible one that stores its segment.
+//! worker goes to an evaluating worker with a short queue, if possible one that stores its segment. A worker that is
+//! late with a sealed round loses its whole accumulator, so that no batch is in two.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use duet_ledger::{BlobId, Chain};
 use duet_protocol::Round;
 
 use super::claims::Claims;
+use super::evaluation_deadline::EvaluationDeadline;
 use super::membership::Membership;
 use super::storage::Storage;
 use crate::aggregation::{AccumulatorReport, AggregationCommand, Assignment, MultisetHash, UploadSet};
@@ -22,10 +24,14 @@ const QUEUE_UPLOADS: u32 = 2 * UPDATE_BATCH_SIZE as u32;
 const CLAIM_DELAY: Duration = Duration::from_millis(500);
 /// A batch waits this long after a failed evaluation.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A worker that has failed a batch this often gets it again only after all others have too.
+const MAX_FAILURE_COUNT: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Evaluation {
     rounds: BTreeMap<Round, RoundWork>,
+    /// That of the first of `rounds`.
+    deadline: EvaluationDeadline,
 }
 
 #[derive(Default)]
@@ -33,6 +39,12 @@ struct RoundWork {
     batches: Vec<BatchWork>,
     unassigned: BTreeSet<u32>,
     evaluated_count: usize,
+    /// The number of batches that are assigned to each worker and not evaluated. No entry is zero.
+    pending_counts: BTreeMap<WorkerId, u32>,
+    /// The workers that have missed the deadline, and get no more batches of the round.
+    late_workers: BTreeSet<WorkerId>,
+    /// How often the deadline has passed. The limit doubles each time, so work that is slow everywhere still ends.
+    timeout_count: u32,
     /// The result of [`Evaluation::list_members`], until a batch changes state.
     members: Option<BTreeMap<WorkerId, MultisetHash>>,
 }
@@ -41,6 +53,7 @@ struct BatchWork {
     assignment: Assignment,
     multiset_hash: MultisetHash,
     state: BatchState,
+    failure_counts: BTreeMap<WorkerId, u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +69,7 @@ impl Evaluation {
     pub(super) fn synchronize_rounds(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) {
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
             work.free_batches(now, membership, |_| true);
+            self.deadline.start_round(|worker| membership.is_active(worker));
         }
         let state = BatchState::Unassigned(now + CLAIM_DELAY + 2 * membership.get_batch_interval());
         for (&round, batches) in chain.get_batches().iter().filter(|(round, _)| !chain.holds_legacy_uploads(**round)) {
@@ -63,7 +77,8 @@ impl Evaluation {
             for (batch_index, batch) in (0..).zip(batches).skip(work.batches.len()) {
                 let uploads = UploadSet::from(&**batch);
                 let assignment = Assignment { round, batch_index, uploads };
-                work.batches.push(BatchWork { assignment, multiset_hash: [uploads].into_iter().collect(), state });
+                let multiset_hash = [uploads].into_iter().collect();
+                work.batches.push(BatchWork { assignment, multiset_hash, state, failure_counts: BTreeMap::new() });
                 work.unassigned.insert(batch_index);
             }
         }
@@ -95,13 +110,61 @@ impl Evaluation {
         is_evaluated: bool,
         membership: &mut Membership,
     ) {
+        let is_first_round = self.rounds.keys().next() == Some(&round);
         if let Some(work) = self.rounds.get_mut(&round)
             && work.batches.get(index as usize).is_some_and(|batch| batch.state == BatchState::Assigned(worker))
         {
             let state =
                 if is_evaluated { BatchState::Evaluated(worker) } else { BatchState::Unassigned(now + RETRY_DELAY) };
             work.set_state(index, state, membership);
+            if !is_evaluated {
+                *work.batches[index as usize].failure_counts.entry(worker).or_default() += 1;
+            } else if is_first_round {
+                self.deadline.record_progress(now, worker);
+            }
         }
+    }
+
+    /// Frees the batches of the workers that are late with the next version's sealed round, and returns those workers.
+    pub(super) fn enforce_deadline(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        membership: &mut Membership,
+    ) -> Vec<WorkerId> {
+        let round = chain.get_next_version().get_source_round().filter(|round| *round < chain.get_open_round());
+        let Some((round, work)) = round.and_then(|round| Some((round, self.rounds.get_mut(&round)?))) else {
+            return Vec::new();
+        };
+        self.deadline.set_awaited_workers(now, &work.pending_counts.keys().copied().collect());
+        let mut idle_workers = membership.list_active_ids();
+        idle_workers.retain(|id| !work.pending_counts.contains_key(id) && !work.late_workers.contains(id));
+        if idle_workers.is_empty() {
+            // Those that were late are the only ones left to take over.
+            if work.unassigned.is_empty() {
+                work.late_workers.clear();
+            }
+            return Vec::new();
+        }
+        let rate = membership.get_median_rate();
+        let estimate_duration =
+            |upload_count: usize| rate.map_or(Duration::ZERO, |rate| Duration::from_secs(upload_count as u64) / rate);
+        // A worker also gets the time that the others would need to repeat its work.
+        let is_late = |(worker, wait, limit): &(WorkerId, Duration, Duration)| {
+            let batches = work.batches.iter().filter(|batch| batch.state == BatchState::Evaluated(*worker));
+            let upload_count: usize = batches.map(|batch| batch.assignment.uploads.count_uploads()).sum();
+            wait.saturating_sub(estimate_duration(upload_count / idle_workers.len()))
+                >= limit.saturating_mul(2_u32.saturating_pow(work.timeout_count))
+        };
+        let waits = self.deadline.list_late_workers(now, estimate_duration(UPDATE_BATCH_SIZE));
+        let late_workers = Vec::from_iter(waits.filter(is_late).map(|(worker, ..)| worker));
+        work.timeout_count += u32::from(!late_workers.is_empty());
+        for &worker in &late_workers {
+            work.late_workers.insert(worker);
+            work.free_batches(now, membership, |other| other == worker);
+            membership.send_now(worker, WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(round)));
+        }
+        late_workers
     }
 
     /// Frees every batch that `worker` has in one of `rounds`.
@@ -162,29 +225,31 @@ impl Evaluation {
         storage: &Storage,
         membership: &mut Membership,
     ) {
-        let mut workers = membership.list_active_ids();
-        workers.retain(|id| membership.workers[id].role.evaluates_uploads());
-        let is_available = |worker: &WorkerId| workers.binary_search(worker).is_ok();
         let mut assigned_segments = Vec::new();
         for (&round, work) in self.rounds.iter_mut().filter(|(_, work)| !work.unassigned.is_empty()) {
             let is_sealed = round < chain.get_open_round();
+            let (workers, late_workers) = (work.list_evaluators(membership), work.late_workers.clone());
             work.assign_batches(membership, is_sealed, |batch, membership| {
                 let segment = batch.assignment.uploads.segment;
                 let claimant = claims.find_claimant(&segment).filter(|id| membership.is_active(*id));
+                let claimant = claimant.filter(|id| !late_workers.contains(id) && batch.accepts_worker(*id, &workers));
                 claimant.inspect(|_| assigned_segments.push(segment))
             });
             // Every holder is served before a batch goes to a worker that must download it.
             work.assign_batches(membership, is_sealed, |batch, membership| {
                 let holders = storage.get_holders(&BlobId::Segment(batch.assignment.uploads.segment));
+                let is_available =
+                    |id: &WorkerId| workers.binary_search(id).is_ok() && batch.accepts_worker(*id, &workers);
                 batch
                     .is_due(now)
                     .then(|| find_shortest_queue(holders.iter().copied().filter(is_available), membership))?
             });
             let mut has_capacity = true;
             work.assign_batches(membership, is_sealed, |batch, membership| {
-                let worker = (has_capacity && batch.is_due(now))
-                    .then(|| find_shortest_queue(workers.iter().copied(), membership))?;
-                has_capacity = worker.is_some();
+                let candidates = workers.iter().copied().filter(|id| batch.accepts_worker(*id, &workers));
+                let worker =
+                    (has_capacity && batch.is_due(now)).then(|| find_shortest_queue(candidates, membership))?;
+                has_capacity = worker.is_some() || !batch.failure_counts.is_empty();
                 worker
             });
         }
@@ -193,6 +258,15 @@ impl Evaluation {
 }
 
 impl RoundWork {
+    /// Returns the active workers that take unclaimed batches, in order. Serving workers do so only if all others are late.
+    fn list_evaluators(&self, membership: &Membership) -> Vec<WorkerId> {
+        let rank = |id: &WorkerId| (self.late_workers.contains(id), !membership.workers[id].role.evaluates_uploads());
+        let mut workers = membership.list_active_ids();
+        let best_rank = workers.iter().map(rank).min();
+        workers.retain(|id| Some(rank(id)) == best_rank);
+        workers
+    }
+
     /// Gives each unassigned batch to the worker that `choose_worker` returns, if any.
     fn assign_batches(
         &mut self,
@@ -229,6 +303,8 @@ impl RoundWork {
                 BatchState::Unassigned(_) if sign < 0 => _ = self.unassigned.remove(&index),
                 BatchState::Unassigned(_) => _ = self.unassigned.insert(index),
                 BatchState::Assigned(id) => {
+                    let pending_count = self.pending_counts.remove(&id).unwrap_or(0).strict_add_signed(sign);
+                    self.pending_counts.extend((pending_count > 0).then_some((id, pending_count)));
                     if let Some(worker) = membership.workers.get_mut(&id) {
                         worker.queued_upload_count = worker.queued_upload_count.strict_add_signed(sign * upload_count);
                     }
@@ -242,6 +318,13 @@ impl RoundWork {
 }
 
 impl BatchWork {
+    /// Returns whether it is the turn of `worker` among `workers`, given their failures at this batch.
+    fn accepts_worker(&self, worker: WorkerId, workers: &[WorkerId]) -> bool {
+        let count_turns = |id: &WorkerId| self.failure_counts.get(id).map_or(0, |count| count / MAX_FAILURE_COUNT);
+        let turn_count = count_turns(&worker);
+        turn_count == 0 || workers.iter().all(|other| count_turns(other) >= turn_count)
+    }
+
     fn is_due(&self, now: Duration) -> bool {
         matches!(self.state, BatchState::Unassigned(time) if now >= time)
     }

@@ -34,6 +34,8 @@ pub(super) struct Worker {
     pub(super) serving_weight: u32,
     /// The fault for which the worker would be cordoned if its operator could spare it.
     pub(super) deferred_fault: Option<Fault>,
+    /// The latest version for which it has missed the deadline of the first pass.
+    pub(super) delayed_version: Option<Version>,
     pub(super) report_time: Duration,
     /// When the worker's connection closed, unless it has reported since.
     pub(super) disconnect_time: Option<Duration>,
@@ -62,6 +64,7 @@ impl Worker {
             role: registration.role,
             serving_weight: MEDIAN_WEIGHT,
             deferred_fault: None,
+            delayed_version: None,
             report_time: now,
             disconnect_time: None,
             queued_upload_count: 0,
@@ -174,12 +177,12 @@ impl Membership {
         versions.get(versions.len() / 10).copied()
     }
 
-    /// Returns the median rate of evaluation in uploads per second, which is 1 before any is measured.
-    pub(super) fn get_median_rate(&self) -> u32 {
+    /// Returns the median rate of evaluation in uploads per second, once any is measured.
+    pub(super) fn get_median_rate(&self) -> Option<u32> {
         let rates = self.list_active().map(|worker| worker.load.uploads_per_second);
         let mut rates: Vec<u32> = rates.filter(|rate| *rate > 0).collect();
         rates.sort_unstable();
-        rates.get(rates.len() / 2).copied().unwrap_or(1)
+        rates.get(rates.len() / 2).copied()
     }
 
     pub(super) fn is_refresh_due(&self, now: Duration) -> bool {
@@ -194,7 +197,7 @@ impl Membership {
         if is_weight_due {
             self.weight_time = now;
         }
-        let median_rate = self.get_median_rate();
+        let median_rate = self.get_median_rate().unwrap_or(1);
         let get_member = |(&id, worker): (&WorkerId, &Worker)| {
             let previous_weight = self.directory.get_member(id).map(|member| member.weight);
             let weight = match (worker.load.uploads_per_second, previous_weight) {

@@ -11,6 +11,7 @@ mod build;
 mod claims;
 mod deadline;
 mod evaluation;
+mod evaluation_deadline;
 mod membership;
 mod passes;
 mod placement;
@@ -157,6 +158,7 @@ impl Scheduler {
         if let Some(earlier) = self.remove_worker(now, id) {
             (worker.is_draining, worker.state) = (earlier.is_draining, earlier.state);
             (worker.deferred_fault, worker.role) = (earlier.deferred_fault, earlier.role);
+            worker.delayed_version = earlier.delayed_version;
         } else {
             self.join_time = now;
             if let Some(fault) = registration.cordon {
@@ -241,6 +243,9 @@ impl Scheduler {
                 && self.membership.directory.list_active().len() >= self.policy.copy_count;
             let has_releases = self.releases.iter().all(|release| release.is_in_chain(chain));
             if has_releases && (has_workers || chain.get_latest_version().is_some()) {
+                for id in self.aggregation.evaluation.enforce_deadline(now, chain, &mut self.membership) {
+                    self.record_missed_deadline(now, chain, id);
+                }
                 self.aggregation.step(now, (chain, &self.storage), &mut self.membership, self.policy.copy_count);
             }
         }

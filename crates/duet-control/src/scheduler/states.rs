@@ -21,6 +21,8 @@ pub enum Notice {
     CordonDeferred(Fault),
     /// One of the worker's results was proved wrong.
     WrongResult,
+    /// The worker was late with its share of a sealed round, which other workers now evaluate.
+    MissedDeadline,
 }
 
 impl Scheduler {
@@ -45,6 +47,17 @@ impl Scheduler {
     /// Records the `workers` that the scheduler itself has proved to have erred.
     pub(super) fn record_wrong_results(&mut self, now: Duration, workers: Vec<WorkerId>) {
         workers.into_iter().for_each(|id| self.record_fault(now, id, id, Fault::WrongResult));
+    }
+
+    /// Records that the worker `id` was late with its share of the next version's round. One delay can have its cause in
+    /// the holder of a segment, so only one in each of two consecutive rounds cordons the worker.
+    pub(super) fn record_missed_deadline(&mut self, now: Duration, chain: &Chain, id: WorkerId) {
+        self.add_notice(id, Notice::MissedDeadline);
+        let Some(worker) = self.membership.workers.get_mut(&id) else { return };
+        let version = chain.get_next_version();
+        if worker.delayed_version.replace(version).is_some_and(|previous| previous.0 + 1 == version.0) {
+            self.health.start_cordon(now, id, Fault::SlowEvaluation);
+        }
     }
 
     /// Returns whether no worker runs at `address`. A new primary knows that only after one session timeout.

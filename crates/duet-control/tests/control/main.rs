@@ -2,6 +2,7 @@
 
 mod builds;
 mod cosigning;
+mod deadlines;
 mod decoding;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../duet-ledger/tests/ledger/fixture.rs"]

@@ -139,7 +139,6 @@ fn a_new_primary_takes_an_absent_worker_for_stopped_only_after_a_session_timeout
 }
 
 mod known_issues {
-    use duet_control::aggregation::AggregationEvent;
     use duet_control::{Scheduler, Task};
     use duet_ledger::BlobId;
     use duet_protocol::Party;
@@ -164,23 +163,6 @@ mod known_issues {
         assert_eq!(list_active_numbers(&harness), [1, 2]);
         run_with_failing_disks(&mut harness, &[], 7);
         assert_eq!(list_active_numbers(&harness), [1, 2], "the cordon of 64 s has ended after 10 s");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "no other worker has got the batch")]
-    fn a_batch_that_its_worker_never_evaluates_moves_to_another_worker() {
-        let mut harness = Harness::new(3);
-        (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
-        let [(stuck_number, stuck_index), first, second] = list_assignments(&harness.run_for(SETTLING_MS))[..] else {
-            panic!("expected three assignments")
-        };
-        for (number, index) in [first, second] {
-            harness.report_event(number, AggregationEvent::Evaluated(Round(0), index));
-        }
-        let assignments = list_assignments(&harness.run_for(6 * PUBLICATION_TIMEOUT_MS));
-        let has_moved = assignments.iter().any(|&(number, index)| number != stuck_number && index == stuck_index);
-        assert!(has_moved, "no other worker has got the batch");
     }
 
     #[test]

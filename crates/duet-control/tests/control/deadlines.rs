@@ -1,0 +1,99 @@
+//! Work that is late or keeps failing moves to another worker.
+
+use duet_control::aggregation::{AggregationCommand, AggregationEvent};
+use duet_control::{Fault, WorkerCommand};
+use duet_protocol::Round;
+
+use crate::scheduler::{
+    Commands, Harness, SETTLING_MS, STEP_MS, create_registration, find_plan_members, get_ids, list_assignments,
+};
+
+/// The time within which a sealed round must be published.
+const PUBLICATION_TIMEOUT_MS: u64 = 10_000;
+
+/// Returns the workers that are told to discard an accumulator.
+fn list_discards(commands: &Commands) -> Vec<u64> {
+    let is_discard = |command: &WorkerCommand| {
+        matches!(command, WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(_)))
+    };
+    commands.iter().filter(|(_, command)| is_discard(command)).map(|(number, _)| *number).collect()
+}
+
+#[test]
+fn a_batch_that_its_worker_never_evaluates_moves_to_another_worker() {
+    let mut harness = Harness::new(3);
+    (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    let [(stuck_number, stuck_index), first, second] = list_assignments(&harness.run_for(SETTLING_MS))[..] else {
+        panic!("expected three assignments")
+    };
+    for (number, index) in [first, second] {
+        harness.report_event(number, AggregationEvent::Evaluated(Round(0), index));
+    }
+    let assignments = list_assignments(&harness.run_for(6 * PUBLICATION_TIMEOUT_MS));
+    let has_moved = assignments.iter().any(|&(number, index)| number != stuck_number && index == stuck_index);
+    assert!(has_moved, "no other worker has got the batch");
+}
+
+#[test]
+fn a_late_worker_loses_its_whole_accumulator_and_its_late_result_is_ignored() {
+    let mut harness = Harness::new(3);
+    harness.add_holder(0, &[0]);
+    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 1), (0, 2)]);
+    harness.add_holder(1, &[]);
+    let commands = harness.run_for(PUBLICATION_TIMEOUT_MS);
+    assert_eq!((list_discards(&commands), list_assignments(&commands)), (vec![0], vec![(1, 0), (1, 1), (1, 2)]));
+    for (number, expected) in [(0, None), (1, get_ids(&[1]))] {
+        (0..3).for_each(|index| harness.report_event(number, AggregationEvent::Evaluated(Round(0), index)));
+        assert_eq!(find_plan_members(&harness.run_for(STEP_MS)), expected);
+    }
+}
+
+#[test]
+fn workers_that_are_all_slow_repeat_no_batch() {
+    let mut harness = Harness::new(3);
+    (0..4).for_each(|number| _ = harness.add_holder(number, &[]));
+    let assignments = list_assignments(&harness.run_for(SETTLING_MS));
+    assert_eq!(assignments.len(), 3);
+    for (number, index) in assignments {
+        assert_eq!(list_assignments(&harness.run_for(2 * PUBLICATION_TIMEOUT_MS)), []);
+        harness.report_event(number, AggregationEvent::Evaluated(Round(0), index));
+    }
+}
+
+#[test]
+fn a_worker_with_a_long_queue_keeps_it_while_it_makes_progress() {
+    let mut harness = Harness::new(4);
+    harness.add_holder(0, &[]);
+    assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)).len(), 4);
+    harness.add_holder(1, &[]);
+    for index in 0..4 {
+        assert_eq!(list_assignments(&harness.run_for(PUBLICATION_TIMEOUT_MS / 2)), []);
+        harness.report_event(0, AggregationEvent::Evaluated(Round(0), index));
+    }
+}
+
+#[test]
+fn a_batch_that_keeps_failing_goes_to_each_worker_in_turn() {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[]);
+    harness.add_worker(1, create_registration(1));
+    for number in [0, 0, 1, 1, 0] {
+        assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(number, 0)]);
+        harness.report_event(number, AggregationEvent::EvaluationFailed(Round(0), 0));
+    }
+}
+
+#[test]
+fn a_worker_that_is_late_in_two_consecutive_rounds_is_cordoned() {
+    let mut harness = Harness::new(1);
+    (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    let id = harness.workers[&0].session.worker;
+    for (round, expected) in [(Round(0), None), (Round(1), Some(Fault::SlowEvaluation))] {
+        let segment = harness.pair.get_chain().get_batches()[&round][0].segment;
+        harness.report_event(0, AggregationEvent::Claimed(segment, 32));
+        assert_eq!(list_discards(&harness.run_for(PUBLICATION_TIMEOUT_MS)), [0]);
+        assert_eq!(harness.scheduler.get_directory().get_member(id).unwrap().state.get_fault(), expected);
+        harness.pair.publish_version();
+        harness.pair.fill_round();
+    }
+}
