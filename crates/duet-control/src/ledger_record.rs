@@ -1,13 +1,13 @@
 //! What every worker keeps of its operator's ledger, so that a primary can tell that its ledger is an old copy.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::Settings;
+use duet_ledger::{AckedBlocks, Settings};
 
 /// The facts that a restored or recovered ledger must not contradict. Each only ever advances.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerRecord {
-    /// Leader: a ledger below this height lacks a block that phones may have acks of.
-    pub acked_height: u64,
+    /// A ledger without one of these blocks lacks an upload or a version that phones may know of.
+    pub acked_blocks: AckedBlocks,
     /// The administrator's latest settings.
     pub settings: Settings,
 }
@@ -15,12 +15,12 @@ pub struct LedgerRecord {
 impl LedgerRecord {
     /// Returns whether `other` has no later fact.
     pub fn covers(&self, other: &Self) -> bool {
-        self.acked_height >= other.acked_height && self.settings.covers(&other.settings)
+        other.acked_blocks.iter().all(|block| self.acked_blocks.covers(block)) && self.settings.covers(&other.settings)
     }
 
     /// Takes each later fact of `other`, which comes from the ledger in use and therefore wins a conflict.
     pub fn merge(&mut self, other: &Self) {
-        self.acked_height = self.acked_height.max(other.acked_height);
+        self.acked_blocks.extend(other.acked_blocks.iter());
         if !self.settings.covers(&other.settings) {
             let earlier = std::mem::replace(&mut self.settings, other.settings.clone());
             self.settings.merge(&earlier);

@@ -1,5 +1,7 @@
 //! The entries of the ledger, and the results of executing them.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
     BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Request, Round, Signable, Signed, UploadId,
@@ -8,7 +10,7 @@ use duet_protocol::{
 
 use crate::chain::Delta;
 use crate::format::v1;
-use crate::{Agreement, Manifest, Rules, SegmentId};
+use crate::{AckedBlock, Agreement, Manifest, Rules, SegmentId, TermId};
 
 /// The width of [`Batch::mask`].
 pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
@@ -79,7 +81,7 @@ pub struct Publication {
 }
 
 /// The entries of one block, which are executed in the order of the fields. An invalid entry has no effect.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct BlockBody {
     /// The rules that execute the block, unless the chain has later ones.
     pub rules: Rules,
@@ -95,6 +97,25 @@ pub struct BlockBody {
     pub seal: Option<Round>,
     /// Starts the next epoch and closes the oldest one.
     pub advances_epoch: bool,
+    /// The term of the primary that proposes the block. Before [`Rules::V3`] it is neither stored nor hashed.
+    pub term_id: TermId,
+}
+
+impl BorshSerialize for BlockBody {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rules, publication, agreement, round_size, submissions, seal, advances_epoch, term_id } = self;
+        (rules, publication, agreement, round_size, submissions, seal, advances_epoch).serialize(writer)?;
+        if *rules >= Rules::V3 { term_id.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for BlockBody {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (rules, publication, agreement, round_size, submissions, seal, advances_epoch) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let term_id = if rules >= Rules::V3 { TermId::deserialize_reader(reader)? } else { TermId::default() };
+        Ok(Self { rules, publication, agreement, round_size, submissions, seal, advances_epoch, term_id })
+    }
 }
 
 impl BlockBody {
@@ -144,6 +165,8 @@ pub enum Decline {
 pub struct SubmissionResult {
     /// The block that holds the submission.
     pub header: CosignedHeader,
+    /// The latest [`AckedBlock`] as of `header`. Workers record it before they send an ack.
+    pub acked_block: Option<AckedBlock>,
     /// One verdict for each upload in the segment.
     pub verdicts: Vec<Verdict>,
     /// The leaves that hold the included uploads.
@@ -179,12 +202,13 @@ impl Block {
         // The tree holds the included uploads in the order of the verdicts.
         let mut leaf_indices =
             proofs.iter().enumerate().flat_map(|(index, proof)| std::iter::repeat_n(index, proof.uploads.len()));
+        let acked_block = self.delta.get_acked_block();
         let get_result = |verdicts: &Vec<Verdict>| {
             let included_count = verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Included(_))).count();
             let mut indices: Vec<usize> = leaf_indices.by_ref().take(included_count).collect();
             indices.dedup();
             let proofs = indices.into_iter().map(|index| proofs[index].clone()).collect();
-            SubmissionResult { header: header.clone(), verdicts: verdicts.clone(), proofs }
+            SubmissionResult { header: header.clone(), acked_block, verdicts: verdicts.clone(), proofs }
         };
         self.verdicts.iter().map(get_result).collect()
     }

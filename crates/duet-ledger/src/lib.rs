@@ -4,6 +4,7 @@
 //! - [`Ledger`] is the state that an operator replicates with Raft: a chain, and the co-signing of its next block.
 //! - [`Proposer`] decides what the leader's next block holds.
 
+mod acked_blocks;
 mod approval;
 mod blob;
 mod block;
@@ -18,6 +19,7 @@ mod rules;
 mod settings;
 mod time;
 
+pub use acked_blocks::{AckedBlock, AckedBlocks};
 pub use approval::{Agreement, Approval, CosignedChange, Endorsement};
 pub use blob::{BlobId, Manifest, SegmentId};
 pub use block::{

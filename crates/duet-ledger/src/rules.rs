@@ -18,7 +18,8 @@ pub enum Rules {
     /// Adds serving shards, the hour marks and a minimum round size that follows the recent rounds. A listed upload
     /// keeps its verdict when a later submission of it fails the sparsity check.
     V2 = 2,
-    /// An upload that was trained before a co-signed change enters no round after it.
+    /// An upload that was trained before a co-signed change enters no round after it. A block names its primary's
+    /// term, and the state lists the terms' last acked blocks.
     #[default]
     V3 = 3,
 }

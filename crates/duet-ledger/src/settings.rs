@@ -17,7 +17,7 @@ use crate::{Approval, Change};
 const MAX_ENDED_DRAIN_COUNT: usize = 16;
 
 /// A random number that identifies one term of a primary. A restored ledger repeats Raft's term numbers, but not these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct TermId(pub u64);
 
 /// The settings that an administrator changes at run time. The other operator does not sign them.

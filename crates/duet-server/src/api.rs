@@ -180,7 +180,7 @@ define_methods! {
     /// Returns the number of bits that a worker which allows memory faults has flipped.
     Worker CountBitFlips {} -> u64, callers: [ADMIN];
     /// Stores the later facts of `record` durably on this worker.
-    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> (), callers: [COORDINATOR];
+    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> Result<(), Failure>, callers: [COORDINATOR, WORKER];
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.

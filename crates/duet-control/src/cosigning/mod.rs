@@ -182,6 +182,7 @@ impl Cosigner {
         let approval_hash = approval.as_ref().map(|approval| approval.hash);
         PeerStatus {
             is_synchronized: self.is_synchronized,
+            acked_block: None,
             is_paused: ledger.get_settings().is_paused,
             is_catching_up: scheduler.is_catching_up(),
             is_cut_off: scheduler.is_cut_off(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Attestation, Endorsement};
+use duet_ledger::{AckedBlock, Attestation, Endorsement};
 use duet_protocol::{Digest, SealingKey, Signed, Version};
 use serde::Serialize;
 
@@ -14,6 +14,8 @@ use crate::{ApprovalSummary, ShardBuild, WorkerDirectory, WorkerStatus};
 pub struct PeerStatus {
     /// Whether this primary has co-signed a block since its election.
     pub is_synchronized: bool,
+    /// The block that the sender's workers record. The receiver's do so too, so that either operator's reveal its loss.
+    pub acked_block: Option<AckedBlock>,
     /// Whether the administrator has paused the rounds.
     pub is_paused: bool,
     /// See [`Scheduler::is_catching_up`](crate::Scheduler::is_catching_up).

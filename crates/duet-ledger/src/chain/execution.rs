@@ -11,8 +11,8 @@ use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, ext
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{
-    Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Manifest, Publication, Rules,
-    SegmentId, Submission, Verdict,
+    AckedBlock, Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Manifest,
+    Publication, Rules, SegmentId, Submission, Verdict,
 };
 
 /// About 2 ms of work, so that a small block stays on the calling thread.
@@ -26,6 +26,12 @@ pub(crate) struct Delta {
     pub(super) summary: Summary,
     pub(super) segments: Vec<SegmentId>,
     pub(super) batches: Vec<(Round, Arc<Batch>)>,
+}
+
+impl Delta {
+    pub(crate) fn get_acked_block(&self) -> Option<AckedBlock> {
+        self.summary.extension_v3.acked_blocks.get_latest()
+    }
 }
 
 impl Chain {
@@ -65,6 +71,10 @@ impl Chain {
         }
         if body.advances_epoch {
             execution.advance_epoch();
+        }
+        if body.rules >= Rules::V3 && execution.has_changed_rounds() {
+            let block = AckedBlock { height: self.get_height() + 1, term_id: body.term_id };
+            execution.delta.summary.extension_v3.acked_blocks.extend([block]);
         }
         let Execution { delta, acks, .. } = execution;
         let ack_tree = UploadTree::new(&acks);
@@ -128,6 +138,13 @@ impl Execution<'_> {
 
     fn has_rules(&self, rules: Rules) -> bool {
         self.delta.summary.rules >= rules
+    }
+
+    /// Returns whether an upload was listed, or a round was sealed or published. Version 0 is the same in every chain.
+    fn has_changed_rounds(&self) -> bool {
+        !self.delta.batches.is_empty()
+            || self.delta.summary.counters.open_round != self.chain.get_open_round()
+            || self.delta.publication.as_ref().is_some_and(|(record, _)| record.version > Version(0))
     }
 
     fn execute_publication(&mut self, Publication { manifest, attestation }: &Publication) {

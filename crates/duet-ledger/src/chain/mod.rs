@@ -23,7 +23,7 @@ pub use retention::{MissingVersions, RetainedModel};
 pub use round_size::compute_min_round_size;
 pub(crate) use summary::Counters;
 
-use crate::{Batch, Block, Manifest, Policy, Rules, SegmentId};
+use crate::{AckedBlocks, Batch, Block, Manifest, Policy, Rules, SegmentId};
 
 /// Each unpublished round costs every worker an accumulator of the size of the table.
 const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
@@ -89,6 +89,11 @@ impl Chain {
     /// Returns the number of blocks.
     pub fn get_height(&self) -> u64 {
         self.state.get_height()
+    }
+
+    /// Returns the blocks by which this chain is told from an old copy or a fork.
+    pub fn get_acked_blocks(&self) -> &AckedBlocks {
+        &self.state.summary.extension_v3.acked_blocks
     }
 
     /// Returns the epoch that new segments name.

@@ -9,7 +9,7 @@ use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
 use super::MAX_UNPUBLISHED_ROUNDS;
 use super::changes::ChangeState;
 use super::round_size::{RoundSizes, compute_min_round_size};
-use crate::{Batch, EPOCHS_PER_HOUR, Rules};
+use crate::{AckedBlocks, Batch, EPOCHS_PER_HOUR, Rules};
 
 /// It commits to the rest of the state, which is too large to hash for each block.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,6 +50,7 @@ pub(super) struct Extension {
 pub(super) struct ExtensionV3 {
     /// The version that the latest co-signed change with a sealed round produces.
     pub(super) min_base_version: Version,
+    pub(super) acked_blocks: AckedBlocks,
 }
 
 /// The first version that was published in one hour of the ledger's time.

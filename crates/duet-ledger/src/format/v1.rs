@@ -58,7 +58,7 @@ impl From<BlockBody> for crate::BlockBody {
     fn from(BlockBody { publication, round_size, submissions, seal, advances_epoch }: BlockBody) -> Self {
         let publication = publication
             .map(|(shards, attestation)| Publication { manifest: Manifest::from_shards(shards), attestation });
-        Self { rules: Rules::V1, publication, agreement: None, round_size, submissions, seal, advances_epoch }
+        Self { rules: Rules::V1, publication, round_size, submissions, seal, advances_epoch, ..Self::default() }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface.
 
+mod acked_blocks;
 mod chain;
 mod changes;
 mod checkpoint;

@@ -93,6 +93,7 @@ pub fn generate_body(rng: &mut ChaCha8Rng, pair: &LedgerPair) -> BlockBody {
         pair.keys.sign_submission(segment, &uploads)
     };
     BlockBody {
+        term_id: duet_ledger::TermId(pair.get_chain().get_height() / 8),
         agreement: None,
         rules: Rules::LATEST,
         publication: pair.create_publication().filter(|_| rng.random_bool(0.4)),

@@ -69,7 +69,7 @@ fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
         pair.get_chain().get_head().unwrap().header.state_hash.to_string()
     });
     assert_eq!(second_rules_hash, "e783be28d8abe85e4c174314c84789173c9799ae45e4c8818c3f6980cc7b61d5");
-    assert_eq!(third_rules_hash, "9b63619abbe17e6e8436e5fca2952a6faa1d3a56285cbd10663176751f4dca2b");
+    assert_eq!(third_rules_hash, "cf031974b3b5fdc6413f6dbd509f07a23786fcca8f741bd5f64a00c639c48eae");
 }
 
 #[test]

@@ -7,65 +7,96 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_control::{Scheduler, TIMING};
-use duet_ledger::Chain;
-use duet_protocol::Round;
+use duet_ledger::{AckedBlock, AckedBlocks, Chain};
+use duet_protocol::{Party, Version};
 use tokio::time::sleep;
 
 use super::cosigning::CHECKPOINT_TIMEOUT;
 use super::term::{PrimaryState, wait_for_signal};
 use crate::api::{GetCheckpoint, GetHeight};
 
-/// Every worker writes each new height that the primary sends, so that height changes at most this often.
+/// Every worker writes each new block that the primary sends, so between publications it changes at most this often.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const CATCH_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What one term knows of the blocks that phones have acks of.
 #[derive(Default)]
-pub(super) struct AckedHeight {
-    /// A ledger of this height holds every such block that is known.
-    height: u64,
+pub(super) struct AckRecords {
+    /// The blocks that workers or the other primary have reported, or that the ledger held before an adoption.
+    known_blocks: AckedBlocks,
     first_registration_time: Option<Duration>,
-    /// The time of the last sample, and the latest version, the open round and its number of uploads then.
-    sample: Option<(Duration, (u64, Round, u32))>,
+    /// The block for all workers to record, unless one is missing.
+    latest_block: Option<AckedBlock>,
+    /// Leader: when `latest_block` was read from the chain, and the next version then.
+    sample: Option<(Duration, Version)>,
 }
 
-/// The ledger ends before a block that a worker has recorded.
+/// The ledger lacks a block that a worker has recorded.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "the ledger ends at block {height}, but a worker has acked uploads in block {acked_height} or seen them published there; \
-     it needs a later ledger from a coordinator of either operator"
+    "the ledger {} block {height}, but a worker has acked uploads in block {acked_height} or seen them published there; \
+     it needs a ledger with that block from a coordinator of either operator",
+    if .height < .acked_height { "ends at" } else { "has continued an old copy up to" }
 )]
 pub(super) struct MissingAcks {
     height: u64,
     acked_height: u64,
 }
 
-impl AckedHeight {
-    /// Records the `height` that a worker has registered with.
-    pub(super) fn handle_registration(&mut self, now: Duration, height: u64) {
-        self.height = self.height.max(height);
-        self.first_registration_time.get_or_insert(now);
+impl AckRecords {
+    fn find_missing_block(&self, chain: &Chain) -> Option<AckedBlock> {
+        self.known_blocks.iter().filter(|block| !chain.get_acked_blocks().covers(*block)).max()
     }
 
-    /// Returns the height for all workers to record, so that it outlasts the one that has sent the ack.
-    pub(super) fn sample_chain(&mut self, now: Duration, chain: &Chain) -> u64 {
-        if self.sample.is_none_or(|(time, _)| now >= time + SAMPLE_INTERVAL) {
-            // A publication counts too, because it deletes the segments that an earlier ledger would need.
-            let position =
-                (chain.get_next_version().0.saturating_sub(1), chain.get_open_round(), chain.get_open_upload_count());
-            if self.sample.replace((now, position)).is_some_and(|(_, previous)| previous != position) {
-                self.height = self.height.max(chain.get_height());
-            }
+    fn sample_chain(&mut self, now: Duration, chain: &Chain) {
+        // A publication deletes the segments that an earlier ledger would need, so its block does not wait.
+        if self
+            .sample
+            .is_none_or(|(time, version)| now >= time + SAMPLE_INTERVAL || version != chain.get_next_version())
+        {
+            self.sample = Some((now, chain.get_next_version()));
+            self.latest_block = chain.get_acked_blocks().get_latest();
+            self.known_blocks.extend(self.latest_block);
         }
-        self.height
     }
 }
 
 impl PrimaryState {
+    /// Takes the `blocks` that a worker has registered with.
+    pub(super) fn handle_worker_blocks(&self, blocks: &AckedBlocks) {
+        let mut records = self.ack_records.lock();
+        records.first_registration_time.get_or_insert(self.get_time());
+        records.known_blocks.extend(blocks.iter());
+        self.record_signal.notify_one();
+    }
+
+    /// Takes the `block` in the other primary's status.
+    pub(super) fn handle_peer_block(&self, block: Option<AckedBlock>) {
+        let mut records = self.ack_records.lock();
+        // The helper's own last block can still be voided, so it passes on only those that the leader has committed.
+        if self.coordinator.party == Party::Helper {
+            records.latest_block = records.latest_block.max(block);
+        }
+        records.known_blocks.extend(block);
+        self.record_signal.notify_one();
+    }
+
+    /// Returns the block for the workers of both operators to record, so that it outlasts those that have sent the ack.
+    pub(super) fn sample_acked_block(&self) -> Option<AckedBlock> {
+        let mut records = self.ack_records.lock();
+        self.coordinator.read_chain(|chain| {
+            if self.coordinator.party == Party::Leader {
+                records.sample_chain(self.get_time(), chain);
+            }
+            records.find_missing_block(chain).or(records.latest_block)
+        })
+    }
+
     pub(super) fn find_missing_acks(&self) -> Option<MissingAcks> {
-        let acked_height = self.acked_height.lock().height;
-        let height = self.coordinator.read_chain(Chain::get_height);
-        (height < acked_height).then_some(MissingAcks { height, acked_height })
+        let records = self.ack_records.lock();
+        self.coordinator.read_chain(|chain| {
+            Some(MissingAcks { height: chain.get_height(), acked_height: records.find_missing_block(chain)?.height })
+        })
     }
 
     /// Leader: has blocks co-signed for as long as the ledger holds every acked one.
@@ -83,7 +114,7 @@ impl PrimaryState {
             // A worker that starts late can still show that the ledger is old.
             let wait_for_missing_acks = async {
                 while self.find_missing_acks().is_none() {
-                    self.registration_signal.notified().await;
+                    self.record_signal.notified().await;
                 }
             };
             tokio::select! {
@@ -103,15 +134,15 @@ impl PrimaryState {
 
     /// Returns whether `copy_count` workers have brought their records, and the others have had the time to.
     pub(super) fn has_worker_records(&self, scheduler: &Scheduler) -> bool {
-        let first_time = self.acked_height.lock().first_registration_time;
+        let first_time = self.ack_records.lock().first_registration_time;
         first_time.is_some_and(|time| self.get_time() >= time + scheduler.get_registration_deadline())
             && scheduler.count_workers() >= self.coordinator.policy.copy_count
     }
 
-    async fn adopt_acked_blocks(&self, MissingAcks { acked_height, .. }: MissingAcks) -> Result<()> {
+    async fn adopt_acked_blocks(&self, MissingAcks { height, acked_height }: MissingAcks) -> Result<()> {
         let peer = &self.coordinator.peer;
         let peer_height = peer.call(GetHeight {}, TIMING.query_timeout).await?;
-        ensure!(peer_height >= acked_height, "the helper's ledger ends at block {peer_height}");
+        ensure!(peer_height >= acked_height && peer_height > height, "the helper's ledger ends at block {peer_height}");
         self.adopt_checkpoint(peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?, None).await?;
         self.proposer.lock().request_block();
         Ok(())

@@ -97,7 +97,7 @@ impl PrimaryState {
         };
         let block_interval = self.scheduler.lock().get_batch_interval() / MAX_BLOCKS_PER_BATCH_INTERVAL;
         *next_block_time = Instant::now() + block_interval.clamp(MIN_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL);
-        self.commit_command(Command::Propose(body)).await?;
+        self.commit_command(Command::Propose(BlockBody { term_id: self.term_id, ..body })).await?;
         Ok(BlockResponders { height, responders })
     }
 
@@ -120,7 +120,7 @@ impl PrimaryState {
         tracing::warn!(height, %objection, "voiding the pending block");
         // The helper's status may have changed, and the next block must not repeat the refused entries.
         self.exchange_signal.notify_one();
-        let body = BlockBody { round_size: proposal.body.round_size, ..BlockBody::default() };
+        let body = BlockBody { round_size: proposal.body.round_size, term_id: self.term_id, ..BlockBody::default() };
         let header = coordinator.read_chain(|chain| chain.execute(&body).header);
         ensure!(header.height == height, "block {height} is no longer pending");
         Ok(match send_proposal(Proposal { body, header: self.sign_statement(header) }).await?? {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{Conditions, LedgerRecord, PeerStatus, TIMING};
-use duet_protocol::Party;
 use tokio::time::timeout;
 
 use super::term::{PrimaryState, wait_for_signal};
@@ -56,20 +55,19 @@ impl PrimaryState {
 
     fn create_ledger_record(&self) -> LedgerRecord {
         let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
-        let (mut acked_height, now) = (self.acked_height.lock(), self.get_time());
-        let acked_height = match self.coordinator.party {
-            Party::Leader => self.coordinator.read_chain(|chain| acked_height.sample_chain(now, chain)),
-            Party::Helper => 0,
-        };
-        LedgerRecord { acked_height, settings }
+        LedgerRecord { acked_blocks: self.sample_acked_block().into_iter().collect(), settings }
     }
 
     fn create_peer_status(&self) -> PeerStatus {
+        let acked_block = self.sample_acked_block();
         let (key, scheduler, cosigner) = (self.update_sealing_keys().0, self.scheduler.lock(), self.cosigner.lock());
-        self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key))
+        let status =
+            self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key));
+        PeerStatus { acked_block, ..status }
     }
 
     fn record_peer_status(&self, status: PeerStatus) {
+        self.handle_peer_block(status.acked_block);
         self.cosigner.lock().handle_peer_status(self.get_time(), status);
         self.scheduler_signal.notify_one();
         self.proposer_signal.notify_one();

@@ -62,8 +62,7 @@ impl PrimaryState {
         self: Arc<Self>,
         request: Register,
     ) -> Result<Result<(Admission, WorkerSecrets), AddressInUse>> {
-        self.acked_height.lock().handle_registration(self.get_time(), request.record.acked_height);
-        self.registration_signal.notify_one();
+        self.handle_worker_blocks(&request.record.acked_blocks);
         self.restore_settings(&request.record.settings).await?;
         self.has_registration.store(true, Ordering::Relaxed);
         let coordinator = &self.coordinator;

@@ -50,7 +50,7 @@ impl PrimaryState {
     }
 
     async fn store_settings(&self, settings: Settings) {
-        let request = StoreLedgerRecord { record: Arc::new(LedgerRecord { acked_height: 0, settings }) };
+        let request = StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
         let mut workers = self.scheduler.lock().list_workers();
         workers.sort_by_key(|worker| worker.is_draining || worker.state.get_fault().is_some());
         let client = &self.coordinator.client;
@@ -58,7 +58,8 @@ impl PrimaryState {
             .map(|worker| client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout))
             .collect();
         let copy_count = self.coordinator.policy.copy_count;
-        let stored_count = calls.filter(|result| std::future::ready(result.is_ok())).take(copy_count).count().await;
+        let stored_count =
+            calls.filter(|result| std::future::ready(matches!(result, Ok(Ok(()))))).take(copy_count).count().await;
         if stored_count < copy_count {
             tracing::warn!(stored_count, copy_count, "too few workers have stored the settings so far");
         }

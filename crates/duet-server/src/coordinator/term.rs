@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::Coordinator;
-use super::acks::AckedHeight;
+use super::acks::AckRecords;
 use super::throughput::Throughput;
 use crate::Failure;
 
@@ -34,7 +34,7 @@ pub(super) struct PrimaryState {
     pub(super) proposer: Mutex<Proposer<Responder>>,
     pub(super) proposal_guard: Mutex<ProposalGuard>,
     pub(super) cosigner: Mutex<Cosigner>,
-    pub(super) acked_height: Mutex<AckedHeight>,
+    pub(super) ack_records: Mutex<AckRecords>,
     pub(super) throughput: Mutex<Throughput>,
     pub(super) key_schedule: Mutex<KeySchedule>,
     /// This operator's key, which costs a signature to derive.
@@ -44,7 +44,7 @@ pub(super) struct PrimaryState {
     pub(super) scheduler_signal: Notify,
     pub(super) proposer_signal: Notify,
     pub(super) exchange_signal: Notify,
-    pub(super) registration_signal: Notify,
+    pub(super) record_signal: Notify,
     /// Whether the record of any worker has been taken.
     pub(super) has_registration: AtomicBool,
     /// Whether the other operator has been asked for every record that the synchronized ledger lacks.
@@ -62,7 +62,7 @@ impl PrimaryState {
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             settings_lock: tokio::sync::Mutex::default(),
             term_id: TermId(rand::random()),
-            acked_height: Mutex::default(),
+            ack_records: Mutex::default(),
             throughput: Mutex::default(),
             key_schedule: Mutex::default(),
             sealing_key: Mutex::default(),
@@ -70,7 +70,7 @@ impl PrimaryState {
             scheduler_signal: Notify::new(),
             proposer_signal: Notify::new(),
             exchange_signal: Notify::new(),
-            registration_signal: Notify::new(),
+            record_signal: Notify::new(),
             has_registration: AtomicBool::new(false),
             is_backfilled: AtomicBool::new(false),
             coordinator,

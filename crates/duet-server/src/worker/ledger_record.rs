@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{LedgerRecord, TIMING};
+use duet_ledger::AckedBlock;
 use duet_protocol::hash_bytes;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::storage::store::BlobStore;
 use super::view::{View, wait_for_value};
+use crate::Failure;
 use crate::api::StoreLedgerRecord;
 
 /// The name of the file. The number is the format version.
@@ -52,6 +54,11 @@ impl LedgerRecorder {
         self.latest.borrow().clone()
     }
 
+    /// Returns the latest known block of the term of `block`, whose record covers `block` too.
+    pub(crate) fn find_latest_block(&self, block: AckedBlock) -> AckedBlock {
+        self.latest.borrow().acked_blocks.iter().filter(|other| other.term_id == block.term_id).fold(block, Ord::max)
+    }
+
     /// Returns once `record`, or one that covers it, would survive a loss of power.
     pub(crate) async fn store_record(&self, record: &LedgerRecord) -> Result<()> {
         self.merge_record(record);
@@ -59,8 +66,12 @@ impl LedgerRecorder {
         timeout(TIMING.attempt_timeout, wait).await.with_context(|| format!("cannot write {LEDGER_RECORD_FILE}"))
     }
 
-    pub(super) async fn handle_store_record(self: Arc<Self>, request: StoreLedgerRecord) -> Result<()> {
-        self.store_record(&request.record).await
+    pub(super) async fn handle_store_record(
+        self: Arc<Self>,
+        request: StoreLedgerRecord,
+    ) -> Result<Result<(), Failure>> {
+        let result = self.store_record(&request.record).await;
+        Ok(result.map_err(|error| Failure::from_outage("a worker cannot write to its disk", error)))
     }
 
     fn merge_record(&self, record: &LedgerRecord) {

@@ -22,6 +22,8 @@ use crate::support::{TEST_TIMEOUT, assert_failure, collect_output, run_duet, sta
 
 const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 const OUT_OF_DATE: &str = "the ledger may be out of date";
+/// All running workers record an ack within about a second.
+const RECORD_DELAY: Duration = Duration::from_secs(5);
 
 /// Starts a cluster that seals a round at `round_size` uploads, and no earlier.
 async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, LocalCluster) {
@@ -84,6 +86,10 @@ fn read_record(worker: &Node) -> LedgerRecord {
     let mut entries = fs::read_dir(&worker.data_directory).unwrap();
     let bytes = entries.find_map(|entry| fs::read(entry.unwrap().path().join(LEDGER_RECORD_FILE)).ok());
     bytes.map(|bytes| LedgerRecord::deserialize(&mut &bytes[..]).unwrap()).unwrap_or_default()
+}
+
+fn read_acked_height(worker: &Node) -> u64 {
+    read_record(worker).acked_blocks.get_latest().map_or(0, |block| block.height)
 }
 
 fn count_segments(directory: &Path) -> usize {
@@ -280,7 +286,7 @@ async fn the_workers_record_a_publication_that_follows_the_last_ack_and_the_seal
     let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), Phones::open(directory.path()));
     let [leader_workers, helper_workers] = PARTIES.map(|party| list_nodes(&cluster, &[party], NodeRole::Worker));
     let ack_height = phones.upload().await.unwrap().get_ack().header.header.height;
-    let is_recorded = |height| leader_workers.iter().all(|worker| read_record(worker).acked_height >= height);
+    let is_recorded = |height| leader_workers.iter().all(|worker| read_acked_height(worker) >= height);
     kill_nodes(&cluster, &helper_workers);
     admin.seal_round(Round(0)).await.unwrap();
     wait_until("the workers have recorded the seal", async || is_recorded(ack_height + 1)).await;
@@ -387,6 +393,83 @@ async fn a_command_before_the_workers_register_keeps_the_settings_that_they_stor
     let has_workers = |status: &LedgerStatus| status.workers.len() == workers.len();
     wait_for_status(&cluster, Party::Helper, "the workers register", has_workers).await;
     assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
+}
+
+/// Has half of the workers of `parties` miss an ack, and then restores all coordinators to a time before it. Returns the
+/// other half, which are the only nodes that are not started again.
+async fn restore_without_witnesses<'a>(cluster: &'a LocalCluster, phones: &Phones, parties: &[Party]) -> Vec<&'a Node> {
+    let coordinators = list_nodes(cluster, &PARTIES, NodeRole::Coordinator);
+    let (witnesses, stale): (Vec<_>, Vec<_>) =
+        list_nodes(cluster, parties, NodeRole::Worker).into_iter().partition(|node| node.id.index < 2);
+    kill_nodes(cluster, &[&coordinators[..], &stale].concat());
+    back_up_nodes(&coordinators, "old");
+    start_nodes(cluster, &coordinators);
+    phones.upload().await.unwrap();
+    tokio::time::sleep(RECORD_DELAY).await;
+    let list_others = |nodes: &[&Node]| {
+        Vec::from_iter(cluster.list_nodes().iter().filter(|node| nodes.iter().all(|other| other.id != node.id)))
+    };
+    kill_nodes(cluster, &list_others(&stale));
+    restore_nodes(&coordinators, "old");
+    start_nodes(cluster, &list_others(&witnesses));
+    witnesses
+}
+
+async fn start_cluster_with_four_workers() -> (TempDir, LocalCluster) {
+    start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 4, 16);
+        options.round_deadline = 10 * TEST_TIMEOUT;
+    })
+    .await
+}
+
+fn reports_missing_acks(status: &LedgerStatus) -> bool {
+    !status.is_synchronized && status.refusal.as_ref().is_some_and(|refusal| refusal.contains("has acked uploads"))
+}
+
+#[tokio::test]
+async fn a_late_worker_stops_a_fork_that_has_passed_the_height_of_its_ack() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), Phones::open(directory.path()));
+    let witnesses = restore_without_witnesses(&cluster, &phones, &PARTIES).await;
+    // Each upload takes a block, and fewer blocks were lost.
+    for _ in 0..10 {
+        phones.upload().await.unwrap();
+    }
+    start_nodes(&cluster, &witnesses);
+    for party in PARTIES {
+        wait_for_status(&cluster, party, "the fork is reported", reports_missing_acks).await;
+    }
+    assert!(admin.seal_round(Round(0)).await.is_err());
+}
+
+#[tokio::test]
+async fn the_helpers_workers_reveal_an_ack_that_no_running_worker_of_the_leader_has_recorded() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    restore_without_witnesses(&cluster, &Phones::open(directory.path()), &[Party::Leader]).await;
+    for party in PARTIES {
+        wait_for_status(&cluster, party, "the lost ack is reported", reports_missing_acks).await;
+    }
+}
+
+#[tokio::test]
+async fn copy_count_workers_record_an_ack_before_it_is_sent_and_a_new_primary_tells_the_others() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (nodes, phones) = (Vec::from_iter(cluster.list_nodes()), Phones::open(directory.path()));
+    let workers = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker);
+    let height = phones.upload().await.unwrap().get_ack().header.header.height;
+    let has_record = |worker: &&Node| read_acked_height(worker) >= height;
+    assert!(workers.iter().copied().filter(has_record).count() >= 2, "one disk holds the only record of the ack");
+
+    // Only the ledger knows of the ack when the new primary starts.
+    kill_nodes(&cluster, &nodes);
+    for worker in list_nodes(&cluster, &PARTIES, NodeRole::Worker) {
+        for entry in fs::read_dir(&worker.data_directory).unwrap() {
+            _ = fs::remove_file(entry.unwrap().path().join(LEDGER_RECORD_FILE));
+        }
+    }
+    start_nodes(&cluster, &nodes);
+    wait_until("every worker has the record", async || workers.iter().all(has_record)).await;
 }
 
 mod known_issues {

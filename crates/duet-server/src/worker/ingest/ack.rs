@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{LedgerRecord, TIMING};
-use duet_ledger::{BlobId, Decline, SubmissionResult, Verdict};
+use duet_ledger::{AckedBlock, BlobId, Decline, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Ack, InclusionProof, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
 use duet_transport::Side;
+use tokio::time::timeout;
 
 use super::Ingest;
 use crate::Failure;
-use crate::api::{GetVersion, SearchList};
+use crate::api::{GetVersion, SearchList, StoreLedgerRecord};
 use crate::worker::compute::Priority;
 
 impl Ingest {
@@ -33,10 +34,13 @@ impl Ingest {
             Verdict::Included(_) => {
                 let proof = result.proofs.iter().find(|proof| proof.uploads.contains(&upload_id)).cloned();
                 let proof = proof.ok_or_else(|| Failure::new(ErrorCode::NoVerdict, "the ledger sent no proof"))?;
-                self.record_ack(result.header.header.height).await?;
+                self.record_ack(result).await?;
                 Ok(Ack { header: result.header.clone(), record: None, proof })
             }
-            Verdict::Archived { end } => self.search_lists(upload_id, base_version, end).await?.ok_or_else(expired),
+            Verdict::Archived { end } => {
+                let ack = self.search_lists(upload_id, base_version, end).await?.ok_or_else(expired)?;
+                self.record_ack(result).await.map(|()| ack)
+            }
             Verdict::Expired => Err(expired()),
             Verdict::Invalid => Err(Failure::new(ErrorCode::InvalidProof, "the update key failed the sparsity check")),
             Verdict::Declined(decline) => Err(match decline {
@@ -67,12 +71,33 @@ impl Ingest {
             .await
     }
 
-    /// Durably records that a phone gets an ack of the block at `height`, so that no ledger without it is continued.
-    async fn record_ack(&self, height: u64) -> Result<(), Failure> {
-        let result = self.recorder.store_record(&LedgerRecord { acked_height: height, ..Default::default() }).await;
-        result.map_err(|_| {
+    /// Has `copy_count` workers durably record that a phone gets an ack from `result`, so that no ledger without its upload
+    /// is continued.
+    async fn record_ack(&self, result: &SubmissionResult) -> Result<(), Failure> {
+        let Some(block) = result.acked_block else { return Ok(()) };
+        let record = create_record(block);
+        let replicate = async { anyhow::Ok(timeout(TIMING.attempt_timeout, self.replicate_block(block)).await??) };
+        let result = tokio::try_join!(self.recorder.store_record(&record), replicate);
+        result.map(drop).map_err(|_| {
             Failure::new(ErrorCode::NoVerdict, "the upload is saved, but this worker cannot record its ack")
         })
+    }
+
+    /// Returns once `copy_count - 1` other workers have recorded `block`. Concurrent acks share the calls.
+    async fn replicate_block(&self, block: AckedBlock) -> Result<(), Failure> {
+        let mut replicated_blocks = self.replicated_blocks.lock().await;
+        if replicated_blocks.covers(block) {
+            return Ok(());
+        }
+        let block = self.recorder.find_latest_block(block);
+        let request = StoreLedgerRecord { record: Arc::new(create_record(block)) };
+        let (copy_count, mut holders) = (self.view.get_status()?.copy_count as usize, Vec::new());
+        while holders.len() + 1 < copy_count {
+            let candidates = self.network.list_replica_targets(&holders, |_| true);
+            holders.push(self.network.call_hedged(Side::Own, &candidates, request.clone()).await?.0);
+        }
+        replicated_blocks.extend([block]);
+        Ok(())
     }
 
     /// Searches the published lists from the round of `base_version` up to `end`, exclusive.
@@ -102,7 +127,6 @@ impl Ingest {
             if let Some(proof) =
                 search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?
             {
-                self.record_ack(header.header.height).await?;
                 return Ok(Some(Ack { header, record: Some(record.fold_optional_fields()), proof }));
             }
         }
@@ -113,6 +137,10 @@ impl Ingest {
             None => Ok(None),
         }
     }
+}
+
+fn create_record(block: AckedBlock) -> LedgerRecord {
+    LedgerRecord { acked_blocks: [block].into_iter().collect(), ..Default::default() }
 }
 
 pub(crate) fn create_unknown_version_failure(base_version: Version) -> Failure {

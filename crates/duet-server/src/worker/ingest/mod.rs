@@ -12,6 +12,7 @@ mod upload;
 use std::sync::Arc;
 
 use duet_dpf::Evaluator;
+use duet_ledger::AckedBlocks;
 use duet_protocol::Party;
 use duet_transport::Router;
 use tokio::sync::Mutex;
@@ -41,6 +42,8 @@ pub(crate) struct Ingest {
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     recorder: Arc<LedgerRecorder>,
+    /// The blocks that `copy_count - 1` other workers have recorded. Locked while they record a later one.
+    replicated_blocks: Mutex<AckedBlocks>,
     view: Arc<View>,
     uplink: Arc<Uplink>,
     admission: Arc<AdmissionControl>,
@@ -70,6 +73,7 @@ impl Ingest {
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             recorder: shared.recorder.clone(),
+            replicated_blocks: Mutex::default(),
             view: shared.view.clone(),
             uplink: shared.uplink.clone(),
             admission: shared.admission.clone(),

@@ -1,0 +1,65 @@
+//! The blocks that must not be lost, in a form that tells a chain from its forks.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::TermId;
+
+/// Each block hashes 16 bytes for each term.
+const MAX_TERM_COUNT: usize = 256;
+
+/// A block that has listed an upload, sealed a round or published one. The blocks of one term form one chain, and a fork
+/// begins with a new term, so no two co-signed blocks have the same value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AckedBlock {
+    /// The block's height.
+    pub height: u64,
+    /// The term in which the leader's primary proposed it.
+    pub term_id: TermId,
+}
+
+/// The last [`AckedBlock`] of each of the latest terms that have one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AckedBlocks(BTreeMap<TermId, u64>);
+
+impl AckedBlocks {
+    /// Returns whether `block` is one of these, precedes the one of its term, or precedes all terms that there is room for.
+    pub fn covers(&self, block: AckedBlock) -> bool {
+        match self.0.get(&block.term_id) {
+            Some(height) => *height >= block.height,
+            None => self.0.len() >= MAX_TERM_COUNT && self.iter().all(|other| block < other),
+        }
+    }
+
+    /// Returns the blocks, in no order.
+    pub fn iter(&self) -> impl Iterator<Item = AckedBlock> {
+        self.0.iter().map(|(&term_id, &height)| AckedBlock { height, term_id })
+    }
+
+    /// Returns the highest block.
+    pub fn get_latest(&self) -> Option<AckedBlock> {
+        self.iter().max()
+    }
+}
+
+impl Extend<AckedBlock> for AckedBlocks {
+    fn extend<I: IntoIterator<Item = AckedBlock>>(&mut self, blocks: I) {
+        for block in blocks {
+            let height = self.0.entry(block.term_id).or_default();
+            *height = block.height.max(*height);
+            if self.0.len() > MAX_TERM_COUNT {
+                let oldest = self.iter().min().expect("the map is not empty");
+                self.0.remove(&oldest.term_id);
+            }
+        }
+    }
+}
+
+impl FromIterator<AckedBlock> for AckedBlocks {
+    fn from_iter<I: IntoIterator<Item = AckedBlock>>(blocks: I) -> Self {
+        let mut result = Self::default();
+        result.extend(blocks);
+        result
+    }
+}
