@@ -103,7 +103,9 @@ impl Request {
     /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
         Self::check_deployment(deployment, &bytes)?;
-        read_wire_version(&mut &bytes[..])?;
+        if !bytes.is_empty() {
+            read_wire_version(&mut &bytes[..])?;
+        }
         let request = Self::parse(Layout::new(deployment.get_catalog(), kind), bytes)?;
         if request.header.kind == kind { Ok(request) } else { Err(Error::WrongKind) }
     }

@@ -71,10 +71,10 @@ fn wrong_length_or_kind_is_refused() {
     let fixture = Fixture::new();
     let bytes = fixture.seal_upload(1).as_bytes().clone();
     let decode = |kind, bytes: Bytes| Request::decode(&fixture.deployment, kind, bytes).err().unwrap();
-    for changed in [bytes.slice(..1), bytes.slice(..bytes.len() - 1), [&bytes[..], &[0]].concat().into()] {
+    for changed in [Bytes::new(), bytes.slice(..1), bytes.slice(..bytes.len() - 1), [&bytes[..], &[0]].concat().into()]
+    {
         assert!(matches!(decode(RequestKind::Upload, changed), Error::Length { .. }));
     }
-    assert!(matches!(decode(RequestKind::Upload, Bytes::new()), Error::Encoding(_)));
     assert!(matches!(decode(RequestKind::Upload, flip_bit(&bytes, 8).into()), Error::WrongKind));
     assert!(matches!(decode(RequestKind::Fetch, bytes), Error::Length { .. }));
 }
