@@ -6,6 +6,6 @@
 
 **Cause.** The workers' recorded height advanced only with an upload or a seal.
 
-**Fix.** It also advances with a publication, so such ledgers now stop with a message until a later one is supplied. The record follows the publication by about a second, in which the old outcome remains possible. A change of primary in that second leaves it unrecorded until the next upload.
+**Fix.** It also advances with a publication, so such ledgers now stop with a message until a later one is supplied. The chain itself names that block, so a new primary passes it on too. The workers get it with the first status after the publication.
 
 **Test.** `the_workers_record_a_publication_that_follows_the_last_ack_and_the_seal`.
