@@ -87,7 +87,7 @@ def test_the_status_page_follows_the_cluster(directory):
             page.screenshot(path=path, full_page=True)
 
         run_duet(directory, "pause --config helper/duet.toml")
-        expect(page.get_by_role("status")).to_have_text("Refusing uploads: rounds are paused")
+        expect(page.get_by_role("status")).to_have_text("Refusing uploads: rounds are paused by the helper")
         run_duet(directory, "resume --config helper/duet.toml")
         expect(page.get_by_role("status")).to_have_text("Accepting uploads")
         assert errors == []

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion};
 
-use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy, Settings, TermId};
+use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy, RoundAge, Settings, TermId};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,8 @@ pub enum Command {
     ChangeSetting(Change, TermId),
     /// Takes each later value in a worker's copy of the settings.
     MergeSettings(Box<Settings>),
+    /// Leader: records the age of the open round for later primaries, unless a later value is recorded.
+    SetRoundAge(RoundAge),
 }
 
 /// A block that the leader has committed and signed.

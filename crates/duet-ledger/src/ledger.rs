@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::format::{Snapshot, Stored, v1};
 use crate::{
     Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
-    Policy, Proposal, Settings,
+    Policy, Proposal, RoundAge, Settings,
 };
 
 /// One replica of one operator's ledger.
@@ -32,6 +32,7 @@ pub struct Ledger {
     chain: Chain,
     pending: Option<Arc<(Proposal, Block)>>,
     settings: Settings,
+    round_age: RoundAge,
     /// The block that [`Ledger::validate`] executed last, so that a primary executes each block once, and without
     /// excluding readers.
     validated_block: Arc<Mutex<Option<Block>>>,
@@ -48,6 +49,7 @@ impl Ledger {
             chain: Chain::new(deployment, policy),
             pending: None,
             settings: Settings::default(),
+            round_age: RoundAge::default(),
             validated_block: Arc::default(),
             format_1_signatures: HashSet::new(),
         }
@@ -66,6 +68,11 @@ impl Ledger {
     /// Returns the operator's settings.
     pub fn get_settings(&self) -> &Settings {
         &self.settings
+    }
+
+    /// Returns the latest value of [`Command::SetRoundAge`].
+    pub fn get_round_age(&self) -> RoundAge {
+        self.round_age
     }
 
     /// Returns this operator's approval of the next change, if it has one.
@@ -105,7 +112,7 @@ impl Ledger {
             Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
             Command::Configure(_) | Command::ChangeSetting(..) | Command::MergeSettings(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
-            Command::SetRetention(_) | Command::SetMissing(_) => Ok(()),
+            Command::SetRetention(_) | Command::SetMissing(_) | Command::SetRoundAge(_) => Ok(()),
         }
     }
 
@@ -130,12 +137,18 @@ impl Ledger {
         let pending = self.pending.as_ref().map(|pending| (pending.0.body.clone(), Some(pending.1.header.clone())));
         let (checkpoint, settings) = (self.chain.get_checkpoint().clone(), self.settings.clone());
         let retention = self.chain.get_retention_record().clone();
-        LedgerSnapshot(Stored::Format3(Snapshot { checkpoint, pending, settings, retention }))
+        LedgerSnapshot(Stored::Format3(Snapshot {
+            checkpoint,
+            pending,
+            settings,
+            round_age: self.round_age,
+            retention,
+        }))
     }
 
     /// Replaces the state with one of this operator's snapshots, if that matches its signed headers.
     pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<(), LedgerError> {
-        let Snapshot { checkpoint, pending, settings, retention } = snapshot.into_current();
+        let Snapshot { checkpoint, pending, settings, round_age, retention } = snapshot.into_current();
         let height = checkpoint.get_height();
         let diverge = |cause| LedgerError::Diverged { height, cause: Box::new(cause) };
         checkpoint.verify_stored(self.chain.get_deployment()).map_err(diverge)?;
@@ -145,6 +158,7 @@ impl Ledger {
             header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
         });
         (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
+        self.round_age = round_age;
         Ok(())
     }
 
@@ -187,6 +201,7 @@ impl Ledger {
                 self.chain.check_records(&versions)?;
                 self.chain.add_records(versions);
             }
+            Command::SetRoundAge(age) => self.round_age = self.round_age.max(age),
             Command::SetRetention(policy) => self.chain.set_retention_policy(policy),
             Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }

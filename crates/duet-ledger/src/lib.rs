@@ -38,4 +38,4 @@ pub use policy::{Policy, RetentionPolicy};
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
 pub use settings::{Settings, TermId};
-pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard};
+pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard, RoundAge};

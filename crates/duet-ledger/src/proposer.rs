@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use duet_protocol::Round;
 
-use crate::{Agreement, BlockBody, Chain, EPOCH_DURATION, LedgerError, Policy, Publication, Submission};
+use crate::{Agreement, BlockBody, Chain, EPOCH_DURATION, LedgerError, Policy, Publication, RoundAge, Submission};
 
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
 const MAX_BLOCK_UPLOADS: usize = 16_384;
@@ -34,6 +34,9 @@ pub struct Proposer<T> {
     epoch: Option<(u64, Duration)>,
     /// The open round, and when this primary first saw it.
     open_round: Option<(Round, Duration)>,
+    /// What earlier primaries have recorded.
+    inherited_age: RoundAge,
+    is_epoch_deferred: bool,
     /// When a block last took a submission that can add uploads.
     submission_time: Duration,
     are_disks_full: bool,
@@ -51,12 +54,33 @@ impl<T> Proposer<T> {
             queued_upload_count: 0,
             epoch: None,
             open_round: None,
+            inherited_age: RoundAge::default(),
+            is_epoch_deferred: false,
             submission_time: now,
             are_disks_full: false,
             requested_seal: None,
             agreement: None,
             is_block_requested: true,
         }
+    }
+
+    /// Continues the `age` that earlier primaries have recorded, if its round is still open.
+    pub fn with_round_age(self, age: RoundAge) -> Self {
+        Self { inherited_age: age, ..self }
+    }
+
+    /// Returns the age of the open round, which stops at the deadline.
+    pub fn measure_round_age(&mut self, now: Duration, chain: &Chain) -> RoundAge {
+        let round = chain.get_open_round();
+        RoundAge {
+            round,
+            age_ms: self.measure_open_time(now, round).min(self.policy.round_deadline).as_millis() as u64,
+        }
+    }
+
+    /// Records whether the helper may refuse to end the epoch, for the next call of [`Self::poll_block`].
+    pub fn set_epoch_deferred(&mut self, is_epoch_deferred: bool) {
+        self.is_epoch_deferred = is_epoch_deferred;
     }
 
     /// Queues `submission`, or returns `responder` if the queue is full.
@@ -115,7 +139,7 @@ impl<T> Proposer<T> {
         is_paused: bool,
     ) -> Option<NextBlock<T>> {
         let mut body = BlockBody { publication, round_size: self.policy.round_size, ..BlockBody::default() };
-        body.agreement = self.agreement.take().filter(|agreement| chain.accepts_agreement(agreement));
+        body.agreement = self.agreement.take().filter(|agreement| chain.accepts_agreement(agreement, body.rules));
         let mut responders = Vec::new();
         if !is_paused {
             // Submissions beyond the ledger's capacity wait for a publication, which is cheaper than a retry.
@@ -135,7 +159,8 @@ impl<T> Proposer<T> {
             body.seal = self.requested_seal.take();
         }
         body.seal = body.seal.or_else(|| self.find_due_round(now, chain, is_paused));
-        body.advances_epoch = measure_age(&mut self.epoch, chain.get_epoch(), now) >= EPOCH_DURATION;
+        body.advances_epoch =
+            measure_age(&mut self.epoch, chain.get_epoch(), now) >= EPOCH_DURATION && !self.is_epoch_deferred;
         let has_entries = body != BlockBody { round_size: body.round_size, ..BlockBody::default() };
         (std::mem::take(&mut self.is_block_requested) || has_entries).then_some(NextBlock { body, responders })
     }
@@ -143,7 +168,7 @@ impl<T> Proposer<T> {
     /// Returns the open round if it is to be sealed before it is full. A pause does not hold back the operators' changes.
     fn find_due_round(&mut self, now: Duration, chain: &Chain, is_paused: bool) -> Option<Round> {
         let round = chain.get_open_round();
-        let is_overdue = measure_age(&mut self.open_round, round, now) >= self.policy.round_deadline;
+        let is_overdue = self.measure_open_time(now, round) >= self.policy.round_deadline;
         let has_minimum = chain.get_open_upload_count() >= chain.get_min_round_size();
         let cannot_grow = self.are_disks_full && now - self.submission_time >= FULL_DISK_TIMEOUT;
         let precedes_change = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
@@ -154,6 +179,12 @@ impl<T> Proposer<T> {
             false => is_overdue && chain.has_reversal_only(),
         };
         is_due.then_some(round)
+    }
+
+    fn measure_open_time(&mut self, now: Duration, round: Round) -> Duration {
+        let inherited =
+            if self.inherited_age.round == round { self.inherited_age.get_duration() } else { Duration::ZERO };
+        inherited + measure_age(&mut self.open_round, round, now)
     }
 
     fn pop_submission(&mut self) -> Option<(Submission, T)> {

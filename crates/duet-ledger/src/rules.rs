@@ -19,7 +19,7 @@ pub enum Rules {
     /// keeps its verdict when a later submission of it fails the sparsity check.
     V2 = 2,
     /// An upload that was trained before a co-signed change enters no round after it. A block names its primary's
-    /// term, and the state lists the terms' last acked blocks.
+    /// term, and the state lists the terms' last acked blocks. No change puts the maximum round size below the minimum.
     #[default]
     V3 = 3,
 }

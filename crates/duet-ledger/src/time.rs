@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::Round;
+
 use crate::{LedgerError, Proposal, Rules};
 
 /// The leader starts an epoch this long after the previous one was co-signed. With three open epochs, a worker has 20 to
@@ -18,8 +21,22 @@ pub(crate) const HOURS_PER_DAY: u64 = 24;
 
 const _: () = assert!(EPOCHS_PER_HOUR as u128 * MIN_EPOCH_DURATION.as_millis() >= 3_600_000);
 
+/// The time for which the leader has had a primary since a round opened. A later value is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RoundAge {
+    pub(crate) round: Round,
+    pub(crate) age_ms: u64,
+}
+
+impl RoundAge {
+    /// Returns the age.
+    pub fn get_duration(&self) -> Duration {
+        Duration::from_millis(self.age_ms)
+    }
+}
+
 /// What the helper's primary checks before it appends a block, besides the block's execution. These checks cannot be
-/// execution rules, because they depend on the helper's clock and on its release.
+/// execution rules, because they depend on the helper's clock and on its release. Time counts from the start of the term.
 #[derive(Default)]
 pub struct ProposalGuard {
     /// The height of the last accepted block that advances the epoch, and when it was first accepted.
@@ -39,15 +56,15 @@ impl ProposalGuard {
         if !proposal.body.advances_epoch {
             return Ok(());
         }
-        if let Some((last_height, time)) = self.last_advance
-            && height != last_height
-            && now < time + MIN_EPOCH_DURATION
-        {
-            return Err(LedgerError::EarlyEpoch { height, duration: now.saturating_sub(time) });
+        if self.last_advance.is_some_and(|(last_height, _)| height == last_height) {
+            return Ok(());
         }
-        if self.last_advance.is_none_or(|(last_height, _)| height != last_height) {
-            self.last_advance = Some((height, now));
+        // An earlier primary may have accepted an advance just before this term.
+        let duration = now.saturating_sub(self.last_advance.map_or(Duration::ZERO, |(_, time)| time));
+        if duration < MIN_EPOCH_DURATION {
+            return Err(LedgerError::EarlyEpoch { height, duration });
         }
+        self.last_advance = Some((height, now));
         Ok(())
     }
 }

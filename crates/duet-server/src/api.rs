@@ -268,7 +268,7 @@ pub struct LedgerStatus {
     pub open_round: Round,
     /// The number of uploads in the open round.
     pub open_upload_count: u32,
-    /// The size at which this operator, if it is the leader, seals a round.
+    /// The size at which the leader seals the open round.
     pub round_size: u32,
     /// The fewest uploads with which the open round can be sealed. It follows the size of the recent rounds.
     pub min_round_size: u32,

@@ -54,7 +54,10 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
             true => {
                 !(1..status.min_round_size).contains(&status.open_upload_count) || changes.scheduled_round.is_some()
             }
-            false => changes.peer_approval.as_ref().is_some_and(|peer| peer.hash == hash),
+            false => {
+                changes.deferral_reason.is_none()
+                    && changes.peer_approval.as_ref().is_some_and(|peer| peer.hash == hash)
+            }
         };
         if !can_proceed || Instant::now() >= deadline {
             list_change_facts(&status).iter().for_each(|(name, value)| println!("{name}: {value}."));

@@ -31,6 +31,8 @@ pub struct ChangeStatus {
     pub parameters: MutableParameters,
     /// This operator's approval of the next change.
     pub own_approval: Option<ApprovalSummary>,
+    /// Why that change cannot be agreed now, although it was valid when it was approved.
+    pub deferral_reason: Option<String>,
     /// Leader: whether a block that awaits the helper's signature holds that change, which then cannot be withdrawn.
     pub is_proposed: bool,
     /// The hash of this operator's latest approval, pending or used, unless it was withdrawn.
@@ -98,6 +100,9 @@ impl Cosigner {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
             own_approval: ApprovalSummary::find(ledger, scheduler),
+            deferral_reason: ledger
+                .get_approval()
+                .and_then(|approval| Some(chain.check_max_round_size(&approval.change).err()?.to_string())),
             is_proposed: find_proposed_change(ledger).is_some(),
             latest_approval_hash: ledger.get_settings().approval.as_ref().map(|approval| approval.compute_hash()),
             peer_approval: peer

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use changes::{ApprovalSummary, ChangeStatus};
-use duet_ledger::{Attestation, Chain, Endorsement, Ledger, Policy, Publication, Settings};
+use duet_ledger::{Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
 use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 pub use pending::{Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs};
@@ -28,6 +28,7 @@ use crate::{Conditions, KeyWindow, Scheduler, TIMING, WorkerDirectory};
 pub struct Cosigner {
     party: Party,
     copy_count: usize,
+    round_size: u32,
     /// The other primary's latest status, and when it arrived.
     peer_status: Option<(Duration, PeerStatus)>,
     peer_directory: Option<(Digest, Arc<WorkerDirectory>)>,
@@ -48,6 +49,7 @@ impl Cosigner {
         Self {
             party,
             copy_count: policy.copy_count,
+            round_size: policy.round_size,
             peer_status: None,
             peer_directory: None,
             stored_version: None,
@@ -99,18 +101,38 @@ impl Cosigner {
 
     /// Returns whether either operator's administrator has paused the rounds. An outage does not end a pause.
     pub fn is_paused(&self, settings: &Settings) -> bool {
-        settings.is_paused || self.peer_status.as_ref().is_some_and(|(_, status)| status.is_paused)
+        self.describe_pause(settings).is_some()
+    }
+
+    /// Returns which operators have paused the rounds, if any has.
+    pub fn describe_pause(&self, settings: &Settings) -> Option<&'static str> {
+        let is_peer_paused = self.peer_status.as_ref().is_some_and(|(_, status)| status.is_paused);
+        match (settings.is_paused, is_peer_paused, self.party) {
+            (false, false, _) => None,
+            (true, true, _) => Some("rounds are paused by both operators"),
+            (true, false, Party::Leader) | (false, true, Party::Helper) => Some("rounds are paused by the leader"),
+            (true, false, Party::Helper) | (false, true, Party::Leader) => Some("rounds are paused by the helper"),
+        }
+    }
+
+    /// Returns the size at which the leader seals the open round. Until the helper has heard it, that is the maximum.
+    pub fn get_round_size(&self, chain: &Chain) -> u32 {
+        chain.clamp_round_size(match self.party {
+            Party::Leader => self.round_size,
+            Party::Helper => self.peer_status.as_ref().map_or(u32::MAX, |(_, status)| status.round_size),
+        })
     }
 
     /// Returns why the other operator cannot take part in an upload now, if it cannot.
     pub fn find_outage(&self, now: Duration) -> Option<&'static str> {
-        let is_ledger_stalled = self.pending_since.is_some_and(|time| now >= time + TIMING.peer_outage_delay);
         match self.get_peer_status(now) {
             None => Some("the other operator is unreachable"),
             Some(status) if status.worker_count == 0 => Some("the other operator has no workers"),
             Some(status) if status.is_catching_up => Some("the other operator is restoring its lost files"),
             Some(status) if status.is_cut_off => Some("the other operator's workers cannot connect to this operator"),
-            Some(_) if is_ledger_stalled => Some("the helper does not co-sign blocks"),
+            Some(status) if status.is_ledger_stalled || self.is_ledger_stalled(now) => {
+                Some("the helper does not co-sign blocks")
+            }
             Some(_) if !self.is_synchronized => Some("the ledgers are not yet synchronized"),
             Some(_) => None,
         }
@@ -153,7 +175,7 @@ impl Cosigner {
         Conditions {
             is_synchronized: self.is_synchronized,
             ledger_record: Arc::default(),
-            unavailability: self.is_paused(settings).then_some("rounds are paused").or(outage),
+            unavailability: self.describe_pause(settings).or(outage),
             sealing_keys: last_status.map(get_keys),
             key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
@@ -186,6 +208,9 @@ impl Cosigner {
             is_paused: ledger.get_settings().is_paused,
             is_catching_up: scheduler.is_catching_up(),
             is_cut_off: scheduler.is_cut_off(),
+            is_term_new: now < EPOCH_DURATION,
+            is_ledger_stalled: self.is_ledger_stalled(now),
+            round_size: self.round_size,
             worker_count: scheduler.count_workers() as u32,
             worker_shortage: WorkerShortage::find(&scheduler.list_workers(), self.copy_count),
             loaded_version: scheduler.get_loaded_version(),
@@ -199,6 +224,10 @@ impl Cosigner {
             directory: (!is_known && !directory.members.is_empty()).then(|| directory.clone()),
             known_directory_hash: self.peer_directory.as_ref().map(|(hash, _)| *hash).unwrap_or_default(),
         }
+    }
+
+    fn is_ledger_stalled(&self, now: Duration) -> bool {
+        self.pending_since.is_some_and(|time| now >= time + TIMING.peer_outage_delay)
     }
 
     /// Returns this operator's attestation and the other's, if both have one and neither ledger may be behind.

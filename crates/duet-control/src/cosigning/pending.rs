@@ -15,6 +15,8 @@ pub enum Objection {
     Unapproved,
     #[error("the rounds are paused")]
     Paused,
+    #[error("a new primary does not know when the epoch began")]
+    UnknownEpochAge,
 }
 
 /// Why an approval cannot be withdrawn.

@@ -22,6 +22,12 @@ pub struct PeerStatus {
     pub is_catching_up: bool,
     /// See [`Scheduler::is_cut_off`](crate::Scheduler::is_cut_off).
     pub is_cut_off: bool,
+    /// Whether the sender's term is shorter than an epoch. The helper then signs no block that ends one.
+    pub is_term_new: bool,
+    /// Leader: whether a block has awaited the helper's signature for so long that uploads are refused.
+    pub is_ledger_stalled: bool,
+    /// The sender's [`Policy::round_size`](duet_ledger::Policy::round_size). Only the leader's has an effect.
+    pub round_size: u32,
     /// The number of live workers.
     pub worker_count: u32,
     /// Why the workers cannot store an upload, if they cannot.

@@ -51,7 +51,21 @@ fn an_outage_does_not_end_the_other_operators_pause() {
     leader.handle_peer_status(START, PeerStatus { is_paused: true, ..status.clone() });
     let conditions =
         leader.get_conditions(Duration::from_hours(1), &pair.leader, &status.sealing_key, Default::default());
-    assert_eq!(conditions.unavailability, Some("rounds are paused"));
+    assert_eq!(conditions.unavailability, Some("rounds are paused by the helper"));
+}
+
+#[test]
+fn the_helper_reports_the_leaders_stall_and_round_size() {
+    let (pair, now) = (LedgerPair::with_initial_version(4), TIMING.peer_outage_delay);
+    let (mut leader, status) = create_leader(&pair);
+    leader.set_block_pending(START, true);
+    let scheduler = Scheduler::new(Party::Leader, pair.policy.clone(), START);
+    let status = leader.create_status(now, &scheduler, &pair.leader, status.sealing_key);
+    let mut helper = Cosigner::new(Party::Helper, &duet_ledger::Policy::new(3));
+    helper.handle_cosigned_block();
+    helper.handle_peer_status(now, PeerStatus { worker_count: 2, ..status });
+    assert_eq!(helper.find_outage(now), Some("the helper does not co-sign blocks"));
+    assert_eq!(helper.get_round_size(pair.get_chain()), 4);
 }
 
 #[test]

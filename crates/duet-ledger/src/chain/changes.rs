@@ -69,12 +69,16 @@ impl Chain {
     }
 
     /// Checks that `change` leaves room for a round of the minimum size, which a lower `max_round_size` would override.
-    /// It is no execution rule, so it must pass before an operator approves the change.
+    /// It must pass when an operator approves the change, and from [`Rules::V3`] on also when the change is agreed.
     pub fn check_max_round_size(&self, change: &CosignedChange) -> Result<(), LedgerError> {
         let CosignedChange::SetParameters(parameters) = change else { return Ok(()) };
         let parameters = self.deployment.get_parameters().apply_changes(Some(*parameters));
-        // The open round is sealed before the change applies.
-        let recent_size = self.state.summary.extension.round_sizes.get_recent_size().max(self.get_open_upload_count());
+        // The open round is sealed before the change applies, unless it is empty.
+        let open_size = match self.get_open_upload_count() {
+            0 => 0,
+            upload_count => upload_count.max(self.get_min_round_size()),
+        };
+        let recent_size = self.state.summary.extension.round_sizes.get_recent_size().max(open_size);
         let (min_round_size, max_round_size) =
             (compute_min_round_size(&parameters, recent_size), parameters.max_round_size);
         if max_round_size < min_round_size.min(self.get_parameters().max_round_size) {
@@ -123,12 +127,13 @@ impl Chain {
             && input_version.is_some_and(|version| version.record.changes.next_reversal.is_some())
     }
 
-    /// Returns whether `agreement` schedules its change if it is in the next block.
-    pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement) -> bool {
+    /// Returns whether `agreement` schedules its change if it is in the next block, which has `rules`.
+    pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement, rules: Rules) -> bool {
         let key = &self.deployment.get_profile(Party::Helper).keys.identity;
         self.get_latest_version().is_some()
             && self.get_scheduled_change().is_none()
             && approval.sequence_number == self.get_change_count()
+            && (rules < Rules::V3 || self.check_max_round_size(&approval.change).is_ok())
             && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
             && endorsement.value.approval_hash == approval.compute_hash()
             && endorsement.verify(key, self.deployment.get_id()).is_ok()

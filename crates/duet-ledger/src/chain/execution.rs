@@ -53,9 +53,13 @@ impl Chain {
         }
         if let Some(agreement) = &body.agreement
             && execution.has_rules(Rules::V2)
-            && self.accepts_agreement(agreement)
+            && self.accepts_agreement(agreement, execution.delta.summary.rules)
         {
             execution.delta.summary.schedule_change(agreement.approval.clone());
+            // The open round may already have the largest size that the change allows.
+            if execution.has_rules(Rules::V3) {
+                execution.seal_if_at_least(u32::MAX);
+            }
         }
         execution.delta.summary.seal_change_round();
         // Signatures take most of the time, and the helper starts on a block only when the leader has executed it.

@@ -16,8 +16,16 @@ const DAILY_DECAY_DIVISOR: u32 = 8;
 
 /// Returns the fewest uploads with which a round is sealed, if recent rounds had `recent_size`.
 pub fn compute_min_round_size(parameters: &Parameters, recent_size: u32) -> u32 {
-    let is_development = parameters.min_round_size < SAFE_MIN_ROUND_SIZE;
-    parameters.min_round_size.max(if is_development { 0 } else { recent_size.div_ceil(MAX_SHRINK_FACTOR) })
+    parameters.min_round_size.max(if is_development(parameters) { 0 } else { recent_size.div_ceil(MAX_SHRINK_FACTOR) })
+}
+
+/// Returns the largest recent size that leaves the minimum at or below `max_round_size`.
+pub(super) fn compute_max_recent_size(parameters: &Parameters) -> u32 {
+    if is_development(parameters) { u32::MAX } else { parameters.max_round_size.saturating_mul(MAX_SHRINK_FACTOR) }
+}
+
+fn is_development(parameters: &Parameters) -> bool {
+    parameters.min_round_size < SAFE_MIN_ROUND_SIZE
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

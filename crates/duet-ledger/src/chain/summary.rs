@@ -8,8 +8,8 @@ use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
 
 use super::MAX_UNPUBLISHED_ROUNDS;
 use super::changes::ChangeState;
-use super::round_size::{RoundSizes, compute_min_round_size};
-use crate::{AckedBlocks, Batch, EPOCHS_PER_HOUR, Rules};
+use super::round_size::{RoundSizes, compute_max_recent_size, compute_min_round_size};
+use crate::{AckedBlocks, Batch, CosignedChange, EPOCHS_PER_HOUR, Rules, ScheduledChange};
 
 /// It commits to the rest of the state, which is too large to hash for each block.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -103,10 +103,17 @@ impl Summary {
         self.clamp_round_size(first_parameters, 0)
     }
 
-    pub(super) fn clamp_round_size(&self, first_parameters: &Parameters, round_size: u32) -> u32 {
+    pub(super) fn clamp_round_size(&self, first_parameters: &Parameters, mut round_size: u32) -> u32 {
         let parameters = first_parameters.apply_changes(self.extension.changes.parameters);
         let min_round_size = compute_min_round_size(&parameters, self.extension.round_sizes.get_recent_size());
-        // A lowered maximum can be below the minimum that follows from the recent rounds.
+        // The round before a change must not raise the minimum above the change's maximum.
+        if self.rules >= Rules::V3
+            && let Some(ScheduledChange { approval, round: None }) = &self.extension.changes.scheduled
+            && let CosignedChange::SetParameters(changed) = approval.change
+        {
+            round_size = round_size.min(compute_max_recent_size(&first_parameters.apply_changes(Some(changed))));
+        }
+        // A maximum that was lowered under earlier rules can be below the minimum.
         round_size.max(min_round_size).min(parameters.max_round_size)
     }
 }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, Party};
 
 use crate::chain::RetentionRecord;
-use crate::{BlockBody, Checkpoint, Command, Settings};
+use crate::{BlockBody, Checkpoint, Command, RoundAge, Settings};
 
 const VERSION_MARKER: u8 = 0xff;
 const FORMAT_VERSION: u8 = 3;
@@ -30,6 +30,7 @@ pub(crate) struct Snapshot {
     /// The leader's pending block, and the header that it signed. Format 1 did not store the header.
     pub(crate) pending: Option<(BlockBody, Option<BlockHeader>)>,
     pub(crate) settings: Settings,
+    pub(crate) round_age: RoundAge,
     pub(crate) retention: RetentionRecord,
 }
 

@@ -88,6 +88,7 @@ impl From<Snapshot> for super::Snapshot {
             checkpoint: checkpoint.into(),
             pending: pending.map(|body| (body.into(), None)),
             settings,
+            round_age: Default::default(),
             retention: Default::default(),
         }
     }

@@ -29,6 +29,6 @@ impl From<Snapshot> for super::Snapshot {
         let settings =
             crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() }
                 .with_legacy_revisions();
-        Self { checkpoint, pending, settings, retention: Default::default() }
+        Self { checkpoint, pending, settings, round_age: Default::default(), retention: Default::default() }
     }
 }

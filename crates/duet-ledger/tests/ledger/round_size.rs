@@ -5,7 +5,7 @@ use std::time::Duration;
 use duet_ledger::{BlockBody, Command, LedgerError, Policy, Proposer, Rules};
 use duet_protocol::{Parameters, Party, Round};
 
-use crate::changes::create_size_change;
+use crate::changes::{create_size_change, sign_agreement};
 use crate::fixture::{Keys, LedgerPair, create_upload};
 use crate::replay::read_recorded_parameters;
 use crate::time::{EPOCHS_PER_DAY, skip_epochs};
@@ -133,21 +133,27 @@ fn a_maximum_below_the_minimum_is_not_approved() {
     assert_eq!([2999, 3000].map(|size| is_accepted(&pair, size)), [false, true]);
 }
 
-mod known_issues {
-    use super::*;
-    use crate::changes::sign_agreement;
+#[test]
+fn a_lowered_maximum_does_not_lower_the_minimum() {
+    let mut pair = create_pair(1000, Rules::LATEST);
+    pair.publish_version();
+    // Both operators approved this change before the large round.
+    let agreement = sign_agreement(&pair, create_size_change(&pair, 1000, 1000), Party::Helper);
+    pair.commit_block(BlockBody { agreement: Some(agreement), ..pair.create_body() });
+    pair.publish_version();
+    let size = seal_smallest_round(&mut pair);
+    assert!(size >= USUAL_SIZE / 4, "a round of {size} uploads follows one of {USUAL_SIZE}");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a round of 1000 uploads follows one of 8000")]
-    fn a_lowered_maximum_does_not_lower_the_minimum() {
+#[test]
+fn the_round_before_a_lowered_maximum_does_not_raise_the_minimum_above_it() {
+    for upload_count in [1, 9999, 10_000] {
         let mut pair = create_pair(1000, Rules::LATEST);
-        pair.publish_version();
-        // Both operators approved this change before the large round.
-        let agreement = sign_agreement(&pair, create_size_change(&pair, 1000, 1000), Party::Helper);
-        pair.commit_block(BlockBody { agreement: Some(agreement), ..pair.create_body() });
-        pair.publish_version();
-        let size = seal_smallest_round(&mut pair);
-        assert!(size >= USUAL_SIZE / 4, "a round of {size} uploads follows one of {USUAL_SIZE}");
+        let body = create_body(&pair, Rules::LATEST, 200_000);
+        assert_eq!(add_uploads(&mut pair, body, upload_count), None);
+        let agreement = Some(sign_agreement(&pair, create_size_change(&pair, 1000, 2500), Party::Helper));
+        let body = BlockBody { agreement, ..create_body(&pair, Rules::LATEST, 200_000) };
+        assert_eq!(add_uploads(&mut pair, body, 12_000), Some(10_000));
+        assert_eq!(pair.get_chain().get_parameters().max_round_size, 2500);
     }
 }

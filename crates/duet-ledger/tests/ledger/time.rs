@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{BlockBody, Checkpoint, Command, EPOCHS_PER_HOUR, NextBlock, ProposalGuard, Proposer, Rules};
+use duet_ledger::{
+    BlockBody, Checkpoint, Command, EPOCH_DURATION, EPOCHS_PER_HOUR, NextBlock, ProposalGuard, Proposer, Rules,
+};
 use duet_protocol::{Domain, decode, encode, hash_value};
 
 use crate::checkpoint::{CheckpointFields, ExtensionV3};
@@ -76,27 +78,21 @@ fn a_block_that_ends_no_epoch_and_a_repeated_proposal_are_never_delayed() {
     let (mut pair, mut guard) = (LedgerPair::with_initial_version(2), ProposalGuard::default());
     for advances_epoch in [true, false] {
         pair.leader.apply(Command::Propose(BlockBody { advances_epoch, ..pair.create_body() })).unwrap();
-        (0..2).for_each(|_| guard.check_proposal(Duration::ZERO, &pair.leader.get_pending().unwrap().0).unwrap());
+        (0..2).for_each(|_| guard.check_proposal(EPOCH_DURATION, &pair.leader.get_pending().unwrap().0).unwrap());
         pair.cosign_pending_block();
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "two epochs end within a second")]
-    fn a_new_primary_of_the_helper_accepts_no_early_epoch() {
-        let mut pair = LedgerPair::with_initial_version(2);
-        let results = [0, 1].map(|now_seconds| {
-            // Each term of a primary starts with this guard.
-            let mut guard = ProposalGuard::default();
-            pair.leader.apply(Command::Propose(BlockBody { advances_epoch: true, ..pair.create_body() })).unwrap();
-            let result = guard.check_proposal(Duration::from_secs(now_seconds), &pair.leader.get_pending().unwrap().0);
-            pair.cosign_pending_block();
-            result
-        });
-        assert!(results.iter().any(Result::is_err), "two epochs end within a second");
-    }
+#[test]
+fn a_new_primary_of_the_helper_accepts_no_early_epoch() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let results = [0, 1].map(|now_seconds| {
+        // Each term of a primary starts with this guard.
+        let mut guard = ProposalGuard::default();
+        pair.leader.apply(Command::Propose(BlockBody { advances_epoch: true, ..pair.create_body() })).unwrap();
+        let result = guard.check_proposal(Duration::from_secs(now_seconds), &pair.leader.get_pending().unwrap().0);
+        pair.cosign_pending_block();
+        result
+    });
+    assert!(results.iter().any(Result::is_err), "two epochs end within a second");
 }

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{Objection, TIMING};
-use duet_ledger::{Block, BlockBody, Checkpoint, Command, CosignReply, NextBlock, Proposal, SubmissionResult};
+use duet_ledger::{
+    Block, BlockBody, Checkpoint, Command, CosignReply, EPOCH_DURATION, LedgerError, NextBlock, Proposal,
+    SubmissionResult,
+};
 use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
@@ -84,6 +87,7 @@ impl PrimaryState {
             let (mut proposer, cosigner, now) = (self.proposer.lock(), self.cosigner.lock(), self.get_time());
             self.coordinator.read_ledger(|ledger| {
                 let (chain, is_paused) = (ledger.get_chain(), cosigner.is_paused(ledger.get_settings()));
+                proposer.set_epoch_deferred(cosigner.get_peer_status(now).is_none_or(|status| status.is_term_new));
                 proposer.set_agreement(cosigner.find_agreement(now, ledger));
                 (
                     chain.get_height() + 1,
@@ -201,7 +205,7 @@ impl PrimaryState {
                 // A refused block must neither wait for its files nor count as the end of an epoch.
                 self.check_consent(&proposal.body)?;
                 self.wait_for_blobs(&proposal).await?;
-                self.proposal_guard.lock().check_proposal(self.get_time(), &proposal)?;
+                self.check_proposal(&proposal)?;
                 self.commit_command(Command::Append(Box::new(proposal))).await?;
                 self.cosigner.lock().record_append(self.get_time());
             }
@@ -212,6 +216,15 @@ impl PrimaryState {
             self.cosigner.lock().handle_cosigned_block();
         }
         Ok(reply)
+    }
+
+    /// A block that was proposed to an earlier primary is voided, so that the ledger does not wait for a whole epoch.
+    fn check_proposal(&self, proposal: &Proposal) -> Result<()> {
+        let now = self.get_time();
+        self.proposal_guard.lock().check_proposal(now, proposal).map_err(|error| match error {
+            LedgerError::EarlyEpoch { .. } if now < EPOCH_DURATION => Objection::UnknownEpochAge.into(),
+            error => error.into(),
+        })
     }
 
     pub(super) async fn handle_get_checkpoint(self: Arc<Self>, _: GetCheckpoint) -> Result<Checkpoint> {

@@ -16,6 +16,7 @@ mod quorum;
 mod refusal;
 mod releases;
 mod review;
+mod round_age;
 mod scheduling;
 mod sealing_keys;
 mod settings;

@@ -119,10 +119,10 @@ impl PrimaryState {
             },
         );
         let throughput = self.throughput.lock();
-        let mut status = self.coordinator.read_ledger(|ledger| {
+        let (pause, mut status) = self.coordinator.read_ledger(|ledger| {
             let (chain, settings) = (ledger.get_chain(), ledger.get_settings());
             let latest_record = chain.get_latest_version().map(|version| &version.record);
-            LedgerStatus {
+            let status = LedgerStatus {
                 is_synchronized,
                 height: chain.get_height(),
                 epoch: chain.get_epoch(),
@@ -130,7 +130,7 @@ impl PrimaryState {
                 published_upload_count: latest_record.map_or(0, |record| record.list.upload_count),
                 open_round: chain.get_open_round(),
                 open_upload_count: chain.get_open_upload_count(),
-                round_size: chain.clamp_round_size(self.coordinator.policy.round_size),
+                round_size: cosigner.get_round_size(chain),
                 min_round_size: chain.get_min_round_size(),
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: settings.is_paused,
@@ -144,9 +144,11 @@ impl PrimaryState {
                 changes: cosigner.get_change_status(now, ledger, &scheduler),
                 impairments: self.coordinator.leadership.list_impairments(),
                 certificate_problems: self.coordinator.client.list_certificate_problems(),
-            }
+            };
+            (cosigner.describe_pause(settings), status)
         });
         let hidden = HiddenState {
+            pause,
             missing_acks: missing_acks.map(|missing| missing.to_string()),
             peer_outage: cosigner.find_outage(now),
             scheduler_refusal: scheduler.get_status().and_then(|status| Some(status.refusal.as_ref()?.1.as_str())),

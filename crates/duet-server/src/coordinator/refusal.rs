@@ -8,6 +8,7 @@ use crate::api::LedgerStatus;
 
 /// What the fields of a status do not show.
 pub(super) struct HiddenState<'a> {
+    pub(super) pause: Option<&'a str>,
     pub(super) missing_acks: Option<String>,
     pub(super) peer_outage: Option<&'a str>,
     pub(super) scheduler_refusal: Option<&'a str>,
@@ -19,14 +20,13 @@ pub(super) struct HiddenState<'a> {
 pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Option<String> {
     let own_shortage = WorkerShortage::find(&status.workers, hidden.copy_count);
     let peer_shortage = status.peer.as_ref().and_then(|peer| peer.worker_shortage);
-    let is_paused = status.is_paused || status.peer.as_ref().is_some_and(|peer| peer.is_paused);
     let lacks_workers = own_shortage == Some(WorkerShortage::TooFew);
     let link_fault = find_link_fault(status, hidden.primary_address);
     let awaits_workers =
         lacks_workers && !status.is_synchronized && status.peer.as_ref().is_some_and(|peer| peer.worker_count > 0);
     let causes = [
         hidden.missing_acks.as_deref(),
-        is_paused.then_some("rounds are paused"),
+        hidden.pause,
         link_fault.as_deref().filter(|_| status.peer.is_none() || lacks_workers),
         hidden.peer_outage.filter(|_| !awaits_workers),
         lacks_workers.then_some("this operator has fewer workers than copy_count"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
-use duet_ledger::{Chain, Change, Command, ProposalGuard, Proposer, SubmissionResult, TermId};
+use duet_ledger::{Chain, Change, Command, Ledger, ProposalGuard, Proposer, SubmissionResult, TermId};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -53,11 +53,12 @@ pub(super) struct PrimaryState {
 
 impl PrimaryState {
     pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
+        let round_age = coordinator.read_ledger(Ledger::get_round_age);
         Self {
             start_time: Instant::now(),
             command_lock: Arc::default(),
             scheduler: Mutex::new(Scheduler::new(coordinator.party, coordinator.policy.clone(), Duration::ZERO)),
-            proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO)),
+            proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO).with_round_age(round_age)),
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             settings_lock: tokio::sync::Mutex::default(),
@@ -81,7 +82,12 @@ impl PrimaryState {
     pub(super) async fn run(&self) {
         match self.coordinator.party {
             Party::Leader => {
-                _ = tokio::join!(self.run_scheduler(), self.run_guarded_cosigning(), self.run_status_exchange())
+                _ = tokio::join!(
+                    self.run_scheduler(),
+                    self.run_guarded_cosigning(),
+                    self.run_status_exchange(),
+                    self.run_round_age_recording()
+                )
             }
             Party::Helper => self.run_scheduler().await,
         }

@@ -13,6 +13,7 @@ pub fn list_change_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
     ] {
         facts.extend(approval.as_ref().map(|approval| (name, describe_approval(approval, other.as_ref(), other_name))));
     }
+    facts.extend(ledger.changes.deferral_reason.clone().map(|reason| ("Deferred change", reason)));
     if ledger.changes.is_proposed {
         facts
             .push(("Proposed change", "it awaits the helper's signature, and this operator cannot withdraw it".into()));

@@ -173,7 +173,8 @@ async fn either_operator_can_pause_the_rounds() {
         let mut phone = phones.prepare_upload().await;
         let config = format!("--config {}/duet.toml", get_party_name(party));
         run_duet(directory, &format!("pause {config}")).await;
-        let is_paused = async |party| get_status(directory, party).await["ledger"]["refusal"] == "rounds are paused";
+        let expected = format!("rounds are paused by the {}", get_party_name(party));
+        let is_paused = async |party| get_status(directory, party).await["ledger"]["refusal"] == expected;
         wait_until("both operators know of the pause", async || {
             is_paused(Party::Leader).await && is_paused(Party::Helper).await
         })
