@@ -140,7 +140,7 @@ fn a_lowered_maximum_does_not_lower_the_minimum() {
     // Both operators approved this change before the large round.
     let agreement = sign_agreement(&pair, create_size_change(&pair, 1000, 1000), Party::Helper);
     pair.commit_block(BlockBody { agreement: Some(agreement), ..pair.create_body() });
-    pair.publish_version();
+    pair.commit_block(BlockBody { publication: pair.create_publication(), ..pair.create_body() });
     let size = seal_smallest_round(&mut pair);
     assert!(size >= USUAL_SIZE / 4, "a round of {size} uploads follows one of {USUAL_SIZE}");
 }
