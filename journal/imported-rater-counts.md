@@ -9,9 +9,9 @@ removed nearly all cover and, with one round an epoch, made a reversed row with 
 
 **Fix.** All three now use the lower of the count and activity lanes. An import sets the activity lane to zero, and without an import or a restore from a file honest phones never leave it below the count.
 
-**What stays open.** The condition at which all raters of a row stop together still reads the count lane. It needs the numbers of local raters and of their repeats, and the two lanes
-give only sums with the imported count. The lower lane would keep a row closed after a restore from a file. So each phone's own measured rate ends its repeats, and a few phones can be the last.
-The table has the worst naming advantage of 4 seeds, after 10 epochs in rounds of 1,000. The first line rests on about 2 right names in a run.
+The condition at which all raters of a row stop together needs the number of local raters, which the lanes do not give. The guard now counts them, and its mark closes a row that only
+imported raters keep open. It cannot count those of a row at the cap of 2^20, or of an import before 0.4.0.
+The table is from before that mark. It has the worst naming advantage of 4 seeds, after 10 epochs in rounds of 1,000. The first line rests on about 2 right names in a run.
 
 | Generated listeners, tracks | Without an import | With the true counts imported |
 |---|---|---|
@@ -23,4 +23,4 @@ The table has the worst naming advantage of 4 seeds, after 10 epochs in rounds o
 
 **Tests.** `imported_rater_counts_do_not_change_which_rows_a_phone_discloses`, `imported_rater_counts_do_not_make_a_reversed_row_frequent`,
 `imported_rater_counts_add_no_singleton_updates_to_the_first_epoch` and `the_limits_hold_after_an_import_with_rater_counts`.
-The expected failure is `all_raters_of_an_imported_row_stop_at_the_same_version`.
+`all_raters_of_an_imported_row_stop_at_the_same_version` runs phones with the guard. Its first form gave a phone only the lanes, which a row that must stay open can also have.

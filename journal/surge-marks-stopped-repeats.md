@@ -10,6 +10,6 @@ round could confirm the surge.
 
 **Fix.** The limit is never below the rater count from before the surge, divided by `rounds_per_epoch`. A forged upload cannot have raised that count. Imported raters do not count; a first attempt included them, and the test of leakage after an import failed.
 
-**Cost.** One forged upload can again make the remaining raters of a formerly popular row repeat, as it could in 0.3.0. The guard's state has 4 more bytes for each marked row.
+**Cost.** One forged upload could make the remaining raters of a formerly popular row repeat, so that count is now [limited to recent contributions](forged-counts.md). The guard's state has 4 more bytes for each marked row.
 
 **Test.** `a_frequent_row_keeps_learning_when_its_raters_return_as_a_surge`.

@@ -7,12 +7,13 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
+use crate::mark::awaits_reversal;
 use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT, count_local_raters};
 use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings};
 
 /// The lowest rate at which a row is frequent, if every round has the same devices.
-const BASE_RATE: f32 = 2.0;
+pub(crate) const BASE_RATE: f32 = 2.0;
 /// Added when the devices vary between rounds. At a Poisson rate of 7, 0.1% of contributions are alone.
 const VARIATION_RATE: f32 = 5.0;
 /// Added for each repeat. Evidence that a device rates a row grows with its repeats divided by the rate.
@@ -22,7 +23,7 @@ const REPEAT_RATE: f32 = 32.0;
 const MEASURED_RATE_SHARE: f32 = 0.5;
 
 /// The rate from which a contribution has no noise, if every round has the same devices.
-const NOISELESS_RATE: f32 = 7.0;
+pub(crate) const NOISELESS_RATE: f32 = 7.0;
 /// Added when the devices vary. A row must lose 99% of its raters before a noiseless contribution is often alone.
 const VARIATION_NOISELESS_RATE: f32 = 200.0;
 /// The signal share of a contribution to a rare row when the devices vary. It is all that such a row's embedding
@@ -50,7 +51,11 @@ impl Disclosure {
     /// Returns the disclosure for a rare row. Such a contribution is often alone, and its length public, so no
     /// field may depend on the phone's history.
     pub fn create_rare(settings: &Settings) -> Self {
-        Self { signal_share: Policy::new(settings, 0).get_rare_signal_share(), rate: 0.0, repeat_count: 0 }
+        Self {
+            signal_share: Policy::new(settings.rounds_per_epoch, 0).get_rare_signal_share(),
+            rate: 0.0,
+            repeat_count: 0,
+        }
     }
 
     /// Returns the disclosure for the differential-privacy mode, in which the operators add the noise.
@@ -70,7 +75,7 @@ pub(crate) fn choose_disclosures(
 ) -> Vec<(Option<Disclosure>, RowHistory)> {
     let SessionInput { version, has_changed_parameters, ratings, rated_rows, .. } = *input;
     let session = participation.session_count;
-    let policy = Policy::new(settings, version);
+    let policy = Policy::new(settings.rounds_per_epoch, version);
     // A row that is new in a sampled session may have been rated long ago, so it is treated as old.
     let first_session = if is_sampled { 0 } else { session };
 
@@ -78,18 +83,21 @@ pub(crate) fn choose_disclosures(
     let (mut rare_indices, mut cover_index) = (Vec::new(), None);
     for (index, (row_index, row)) in input.list_rows().enumerate() {
         let previous = participation.histories.get(&row_index);
-        let history = RowHistory {
+        let mut history = RowHistory {
             first_session: previous.map_or(first_session, |previous| previous.first_session),
             version,
             activity: row[ACTIVITY_LANE],
             role: previous.map_or(Role::Uncounted, |previous| previous.get_role(row, version)),
         };
+        if awaits_reversal(row) {
+            (history.version, history.activity) =
+                previous.map_or((RowHistory::NO_VERSION, 0), |previous| (previous.version, previous.activity));
+        }
         let is_rated = index < ratings.len();
         let repeat_count = history.count_repeats(session);
         let disclosure = match &settings.noise {
-            Some(noise) => {
-                (is_rated && session < noise.max_session_count).then(|| Disclosure::create_noiseless(repeat_count))
-            }
+            Some(noise) => (is_rated && session < noise.max_session_count && !awaits_reversal(row))
+                .then(|| Disclosure::create_noiseless(repeat_count)),
             None if !is_rated && history.role != Role::Cover => {
                 cover_index = (rng.random::<f32>() < policy.compute_cover_probability(row)).then_some(index);
                 None
@@ -148,7 +156,7 @@ fn limit_rate(row: &Row, rate: f32) -> f32 {
 }
 
 /// The limits that apply to the rows of one version.
-struct Policy {
+pub(crate) struct Policy {
     version: u64,
     rounds_per_epoch: f32,
     /// The probability that a given device is absent from a round. Without absences, the lists reveal nothing.
@@ -156,16 +164,19 @@ struct Policy {
 }
 
 impl Policy {
-    fn new(settings: &Settings, version: u64) -> Self {
-        let rounds_per_epoch = settings.rounds_per_epoch as f32;
+    pub fn new(rounds_per_epoch: u32, version: u64) -> Self {
+        let rounds_per_epoch = rounds_per_epoch as f32;
         Self { version, rounds_per_epoch, absence: 1.0 - 1.0 / rounds_per_epoch }
     }
 
     /// Returns the disclosure for a row if both its lanes and the phone's own measurement show that it is frequent.
     fn disclose_if_frequent(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
         let (rate, round_count) = self.measure_rate(row, previous)?;
+        // With one round an epoch, only the repeats of a row's new raters can confirm their number.
+        let is_new = previous.is_none_or(|previous| !previous.is_established(self.version, repeat_count));
+        let min_rate = if self.absence == 0.0 && is_new { rate.min(BASE_RATE) } else { 0.0 };
         // A mean over more than an epoch is weak evidence that the other raters are still contributing.
-        let assured_rate = limit_rate(row, rate) * (self.rounds_per_epoch / round_count).min(1.0);
+        let assured_rate = limit_rate(row, rate).max(min_rate) * (self.rounds_per_epoch / round_count).min(1.0);
         let is_frequent = self.is_open(row, repeat_count)
             && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
         let signal_share = assured_rate / (NOISELESS_RATE + self.absence * VARIATION_NOISELESS_RATE);
@@ -178,12 +189,15 @@ impl Policy {
 
     /// Returns the row's rate, and the number of rounds over which it was measured.
     fn measure_rate(&self, row: &Row, previous: Option<&RowHistory>) -> Option<(f32, f32)> {
+        if let Some((_, rate)) = Mark::from_fetched_row(row).and_then(Mark::get_pending_traffic) {
+            return (self.absence == 0.0 || previous.is_some()).then_some((rate, 1.0));
+        }
         if self.absence == 0.0 && row[ACTIVITY_LANE] == row[COUNT_LANE] {
             // No rater has repeated yet, and all of them are in the next round, so they all start in it together.
             return Some((row[COUNT_LANE] as f32, 1.0));
         }
-        let previous = previous?;
-        if let Some(ConfirmedRate { rate, is_restored: true }) = get_confirmed_rate(row) {
+        let previous = previous.filter(|previous| previous.version != RowHistory::NO_VERSION)?;
+        if let Some(ConfirmedRate { rate, is_restored: true, .. }) = get_confirmed_rate(row) {
             return Some((rate, 1.0));
         }
         let round_count = self.version.saturating_sub(previous.version).max(1);
@@ -204,17 +218,23 @@ impl Policy {
         ))
     }
 
-    /// Returns whether the row has enough raters for the repeats that they have made on average. It depends on the
-    /// lanes alone, so all raters stop at the same version and none is left to contribute alone. If the
-    /// lanes are unreliable, the row must also allow the phone's own `repeat_count` at its confirmed rate.
+    /// Returns whether the row's lanes and mark allow repeats. All raters read the same ones, so they stop at the same
+    /// version and none is left to contribute alone. If the lanes are unreliable, the row must also allow the phone's own
+    /// `repeat_count` at its confirmed rate.
     fn is_open(&self, row: &Row, repeat_count: u32) -> bool {
-        if get_confirmed_rate(row)
-            .is_some_and(|limit| !limit.is_restored && limit.rate < self.compute_min_rate(1.0, repeat_count as f32))
-        {
-            return false;
-        }
-        let rater_count = row[COUNT_LANE].max(1) as f32;
-        let mean_repeat_count = (row[ACTIVITY_LANE].cast_unsigned() as f32 / rater_count - 1.0).max(0.0);
+        let is_limiting = |limit: ConfirmedRate| {
+            let is_too_low = self.absence > 0.0 && limit.rate < self.compute_min_rate(1.0, repeat_count as f32);
+            limit.is_closed || !limit.is_restored && is_too_low
+        };
+        !get_confirmed_rate(row).is_some_and(is_limiting)
+            && self.has_enough_raters(row[COUNT_LANE].max(0).cast_unsigned(), row[ACTIVITY_LANE])
+    }
+
+    /// Returns whether `rater_count` raters are enough for the repeats that they have made on average, if `activity` is the
+    /// row's activity lane.
+    pub fn has_enough_raters(&self, rater_count: u32, activity: i32) -> bool {
+        let rater_count = rater_count.max(1) as f32;
+        let mean_repeat_count = (activity.cast_unsigned() as f32 / rater_count - 1.0).max(0.0);
         // A count at its cap is only a lower bound on the raters, so the measured rate decides alone.
         rater_count >= MAX_RATER_COUNT as f32
             || rater_count / self.rounds_per_epoch >= self.compute_min_rate(1.0, mean_repeat_count)
@@ -249,6 +269,16 @@ impl RowHistory {
         match (self.role, Mark::from_fetched_row(row)) {
             (Role::RaterSince(round), Some(mark)) if mark.reverses_round(round, version) => Role::Reversed,
             (role, _) => role,
+        }
+    }
+
+    /// Returns whether the row counted the phone before the round that produced `version`.
+    fn is_established(&self, version: u64, repeat_count: u32) -> bool {
+        match self.role {
+            Role::Uncounted | Role::Reversed => false,
+            Role::Rater => true,
+            Role::Cover => repeat_count > 0,
+            Role::RaterSince(round) => round.saturating_add(1) < version,
         }
     }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Row;
-use crate::row::MARK_LANE;
+use crate::row::{ACTIVITY_LANE, COUNT_LANE, MARK_LANE};
 
 const PENDING_BIT: u32 = 1;
 const COUNT_SHIFT: u32 = 1;
@@ -13,14 +13,15 @@ const ROUND_MASK: u32 = u16::MAX as u32;
 /// Keeps phones that know only reversals from reading a rate as a recent round.
 const RATE_BIT: u32 = 1 << 19;
 const RESTORED_BIT: u32 = 1 << 18;
-const ROOT_MASK: u32 = (1 << 14) - 1;
-const ROOT_SCALE: f32 = 4.0;
+const CLOSED_BIT: u32 = 1 << 17;
+const EXPONENT_BIT_COUNT: u32 = 5;
+const RATE_FIELD: FloatField = FloatField { shift: 4, fraction_bit_count: 8 };
+const PENDING_RATE_FIELD: FloatField = FloatField { shift: 4, fraction_bit_count: 3 };
+const PENDING_COUNT_FIELD: FloatField = FloatField { shift: 12, fraction_bit_count: 3 };
 
-/// Says that a row failed the guard and which rounds' changes to it are reversed, or gives its [`ConfirmedRate`].
+/// Says that a row awaits a reversal, or which rounds' changes to it are reversed, or gives its [`ConfirmedRate`].
 ///
-/// Bit 0 is set while the row still holds the changes. Bits 1 to 3 are the number of those rounds, and bits 4 to 19
-/// are the last of them modulo 2^16. If bits 0 to 3 are zero, bits 4 to 17 are 4 times the square root of a rate, bit 18
-/// says that the row was restored, and bit 19 is set.
+/// `docs/fetch.md` has the layout of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark(u32);
 
@@ -31,6 +32,14 @@ pub struct ConfirmedRate {
     pub rate: f32,
     /// Whether a restore has replaced the activity lane, so that a difference of that lane is no measurement.
     pub is_restored: bool,
+    /// Whether the row is rare, whatever its lanes and its rate say.
+    pub is_closed: bool,
+}
+
+/// The position of an unsigned floating-point number in a mark. Zero stands for any value below 1.
+struct FloatField {
+    shift: u32,
+    fraction_bit_count: u32,
 }
 
 impl Mark {
@@ -47,27 +56,41 @@ impl Mark {
         self.0
     }
 
-    /// Returns whether the row still holds the implausible change. Phones do not use such a row.
+    /// Returns whether the row still holds the implausible change. Phones do not use the lanes of such a row.
     pub fn is_pending(self) -> bool {
         self.0 & PENDING_BIT != 0
     }
 
     /// Returns the rate in the mark, unless it is that of a reversal.
     pub fn get_rate(self) -> Option<ConfirmedRate> {
-        let root = (self.0 >> ROUND_SHIFT & ROOT_MASK) as f32 / ROOT_SCALE;
-        (self.get_round_count() == 0)
-            .then_some(ConfirmedRate { rate: root * root, is_restored: self.0 & RESTORED_BIT != 0 })
+        (!self.is_pending() && self.get_round_count() == 0).then_some(ConfirmedRate {
+            rate: RATE_FIELD.decode(self.0),
+            is_restored: self.0 & RESTORED_BIT != 0,
+            is_closed: self.0 & CLOSED_BIT != 0,
+        })
     }
 
-    /// Returns the pending mark for `round`.
+    /// Returns the rater count and the rate of a row that awaits a reversal, from before the failed round. The rate of a
+    /// rare row is zero. So are both values in a pending mark of version 0.3.0, which names its round instead.
+    pub(crate) fn get_pending_traffic(self) -> Option<(u32, f32)> {
+        let bits = if self.get_round_count() == 0 { self.0 } else { 0 };
+        self.is_pending().then(|| (PENDING_COUNT_FIELD.decode(bits) as u32, PENDING_RATE_FIELD.decode(bits)))
+    }
+
+    /// Returns the pending mark that holds `rater_count` and `rate`, rounded down.
+    pub(crate) fn from_pending_traffic(rater_count: u32, rate: f32) -> Self {
+        Self(PENDING_COUNT_FIELD.encode(rater_count as f32) | PENDING_RATE_FIELD.encode(rate) | PENDING_BIT)
+    }
+
+    /// Returns the mark that names `round`. It is pending, and is served only after [`Self::clear_pending`].
     pub(crate) fn from_failed_round(round: u64) -> Self {
         Self((round as u32 & ROUND_MASK) << ROUND_SHIFT | 1 << COUNT_SHIFT | PENDING_BIT)
     }
 
     /// Returns the mark that holds `rate`, rounded down.
-    pub(crate) fn from_rate(ConfirmedRate { rate, is_restored }: ConfirmedRate) -> Self {
-        let root = ((ROOT_SCALE * rate.sqrt()) as u32).min(ROOT_MASK);
-        Self(RATE_BIT | if is_restored { RESTORED_BIT } else { 0 } | root << ROUND_SHIFT)
+    pub(crate) fn from_rate(ConfirmedRate { rate, is_restored, is_closed }: ConfirmedRate) -> Self {
+        let flags = if is_restored { RESTORED_BIT } else { 0 } | if is_closed { CLOSED_BIT } else { 0 };
+        Self(RATE_BIT | flags | RATE_FIELD.encode(rate))
     }
 
     pub(crate) fn clear_pending(&mut self) {
@@ -95,6 +118,41 @@ impl Mark {
     }
 }
 
+impl FloatField {
+    /// The bits of 0.5, so that 1 has the exponent 1.
+    const OFFSET: u32 = 0.5_f32.to_bits();
+
+    fn encode(&self, value: f32) -> u32 {
+        let code = if value < 1.0 { 0 } else { (value.to_bits() - Self::OFFSET) >> self.count_dropped_bits() };
+        code.min(self.get_mask()) << self.shift
+    }
+
+    fn decode(&self, bits: u32) -> f32 {
+        match bits >> self.shift & self.get_mask() {
+            0 => 0.0,
+            code => f32::from_bits((code << self.count_dropped_bits()) + Self::OFFSET),
+        }
+    }
+
+    fn count_dropped_bits(&self) -> u32 {
+        f32::MANTISSA_DIGITS - 1 - self.fraction_bit_count
+    }
+
+    fn get_mask(&self) -> u32 {
+        (1 << (EXPONENT_BIT_COUNT + self.fraction_bit_count)) - 1
+    }
+}
+
+/// Returns the lanes that a phone trains with. For a row that awaits a reversal, they depend on its mark alone: the
+/// sums are zero, and each rater has contributed once.
+pub(crate) fn replace_pending_lanes(row: &Row) -> Row {
+    let Some((rater_count, _)) = Mark::from_fetched_row(row).and_then(Mark::get_pending_traffic) else { return *row };
+    let mut lanes: Row = [0; _];
+    lanes[COUNT_LANE..=ACTIVITY_LANE].fill(rater_count.cast_signed());
+    lanes[MARK_LANE] = row[MARK_LANE];
+    lanes
+}
+
 /// Returns whether a fetched row holds an implausible change.
 pub(crate) fn awaits_reversal(row: &Row) -> bool {
     Mark::from_fetched_row(row).is_some_and(Mark::is_pending)
@@ -103,6 +161,14 @@ pub(crate) fn awaits_reversal(row: &Row) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn marks_with_rates_match_known_answers() {
+        let mark = Mark::from_pending_traffic(1 << 20, 19.0);
+        assert_eq!((mark.encode(), mark.get_pending_traffic()), (0xa8291, Some((1 << 20, 18.0))));
+        let rate = ConfirmedRate { rate: 3.0, is_restored: false, is_closed: true };
+        assert_eq!((Mark::from_rate(rate).encode(), Mark::from_rate(rate).get_rate()), (0xa2800, Some(rate)));
+    }
 
     #[test]
     fn a_mark_names_its_rounds_across_the_wrap() {

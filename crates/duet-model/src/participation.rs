@@ -26,7 +26,8 @@ pub struct PendingUpdate {
 pub(crate) struct RowHistory {
     /// The index of the first session that could have included the row.
     pub first_session: u32,
-    /// The version of the last fetch, and the row's activity lane in it.
+    /// The version of the last fetch, and the row's activity lane in it. Fetches of a row that awaits a reversal do not
+    /// count, and the version is [`Self::NO_VERSION`] if there was no other.
     pub version: u64,
     pub activity: i32,
     pub role: Role,
@@ -46,6 +47,10 @@ pub(crate) enum Role {
     RaterSince(u64),
     /// The phone has contributed a rating, and the guard has reversed that round's change to the row.
     Reversed,
+}
+
+impl RowHistory {
+    pub const NO_VERSION: u64 = u64::MAX;
 }
 
 impl Participation {

@@ -75,6 +75,12 @@ impl Regression {
         (residual, gradient)
     }
 
+    /// Like [`Self::compute_gradient`] for the standardized rating `target` of a track whose parameters are taken as zero.
+    pub fn compute_initial_gradient(&self, target: f32) -> (f32, Vector) {
+        let residual = (target - self.bias).clamp(-MAX_RESIDUAL, MAX_RESIDUAL);
+        (residual, self.vector.map(|value| value * residual))
+    }
+
     /// Like [`Self::compute_gradient`] for a cover row: a random residual of this listener's size, and no gradient.
     pub fn sample_cover_gradient(&self, rng: &mut impl Rng) -> (f32, Vector) {
         let residual = self.variance.sqrt() * rng.sample::<f32, _>(StandardNormal);

@@ -10,7 +10,7 @@ use rand_distr::StandardNormal;
 
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm};
-use crate::mark::awaits_reversal;
+use crate::mark::{awaits_reversal, replace_pending_lanes};
 use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
@@ -89,24 +89,36 @@ pub fn select_ratings(ratings: &[Rating], rng: &mut impl Rng) -> Vec<Rating> {
 
 /// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.
 ///
-/// A row with a pending [`Mark`](crate::Mark) is treated as if it had not been fetched.
+/// The lanes of a row with a pending [`Mark`](crate::Mark) have no effect. The phone still contributes to that row,
+/// because an upload from an earlier version would otherwise be alone in it. A repeat is then only noise.
 pub fn train(settings: &Settings, participation: &Participation, input: SessionInput, rng: &mut impl Rng) -> Update {
     let rating_count = input.ratings.len().min(input.rated_rows.len()).min(MAX_RATING_COUNT);
     let is_sampled = rating_count == MAX_RATING_COUNT;
-    let (ratings, rated_rows) = &select_usable_rows(&input.ratings[..rating_count], input.rated_rows);
-    let cover_rows = &Vec::from_iter(input.cover_rows.iter().filter(|(_, row)| !awaits_reversal(row)).copied());
+    let ratings = &input.ratings[..rating_count];
+    let rated_rows = &Vec::from_iter(input.rated_rows[..rating_count].iter().map(replace_pending_lanes));
+    let cover_rows = &Vec::from_iter(input.cover_rows.iter().map(|(index, row)| (*index, replace_pending_lanes(row))));
     let input = SessionInput { ratings, rated_rows, cover_rows, ..input };
-    let regression = Regression::solve(settings, input.ratings, input.rated_rows);
+    let (usable_ratings, usable_rows) = &select_usable_rows(ratings, rated_rows);
+    let regression = Regression::solve(settings, usable_ratings, usable_rows);
+    let mut usable_indices = 0..usable_ratings.len();
     let session = participation.session_count;
     let mut pending = PendingUpdate { histories: Vec::new(), session_count: session.saturating_add(1) };
     let (mut targets, mut contributions) = (Vec::new(), Vec::new());
     let choices = choose_disclosures(settings, participation, &input, is_sampled, rng);
     for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {
         let is_rated = index < ratings.len();
+        let usable_index = if awaits_reversal(row) { None } else { usable_indices.next() };
+        let previous_role = history.role;
         if let Some(disclosure) = disclosure {
-            let (bias, embedding) =
-                if is_rated { regression.compute_gradient(index) } else { regression.sample_cover_gradient(rng) };
-            let mut contribution = Contribution { embedding, bias, is_first: history.is_countable(row) };
+            let is_first = history.is_countable(row);
+            let (bias, embedding) = match usable_index {
+                Some(index) => regression.compute_gradient(index),
+                None if is_rated && is_first => {
+                    regression.compute_initial_gradient(settings.standardize_rating(ratings[index].value))
+                }
+                None => regression.sample_cover_gradient(rng),
+            };
+            let mut contribution = Contribution { embedding, bias, is_first };
             contribution.add_noise(disclosure.signal_share, rng);
             contribution.scale_to_step(settings, row, disclosure);
             history.role = match (is_rated, contribution.is_first, history.role) {
@@ -120,7 +132,8 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             targets.push((row_index, row));
             contributions.push(contribution);
         }
-        if is_rated || history.role == Role::Cover {
+        let has_changed = !awaits_reversal(row) || history.role != previous_role;
+        if has_changed && (is_rated || history.role == Role::Cover) {
             pending.histories.push((row_index, history));
         }
     }

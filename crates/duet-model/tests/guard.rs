@@ -183,6 +183,8 @@ fn a_restored_row_is_no_longer_a_suspect() {
 #[test]
 fn a_large_round_between_small_ones_is_no_spike() {
     let mut model = Model::create_steady();
+    // The row's traffic has then lasted long enough for it to become frequent.
+    model.list_failures(&[create_sum(10, 0, 0); 20]);
     for (upload_count, count) in [(200_000, 2_000), (10, 0), (200_000, 2_100), (1_000, 6), (1_000, 9)] {
         model.run_round(upload_count, &[create_sum(count, 0, 0)]);
         assert_eq!(model.findings, Findings::default());

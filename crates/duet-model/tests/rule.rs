@@ -9,8 +9,8 @@ use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
-/// Says that round 0 awaits its reversal.
-const PENDING_MARK: i32 = 0b11;
+/// Says that a row awaits its reversal.
+const PENDING_BIT: i32 = 1;
 /// Says that round 0 has been reversed.
 const REVERSED_MARK: i32 = 0b10;
 
@@ -349,22 +349,6 @@ fn a_row_that_every_phone_rates_is_stable_at_full_size() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The row of `all_raters_of_a_row_stop_at_the_same_version`, with its 3,000 raters imported as well.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the imported raters keep the row open")]
-    fn all_raters_of_an_imported_row_stop_at_the_same_version() {
-        let (mut phone, mut rows) = (Phone::new(Settings::default(), 1, 1), create_rows(1));
-        rows[0][COUNT_LANE] = 3_000;
-        phone.run_session(0, &rows);
-        rows[0][COUNT_LANE..=ACTIVITY_LANE].copy_from_slice(&[6_000, 251 * 15]);
-        assert_eq!(phone.run_session(251, &rows).rows.len(), 0, "the imported raters keep the row open");
-    }
-}
-
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 64,
@@ -394,9 +378,10 @@ proptest! {
                 let update = phone.run_session(version, &rows).rows;
                 for (row, lanes) in &update {
                     assert!(matches!(lanes[COUNT_LANE..], [0 | 1, 1, 0]));
+                    let is_pending = rows[*row as usize][MARK_LANE] & PENDING_BIT != 0;
                     for (increment, sum) in lanes[..=BIAS_LANE].iter().zip(rows[*row as usize]) {
                         assert!(increment.unsigned_abs() < 4 * phone.settings.unit);
-                        assert!(sum.unsigned_abs() < 1 << 29 || increment * sum.signum() <= 0);
+                        assert!(is_pending || sum.unsigned_abs() < 1 << 29 || increment * sum.signum() <= 0);
                     }
                 }
                 update
@@ -414,11 +399,11 @@ proptest! {
                 let mut rows = create_arbitrary_rows(&mut phone.rng, 40);
                 for row in rows.iter_mut().step_by(2) {
                     *row = [value; LANE_COUNT];
-                    row[MARK_LANE] = PENDING_MARK;
+                    row[MARK_LANE] = phone.rng.random::<i32>() & !0b1100 | PENDING_BIT;
                 }
                 let ranked = Listener::fit(&phone.settings, &phone.ratings, &rows).rank((0..).zip(&rows), 40);
                 let update = phone.run_session(version, &rows).rows;
-                assert!(update.iter().all(|(row, _)| row % 2 == 1));
+                assert!(!has_noise || update.iter().all(|(row, _)| row % 2 == 1));
                 (ranked, update, borsh::to_vec(&phone.participation).unwrap())
             })
         };

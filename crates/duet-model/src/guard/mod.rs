@@ -7,6 +7,7 @@
 mod bounds;
 mod change;
 mod limits;
+mod raters;
 mod round;
 mod state;
 mod traffic;

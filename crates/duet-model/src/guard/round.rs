@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use super::change::Change;
+use super::change::{Change, get_count};
 use super::limits::RowTerms;
+use super::raters::RaterHistory;
 use super::traffic::SurgeOutcome;
 use super::{Guard, GuardState};
-use crate::row::count_local_raters;
-use crate::{Mark, Row};
+use crate::disclosure::Policy;
+use crate::{ACTIVITY_LANE, ConfirmedRate, Mark, Row};
 
 /// A mark stays for this many epochs after its reversal, so that phones learn which contributions were cancelled.
 const MARK_EPOCH_COUNT: u64 = 4;
@@ -21,6 +22,12 @@ pub struct RoundCheck<'a> {
     /// Whether the state covers every version that an upload of this round can have been trained on.
     are_terms_known: bool,
     findings: Findings,
+    /// The rows of the new version that are frequent by their lanes, but not by their [`RaterHistory`].
+    closed_rows: Vec<u32>,
+    /// The results of [`RaterHistory::get_rate_limit`] for rows that are frequent.
+    rate_limits: Vec<(u32, f32)>,
+    /// The rater count and the rate of each row that fails, without this round.
+    failed_rows: Vec<(u32, u32, f32)>,
 }
 
 /// The result of one round. Rows are named by the indices that were passed to [`RoundCheck::inspect_row`].
@@ -51,7 +58,25 @@ impl<'a> RoundCheck<'a> {
         state.traffic.start_round(upload_count.into(), row_count);
         let are_terms_known =
             *state.first_version.get_or_insert(round) <= round.saturating_sub(guard.max_staleness - 1);
-        Self { guard, state, round, upload_count: upload_count.into(), are_terms_known, findings: Findings::default() }
+        let rounds_per_epoch = guard.bounds.rounds_per_epoch as u32;
+        if upload_count > 0 {
+            if state.period_round_count >= rounds_per_epoch {
+                state.rater_histories.iter_mut().for_each(|history| history.start_period(rounds_per_epoch));
+                state.period_round_count = 0;
+            }
+            state.period_round_count += 1;
+        }
+        Self {
+            guard,
+            state,
+            round,
+            upload_count: upload_count.into(),
+            are_terms_known,
+            findings: Findings::default(),
+            closed_rows: Vec::new(),
+            rate_limits: Vec::new(),
+            failed_rows: Vec::new(),
+        }
     }
 
     /// Tests the phones' `sum` for the row `index`, operators' noise included. `base` is the row that it is added to,
@@ -60,12 +85,17 @@ impl<'a> RoundCheck<'a> {
         let [current, preceding] = &mut self.state.terms[index as usize];
         *current = current.merge_terms(self.guard.limits.measure_terms(base));
         let terms = if self.are_terms_known { current.merge_terms(*preceding) } else { RowTerms::UNBOUNDED };
+        let has_failed = self.upload_count > 0 && !self.guard.limits.is_possible(sum, self.upload_count, terms);
+        let active_rater_count = match self.guard.bounds.max_count_noise {
+            Some(_) => 0,
+            None => self.track_raters(index, base, (!has_failed).then_some(sum)),
+        };
         if self.upload_count == 0 {
             return;
         }
-        if self.guard.limits.is_possible(sum, self.upload_count, terms) {
+        if !has_failed {
             let change = Change::new(&self.guard.bounds, self.upload_count, base, sum);
-            self.compare_with_history(index, count_local_raters(base), change);
+            self.compare_with_history(index, active_rater_count, change);
         } else {
             self.findings.reversals.push((index, sum.map(i32::wrapping_neg)));
             self.state.reversal_marks.insert(index, Mark::from_failed_round(self.round));
@@ -75,7 +105,7 @@ impl<'a> RoundCheck<'a> {
     /// Completes the state.
     pub fn finish(mut self) -> Findings {
         let rounds_per_epoch = self.guard.bounds.rounds_per_epoch;
-        self.findings.marks = self.state.traffic.finish_round(self.round, rounds_per_epoch);
+        let mut rates = self.state.traffic.finish_round(self.round, rounds_per_epoch);
         self.state.reversal_marks.retain(|_, mark| {
             let age = mark.count_rounds_until(self.round);
             if age > 0 {
@@ -83,19 +113,66 @@ impl<'a> RoundCheck<'a> {
             }
             u64::from(age) <= (MARK_EPOCH_COUNT * rounds_per_epoch).min(Mark::MAX_AGE)
         });
-        for (&index, &mark) in &self.state.reversal_marks {
-            // A rate protects the phones' privacy, whereas the mark of a past reversal only corrects the rater count.
-            if mark.is_pending() || !self.findings.marks.contains_key(&index) {
-                self.findings.marks.insert(index, mark);
+        let create_limit = |rate| ConfirmedRate { rate, is_restored: false, is_closed: false };
+        for index in self.closed_rows {
+            rates.entry(index).or_insert(create_limit(f32::MAX)).is_closed = true;
+        }
+        for (index, rate) in self.rate_limits {
+            // With one round an epoch, the raters of a reversed row need its mark to start again.
+            if !self.state.reversal_marks.contains_key(&index) {
+                rates.entry(index).or_insert(create_limit(rate));
             }
         }
+        // A rate protects the phones' privacy, whereas the mark of a past reversal only corrects the rater count.
+        self.findings.marks = self.state.reversal_marks.clone();
+        self.findings.marks.extend(rates.iter().map(|(&index, &rate)| (index, Mark::from_rate(rate))));
+        for (index, rater_count, rate) in self.failed_rows {
+            let rate = rates.get(&index).map_or(rate, |confirmed| rate.min(confirmed.rate));
+            self.findings.marks.insert(index, Mark::from_pending_traffic(rater_count, rate));
+        }
         self.findings
+    }
+
+    /// Advances the [`RaterHistory`] of the row `index` by `sum`, which is `None` if it has failed, and records what the
+    /// row's mark must say. Returns the number of active raters before this round.
+    fn track_raters(&mut self, index: u32, base: &Row, sum: Option<&Row>) -> u32 {
+        let (histories, rounds_per_epoch) =
+            (&mut self.state.rater_histories, self.guard.bounds.rounds_per_epoch as u32);
+        if histories.len() == index as usize {
+            histories.push(RaterHistory::from_row(base, rounds_per_epoch));
+        }
+        let history = &mut histories[index as usize];
+        let active_rater_count = history.count_raters(base).min(history.count_recent_contributions());
+        let mut row = *base;
+        match sum {
+            None => history.record_failure(rounds_per_epoch),
+            Some(_) if self.upload_count == 0 => {}
+            Some(sum) => {
+                history.record_sum(sum, rounds_per_epoch);
+                row = std::array::from_fn(|lane| base[lane].wrapping_add(sum[lane]));
+            }
+        }
+        let policy = Policy::new(rounds_per_epoch, self.round + 1);
+        let is_open_by_lanes = policy.has_enough_raters(get_count(&row) as u32, row[ACTIVITY_LANE]);
+        let is_open = is_open_by_lanes
+            && policy.has_enough_raters(history.count_raters(&row), row[ACTIVITY_LANE])
+            && history.has_lasting_traffic(rounds_per_epoch);
+        let rate_limit = history.get_rate_limit().filter(|_| rounds_per_epoch == 1);
+        if sum.is_none() {
+            let rate = rate_limit.unwrap_or(history.count_recent_contributions() as f32 / rounds_per_epoch as f32);
+            self.failed_rows.push((index, history.count_raters(&row), if is_open { rate } else { 0.0 }));
+        } else if is_open {
+            self.rate_limits.extend(rate_limit.map(|rate| (index, rate)));
+        } else if is_open_by_lanes {
+            self.closed_rows.push(index);
+        }
+        active_rater_count
     }
 
     fn compare_with_history(&mut self, index: u32, rater_count: u32, change: Change<&Row>) {
         let bounds = &self.guard.bounds;
         let counts = change.bound_contribution_count(bounds, self.round, self.upload_count);
-        // Phones leave out a row with a pending mark, so little traffic in this round is no evidence.
+        // Phones of 0.3.0 leave out a row with a pending mark, so little traffic in this round is no evidence.
         let is_withheld = self.state.reversal_marks.get(&index).is_some_and(|mark| mark.is_pending());
         if is_withheld && self.state.traffic.is_far_below_peak(index, counts[1]) {
             return;

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::change::Change;
 use super::limits::RowTerms;
+use super::raters::RaterHistory;
 use super::traffic::Traffic;
 use super::volume::Volume;
 use crate::{Mark, Row};
@@ -22,6 +23,10 @@ pub struct GuardState {
     /// For each row, its terms in the current period of `max_staleness` versions and in the preceding one.
     pub(super) terms: Vec<[RowTerms; 2]>,
     pub(super) traffic: Traffic,
+    /// The history of each row. It is empty in the differential-privacy mode, where no phone judges a row's rate.
+    pub(super) rater_histories: Vec<RaterHistory>,
+    /// The number of rounds in the current period of those histories.
+    pub(super) period_round_count: u32,
     /// Unusual values that await the evidence of a later round, each with its own round.
     pub(super) suspects: BTreeMap<u32, (u64, Change<Row>)>,
     pub(super) reversal_marks: BTreeMap<u32, Mark>,

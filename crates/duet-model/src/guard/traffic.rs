@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::volume::{RoundSize, Volume};
-use crate::{ConfirmedRate, Mark};
+use crate::ConfirmedRate;
 
 /// A surge that is never confirmed limits the row's rate until the row has had this many times its contributions.
 const DILUTION_FACTOR: u64 = 16;
@@ -33,7 +33,7 @@ pub(super) struct Traffic {
 struct Discount {
     /// The recent volume without surges.
     confirmed: Volume,
-    /// The rater count before the first surge. Those raters can return after any number of rounds without them.
+    /// The number of active raters before the first surge. They can return after rounds without them.
     rater_count: u32,
     /// The number of further contributions that dilute the earlier surges.
     remaining_count: u64,
@@ -76,7 +76,7 @@ impl Traffic {
         self.round_size.is_surge(self.peaks[index as usize], self.round_size.measure_volume(contribution_count))
     }
 
-    /// Records that the row `index`, which had `rater_count` raters, has from `min_count` to `max_count` contributions in `round`.
+    /// Records that the row `index`, which had `rater_count` active raters, has from `min_count` to `max_count` contributions in `round`.
     pub fn record_count(
         &mut self,
         index: u32,
@@ -135,20 +135,20 @@ impl Traffic {
         }
     }
 
-    /// Returns the marks of the version that `round` produces.
-    pub fn finish_round(&mut self, round: u64, rounds_per_epoch: u64) -> BTreeMap<u32, Mark> {
+    /// Returns the rates in the marks of the version that `round` produces.
+    pub fn finish_round(&mut self, round: u64, rounds_per_epoch: u64) -> BTreeMap<u32, ConfirmedRate> {
         self.restore_rounds.retain(|_, restore_round| round - *restore_round < RESTORE_EPOCH_COUNT * rounds_per_epoch);
-        // With one round an epoch, a row's raters all start in one round. Only their repeats could confirm that.
+        // With one round an epoch, a row's raters all start in one round. `RaterHistory` limits that rate.
         let limited_rows = self.discounts.keys().filter(|_| rounds_per_epoch > 1);
-        let create_mark = |&index: &u32| {
+        let compute_rate = |&index: &u32| {
             let volume = self.discounts.get(&index).map_or(self.peaks[index as usize], |discount| discount.confirmed);
             let (rate, is_restored) = (self.round_size.compute_rate(volume), self.restore_rounds.contains_key(&index));
             // A lower limit would stop the repeats that could confirm the surge. A restored row's rate is no mere limit.
             let rater_count =
                 self.discounts.get(&index).filter(|_| !is_restored).map_or(0, |discount| discount.rater_count);
             let rate = rate.max(rater_count as f32 / rounds_per_epoch as f32);
-            (index, Mark::from_rate(ConfirmedRate { rate, is_restored }))
+            (index, ConfirmedRate { rate, is_restored, is_closed: false })
         };
-        limited_rows.chain(self.restore_rounds.keys()).map(create_mark).collect()
+        limited_rows.chain(self.restore_rounds.keys()).map(compute_rate).collect()
     }
 }

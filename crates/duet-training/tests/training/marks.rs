@@ -1,8 +1,8 @@
 //! Phones and the guard together on one row, after forged counts, a restore, an import or a reversal.
 
 use duet_model::{
-    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, Findings, Guard, GuardState, MARK_LANE, Participation, Rating,
-    Row, SessionInput, Settings, Track, Update, train,
+    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, DIMENSION, Findings, Guard, GuardState, MARK_LANE, Participation,
+    Rating, Row, SessionInput, Settings, Track, Update, train,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -163,50 +163,123 @@ fn a_row_that_is_imported_at_the_count_cap_learns() {
     }
 }
 
+#[test]
+fn two_forged_uploads_make_no_rater_repeat_a_rare_row() {
+    assert_eq!(count_lone_repeats(20, &[1, 2]), 0, "the rater repeats alone");
+}
+
+/// Both operators see the stale upload's base version, which names its device.
+#[test]
+fn a_stale_upload_is_not_alone_in_a_row_that_awaits_its_reversal() {
+    let mut deployment = Deployment::new(2, 800);
+    deployment.run_epochs(2);
+    let stale_update = deployment.train_phone(1);
+    deployment.run_round([1 << 20; _]);
+    assert!(deployment.run_round(stale_update.rows[0].1) > 0, "the stale upload is alone in the row");
+}
+
+#[test]
+fn one_forged_upload_makes_no_rater_repeat_in_a_formerly_popular_row() {
+    let mut deployment = Deployment::new(4, 1_600);
+    deployment.run_epochs(1);
+    deployment.phones.truncate(1);
+    deployment.run_epochs(4);
+    assert!(deployment.train_phone(0).rows.is_empty());
+    let mut sum = ZERO;
+    sum[ACTIVITY_LANE] = ROUND_SIZE as i32;
+    deployment.publish_version(ROUND_SIZE, &sum);
+    assert!(deployment.train_phone(0).rows.is_empty(), "the rater repeats alone");
+}
+
+#[test]
+fn one_forged_upload_makes_no_rater_repeat_with_one_round_an_epoch() {
+    assert_eq!(count_lone_repeats(1, &[1]), 0, "the rater repeats alone");
+}
+
+/// Otherwise the count lane would show which rows the stale upload is new in.
+#[test]
+fn a_row_that_awaits_its_reversal_gets_the_usual_counts() {
+    for (rounds_per_epoch, round_count) in [(1, 3), (4, 1), (4, 5), (10, 3), (10, 25)] {
+        let mut deployment = Deployment::new(rounds_per_epoch, 200 * rounds_per_epoch as usize);
+        (0..round_count).for_each(|_| _ = deployment.run_round(ZERO));
+        let [clean_counts, counts] = [ZERO, [1 << 20; _]].map(|sum| {
+            let mut deployment = deployment.clone();
+            deployment.run_round(sum);
+            let rows = deployment.train_phone(deployment.version as usize % rounds_per_epoch as usize).rows;
+            Vec::from_iter(rows.iter().map(|(_, lanes)| (lanes[COUNT_LANE], lanes[ACTIVITY_LANE])))
+        });
+        assert!(counts == clean_counts && counts.len() == 1, "round {round_count} of {rounds_per_epoch}: {counts:?}");
+    }
+}
+
+#[test]
+fn raters_who_join_in_any_groups_repeat_together_with_one_round_an_epoch() {
+    for phone_counts in [[1, 2, 2, 2], [1, 3, 3, 3], [1, 2, 5, 5], [2, 3, 3, 3], [3, 3, 40, 40], [1, 1, 40, 41]] {
+        let mut deployment = Deployment::new(1, 0);
+        for phone_count in phone_counts {
+            let new_count = phone_count - deployment.phones.len();
+            deployment.phones.resize(phone_count, Participation::default());
+            assert!(deployment.run_round(ZERO) != 1 || new_count == 1, "{phone_counts:?}");
+        }
+        assert_eq!(deployment.run_epochs(3), 3 * deployment.phones.len(), "{phone_counts:?}");
+    }
+}
+
+#[test]
+fn reversals_make_no_rater_repeat_a_rare_row() {
+    for rounds_per_epoch in [1, 2, 20] {
+        let mut deployment = Deployment::new(rounds_per_epoch, 1);
+        assert_eq!(deployment.run_round(ZERO), 1);
+        assert_eq!((0..100).map(|_| deployment.run_round([1 << 20; _])).sum::<usize>(), 0);
+    }
+}
+
+/// Whether a phone of any round would contribute, at each version, is the same as without the imported raters.
+#[test]
+fn all_raters_of_an_imported_row_stop_at_the_same_version() {
+    let list_contributor_counts = |imported_count| {
+        let mut deployment = Deployment::new(20, 300);
+        deployment.row[COUNT_LANE] = imported_count;
+        deployment.run_epochs(1);
+        let run_round = |_| {
+            deployment.run_round(ZERO);
+            (10..20).map(|index| deployment.train_phone(index).rows.len()).sum::<usize>()
+        };
+        Vec::from_iter((0..8).map(run_round))
+    };
+    for imported_count in [0, 300, 100_000] {
+        assert_eq!(list_contributor_counts(imported_count), [10, 10, 10, 10, 10, 0, 0, 0], "{imported_count} imported");
+    }
+}
+
+/// Returns the lanes that the only rater of a row sends after an upload in the round of its first contribution has claimed
+/// `forged_count` raters.
+fn train_after_forgery(rounds_per_epoch: u32, forged_count: i32) -> Option<Row> {
+    let (mut deployment, mut sum) = (Deployment::new(rounds_per_epoch, 1), ZERO);
+    sum[COUNT_LANE..=ACTIVITY_LANE].fill(forged_count);
+    deployment.run_round(sum);
+    deployment.train_phone(0).rows.first().map(|(_, lanes)| *lanes)
+}
+
+/// Up to 16 contributions are no surge. With one round an epoch, an honest second rater causes a repeat too. The row's
+/// embedding is zero, so the embedding lanes hold only noise.
+#[test]
+fn a_forgery_of_any_size_removes_no_noise_from_a_rare_row() {
+    for forged_count in [1, 7, 15, 999] {
+        assert_eq!(train_after_forgery(2, forged_count), None, "forged_count={forged_count}");
+        let lanes = train_after_forgery(1, forged_count).unwrap();
+        assert!(lanes[..DIMENSION].iter().filter(|&&lane| lane != 0).count() > 40, "{forged_count}: {lanes:?}");
+    }
+}
+
 mod known_issues {
     use super::*;
 
-    /// Two rounds confirm each other, as they do for a real hit.
+    /// The sums are those of a real hit that lasts for an eighth of an epoch.
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "the rater repeats alone")]
-    fn two_forged_uploads_make_no_rater_repeat_a_rare_row() {
-        assert_eq!(count_lone_repeats(20, &[1, 2]), 0, "the rater repeats alone");
-    }
-
-    /// Both operators see the stale upload's base version, which names its device.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the stale upload is alone in the row")]
-    fn a_stale_upload_is_not_alone_in_a_row_that_awaits_its_reversal() {
-        let mut deployment = Deployment::new(2, 800);
-        deployment.run_epochs(2);
-        let stale_update = deployment.train_phone(1);
-        deployment.run_round([1 << 20; _]);
-        assert!(deployment.run_round(stale_update.rows[0].1) > 0, "the stale upload is alone in the row");
-    }
-
-    /// The confirmed rate is at least that of the earlier raters, who may have left.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the rater repeats alone")]
-    fn one_forged_upload_makes_no_rater_repeat_in_a_formerly_popular_row() {
-        let mut deployment = Deployment::new(4, 1_600);
-        deployment.run_epochs(1);
-        deployment.phones.truncate(1);
-        deployment.run_epochs(4);
-        assert!(deployment.train_phone(0).rows.is_empty());
-        let mut sum = ZERO;
-        sum[ACTIVITY_LANE] = ROUND_SIZE as i32;
-        deployment.publish_version(ROUND_SIZE, &sum);
-        assert!(deployment.train_phone(0).rows.is_empty(), "the rater repeats alone");
-    }
-
-    /// All real raters of a row start in one round too.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the rater repeats alone")]
-    fn one_forged_upload_makes_no_rater_repeat_with_one_round_an_epoch() {
-        assert_eq!(count_lone_repeats(1, &[1]), 0, "the rater repeats alone");
+    fn a_device_that_keeps_forging_makes_no_rater_repeat_a_rare_row() {
+        assert_eq!(count_lone_repeats(200, &Vec::from_iter(1..=25)), 0, "the rater repeats alone");
     }
 }
