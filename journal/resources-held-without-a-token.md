@@ -10,9 +10,11 @@ share. A stream counts until h2 has written its last frame, because a window of 
 closed when that does not fit, because h2 never shrinks its tables and a refused stream also queues a frame. The monitoring port now uses the same accept loop and HTTP/1.1
 server as the phones' port, with 32 connections.
 
-**Cost.** While others hold the shared part, a connection with more than four requests and no token is closed, which can fail an audit. A connection that has shown a valid
-token keeps its 256 streams, which proxies and load generators need, so a device with a token can still hold more than its connection's budget.
-`unread_streams_after_one_authenticated_request_have_a_memory_limit` shows that as an expected failure.
+**Cost.** While others hold the shared part, a connection with more than four requests and no token is closed, which can fail an audit.
 
-**Tests.** `unread_streams_of_unauthenticated_connections_share_a_memory_limit`, `a_silent_connection_without_tls_is_closed` and
+**Connections with a token.** One authenticated request at first lifted the limit for good. The streams of such connections now have a pool of their own: 16 MiB, and
+6 KiB for each allowed connection. While it is exhausted, a proxy's connection that exceeds its earlier peak is closed. A phone stays within its allowance. The send buffers of
+these connections, at most 128 KiB each, are not charged, because a phone on a slow link fills them.
+
+**Tests.** `unread_streams_after_one_authenticated_request_have_a_memory_limit`, `unread_streams_of_unauthenticated_connections_share_a_memory_limit`, `a_silent_connection_without_tls_is_closed` and
 `idle_connections_to_the_monitoring_port_give_way_to_new_ones`.

@@ -46,7 +46,7 @@ impl ConnectionHandle {
     }
 
     /// Exempts the connection from eviction until the guard is dropped. It is meant for authenticated requests, and
-    /// also lifts the limit on the memory of the connection's HTTP/2 streams for good.
+    /// also moves the connection's HTTP/2 streams to the memory pool of authenticated connections for good.
     pub fn protect(&self) -> ProtectionGuard {
         self.is_authenticated.store(true, Ordering::Relaxed);
         self.table.lock().change_guard_count(self.number, 1);

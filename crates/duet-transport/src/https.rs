@@ -18,14 +18,13 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     time::{Instant, sleep_until, timeout},
 };
 use tower_service::Service;
 
 use crate::{
     ConnectionHandle, Tls,
-    allowance::{Allowance, SHARED_BYTES},
+    allowance::{Allowance, SharedMemory},
     connections::GRACE_PERIOD,
     draining::DrainingBody,
     http2::{BATCH_BYTES, Http2Connection},
@@ -53,9 +52,9 @@ const PLAIN_GRACE_PERIOD: Duration = Duration::from_millis(250);
 pub async fn serve_https(listener: TcpListener, tls: Tls, router: axum::Router, max_connections: usize) -> Result<()> {
     // `with_state` builds the routes once, instead of for each request.
     let router = router.with_state(());
-    let shared_bytes = Arc::new(Semaphore::new(SHARED_BYTES));
+    let shared_memory = SharedMemory::new(max_connections);
     accept_connections(listener, max_connections, GRACE_PERIOD, move |stream, handle| {
-        let allowance = Allowance::new(handle.clone(), shared_bytes.clone());
+        let allowance = Allowance::new(handle.clone(), shared_memory.clone());
         serve_tls(stream, tls.clone(), Handler::new(router.clone(), handle), allowance)
     })
     .await

@@ -224,17 +224,13 @@ async fn replaced_credential_is_used_only_if_it_is_valid() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "32 connections hold 256 unread streams each")]
-    async fn unread_streams_after_one_authenticated_request_have_a_memory_limit() {
-        let (server, mut connections) = (Server::start(100), Vec::new());
-        while let Some(connection) = open_unread_streams(&server, "/authenticate", 0).await {
-            connections.push(connection);
-            assert!(connections.len() < 32, "32 connections hold 256 unread streams each");
-        }
+#[tokio::test]
+async fn unread_streams_after_one_authenticated_request_have_a_memory_limit() {
+    let (server, mut connections) = (Server::start(100), Vec::new());
+    while let Some(connection) = open_unread_streams(&server, "/authenticate", 0).await {
+        connections.push(connection);
+        assert!(connections.len() < 32, "32 connections hold 256 unread streams each");
     }
+    assert!(!connections.is_empty(), "the first connection is closed");
+    assert!(open_unread_streams(&server, "/refuse", 0).await.is_some(), "the pools are not separate");
 }
