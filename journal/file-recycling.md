@@ -1,5 +1,7 @@
 # Recycling blob files
 
+Version 0.4.0 removed this, because it [kept deleted uploads on the disk](deleted-uploads-stayed-on-disk.md).
+
 ## The problem
 
 In a profile of a local cluster on ext4, the workers spent 1.8 ms a session in `write`, 0.6 ms in `openat` and 0.5 ms in `fsync`, of 17 ms of server time.

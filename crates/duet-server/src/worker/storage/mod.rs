@@ -2,7 +2,6 @@
 
 pub(crate) mod disk;
 mod reconstruction;
-mod recycling;
 mod repair;
 mod scrubber;
 pub(crate) mod store;

@@ -12,7 +12,7 @@ use duet_protocol::{Payload, hash_bytes};
 use tokio::time::Instant;
 
 use super::{BlobStore, Entry, format_name};
-use crate::worker::storage::disk::{is_disk_error, is_media_error};
+use crate::worker::storage::disk::{is_disk_error, is_file_absent, is_media_error};
 
 pub(super) const MARKER_PREFIX: &str = "damaged-";
 /// After a failed read, a new copy counts only if it can be read back, for this long.
@@ -25,7 +25,7 @@ impl BlobStore {
         let marked = Vec::from_iter(self.markers.lock().keys().copied());
         for id in marked.into_iter().filter(|id| !self.has_damaged_copy(id)) {
             match self.disk.remove_file(format_marker(id)).await {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return,
+                Err(error) if !is_file_absent(&error) => return,
                 _ => _ = self.markers.lock().remove(&id),
             }
         }
@@ -78,6 +78,8 @@ impl BlobStore {
             entry.is_damaged = true;
             if is_missing {
                 inventory.remove(&id);
+                // The file returns if only its volume was detached.
+                self.leftovers.lock().insert(id);
             }
             tracing::error!(?id, %error, "a stored copy is damaged or missing");
             self.corrupt_blobs.inc();

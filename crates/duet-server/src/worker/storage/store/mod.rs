@@ -26,7 +26,7 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio::time::Instant;
 
 use self::damage::MARKER_PREFIX;
-use super::disk::{Disk, TEMPORARY_PREFIX};
+use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent};
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
@@ -68,7 +68,7 @@ pub(crate) struct BlobStore {
     segment_writes: Arc<Semaphore>,
     limits: DiskLimits,
     inventory: Mutex<Inventory>,
-    /// The blobs whose files a failed write or deletion may have left outside the inventory.
+    /// The blobs whose files a failed read, write or deletion may have left outside the inventory.
     leftovers: Mutex<BTreeSet<BlobId>>,
     events: Arc<EventQueue>,
     corrupt_blobs: Counter,
@@ -251,7 +251,8 @@ impl BlobStore {
         for id in leftovers.into_iter().filter(|id| !self.contains(id)) {
             match self.disk.read_file(format_name(id)).await {
                 Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => _ = self.write(id, bytes).await,
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) if is_file_absent(&error) => {}
+                Err(error) if error.kind() == io::ErrorKind::NotFound => _ = self.leftovers.lock().insert(id),
                 _ => {
                     let mut inventory = self.inventory.lock();
                     if !inventory.entries.contains_key(&id) {

@@ -269,21 +269,16 @@ async fn a_surplus_copy_stays_if_the_other_is_damaged_or_it_is_written_again() {
     store.verify_copy(id).await.unwrap();
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the store has forgotten a file that it must delete later")]
-    async fn a_file_that_was_read_while_its_volume_was_detached_stays_listed() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = open_store(directory.path(), None).unwrap();
-        let [segment, ..] = write_blobs(&store).await;
-        let (path, detached_path) = (get_blob_directory(directory.path()), directory.path().join("detached"));
-        fs::rename(&path, &detached_path).unwrap();
-        assert!(store.read(segment).await.is_err());
-        fs::rename(&detached_path, &path).unwrap();
-        store.recover_leftovers().await;
-        assert!(store.list_blobs().contains(&segment), "the store has forgotten a file that it must delete later");
-    }
+#[tokio::test]
+async fn a_file_that_was_read_while_its_volume_was_detached_stays_listed() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), None).unwrap();
+    let [segment, ..] = write_blobs(&store).await;
+    let (path, detached_path) = (get_blob_directory(directory.path()), directory.path().join("detached"));
+    fs::rename(&path, &detached_path).unwrap();
+    assert!(store.read(segment).await.is_err());
+    store.recover_leftovers().await;
+    fs::rename(&detached_path, &path).unwrap();
+    store.recover_leftovers().await;
+    assert!(store.list_blobs().contains(&segment), "the store has forgotten a file that it must delete later");
 }
