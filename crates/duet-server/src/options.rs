@@ -49,6 +49,8 @@ pub struct WorkerOptions {
 pub struct Resources {
     /// The lowest of the limits on memory.
     pub memory_bytes: u64,
+    /// The part of that limit which is taken by mappings that are mostly not resident, such as stacks.
+    pub overhead_bytes: u64,
     /// Names that limit in an error.
     pub memory_limit_name: &'static str,
     /// The limit on open files.

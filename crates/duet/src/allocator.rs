@@ -9,17 +9,26 @@
 )]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::LazyLock;
 
 use mimalloc::MiMalloc;
+use rlimit::Resource;
 
 /// A fetch answer is above this size, and the state of a connection below it.
 const MIN_BUFFER_BYTES: usize = 48 << 10;
+
+/// mimalloc maps 1 GiB at a time, all of which counts against `ulimit -v` and `ulimit -d`, so it is not used under either.
+static HAS_MAPPING_LIMIT: LazyLock<bool> = LazyLock::new(|| {
+    [Resource::AS, Resource::DATA]
+        .iter()
+        .any(|resource| resource.get_soft().is_ok_and(|limit| limit != rlimit::INFINITY))
+});
 
 /// Passes each block to the allocator for its size.
 pub struct Allocator;
 
 fn select_allocator(size_bytes: usize) -> &'static dyn GlobalAlloc {
-    if size_bytes < MIN_BUFFER_BYTES { &MiMalloc } else { &System }
+    if size_bytes < MIN_BUFFER_BYTES && !*HAS_MAPPING_LIMIT { &MiMalloc } else { &System }
 }
 
 // SAFETY: a block's size selects its allocator, and callers pass the same size when they resize or free it.

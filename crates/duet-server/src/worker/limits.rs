@@ -1,6 +1,8 @@
 //! Divides the memory and the descriptors that a worker has, or finds that they are too few.
 
 use anyhow::{Result, ensure};
+use duet_model::Rule;
+use duet_protocol::Parameters;
 
 use crate::Resources;
 
@@ -9,6 +11,9 @@ const MIB: u64 = 1 << 20;
 const BASE_MEMORY_BYTES: u64 = 448 * MIB;
 /// Two serving tables of 117 bytes a row, two accumulators of mostly 80, and the widths and sums that go with them.
 const MEMORY_BYTES_PER_ROW: u64 = 500;
+/// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
+/// replicated one), their layouts, and the totals that the other operator has yet to read.
+const MEMORY_BYTES_PER_WIDE_ROW: u64 = 2000;
 const MIN_BODY_BYTES: u64 = 64 * MIB;
 /// About 1,400 uploads at 2,000,000 rows.
 const MAX_BODY_BYTES: u64 = 256 * MIB;
@@ -46,9 +51,12 @@ impl Limits {
     };
 
     /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum.
-    pub(super) fn derive(resources: &Resources, catalog_rows: u32) -> Result<Self> {
-        let Resources { memory_bytes, memory_limit_name, descriptor_count } = *resources;
-        let required_bytes = BASE_MEMORY_BYTES + MEMORY_BYTES_PER_ROW * u64::from(catalog_rows);
+    pub(super) fn derive(resources: &Resources, parameters: &Parameters) -> Result<Self> {
+        let Resources { memory_bytes, overhead_bytes, memory_limit_name, descriptor_count } = *resources;
+        let Parameters { catalog_rows, learning, .. } = parameters;
+        let has_wide_rows = learning.noise.is_some() || learning.rule == Rule::AppSupplied;
+        let row_bytes = if has_wide_rows { MEMORY_BYTES_PER_WIDE_ROW } else { MEMORY_BYTES_PER_ROW };
+        let required_bytes = overhead_bytes + BASE_MEMORY_BYTES + row_bytes * u64::from(*catalog_rows);
         ensure!(
             memory_bytes >= required_bytes,
             "a worker needs at least {} MiB of memory for catalog_rows={catalog_rows}, but {memory_limit_name} is {} MiB",
@@ -78,8 +86,25 @@ mod tests {
     const ROWS: u32 = 2_000_000;
     const REQUIRED_BYTES: u64 = BASE_MEMORY_BYTES + ROWS as u64 * MEMORY_BYTES_PER_ROW;
 
+    fn create_parameters() -> Parameters {
+        let parameters = crate::fixture::create_deployment().get_parameters().clone();
+        Parameters { catalog_rows: ROWS, learning: Default::default(), ..parameters }
+    }
+
+    fn create_resources(memory_bytes: u64, descriptor_count: u64) -> Resources {
+        Resources { memory_bytes, overhead_bytes: 0, memory_limit_name: "the cgroup's limit", descriptor_count }
+    }
+
     fn derive_limits(memory_bytes: u64, descriptor_count: u64) -> Result<Limits> {
-        Limits::derive(&Resources { memory_bytes, memory_limit_name: "the cgroup's limit", descriptor_count }, ROWS)
+        Limits::derive(&create_resources(memory_bytes, descriptor_count), &create_parameters())
+    }
+
+    #[test]
+    fn wide_rows_raise_the_minimum() {
+        let mut parameters = create_parameters();
+        parameters.learning.rule = Rule::AppSupplied;
+        let message = Limits::derive(&create_resources(REQUIRED_BYTES, 1024), &parameters).unwrap_err().to_string();
+        assert!(message.contains("at least 4263 MiB"), "{message}");
     }
 
     #[test]

@@ -58,7 +58,7 @@ pub fn run(
         url: url.unwrap_or_else(|| format!("https://{host}:{}", https_listen.port())),
         zone: zone.unwrap_or_default(),
         thread_count,
-        resources: measure_resources()?,
+        resources: measure_resources(thread_count)?,
         max_disk_bytes,
         allows_memory_faults: allow_memory_faults,
     };

@@ -9,19 +9,25 @@ use procfs_core::process::{MountInfo, MountInfos};
 use procfs_core::{FromRead, Meminfo, ProcessCGroup, ProcessCGroups};
 use rlimit::Resource;
 
-/// Returns the limit on descriptors, and the lowest of the limits on memory that can be read.
-pub fn measure_resources() -> Result<Resources> {
+/// The program's code, and the stacks of the threads for disk operations.
+const BASE_MAPPED_BYTES: u64 = 256 << 20;
+/// A stack of 2 MiB in each of five pools, and at most one for an I/O thread.
+const MAPPED_BYTES_PER_THREAD: u64 = 12 << 20;
+
+/// Returns the limit on descriptors, and the limit on memory that leaves the least to a worker with `thread_count` threads.
+pub fn measure_resources(thread_count: usize) -> Result<Resources> {
+    let mapped_bytes = BASE_MAPPED_BYTES + MAPPED_BYTES_PER_THREAD * thread_count as u64;
     let memory_limits = [
-        (Meminfo::from_file("/proc/meminfo").ok().map(|memory| memory.mem_total), "the machine's memory"),
-        (read_cgroup_limit(Path::new("/proc/self")), "the cgroup's memory limit"),
-        (Some(Resource::AS.get_soft()?), "the limit on the address space (ulimit -v)"),
-        (Some(Resource::DATA.get_soft()?), "the limit on the data segment (ulimit -d)"),
+        (Meminfo::from_file("/proc/meminfo").ok().map(|memory| memory.mem_total), 0, "the machine's memory"),
+        (read_cgroup_limit(Path::new("/proc/self")), 0, "the cgroup's memory limit"),
+        (Some(Resource::AS.get_soft()?), mapped_bytes, "the limit on the address space (ulimit -v)"),
+        (Some(Resource::DATA.get_soft()?), mapped_bytes, "the limit on the data segment (ulimit -d)"),
     ];
-    let (memory_bytes, memory_limit_name) = (memory_limits.into_iter())
-        .filter_map(|(bytes, name)| Some((bytes?, name)))
-        .min_by_key(|(bytes, _)| *bytes)
+    let (memory_bytes, overhead_bytes, memory_limit_name) = (memory_limits.into_iter())
+        .filter_map(|(bytes, overhead_bytes, name)| Some((bytes?, overhead_bytes, name)))
+        .min_by_key(|(bytes, overhead_bytes, _)| bytes.saturating_sub(*overhead_bytes))
         .context("no limit on memory is known")?;
-    Ok(Resources { memory_bytes, memory_limit_name, descriptor_count: Resource::NOFILE.get_soft()? })
+    Ok(Resources { memory_bytes, overhead_bytes, memory_limit_name, descriptor_count: Resource::NOFILE.get_soft()? })
 }
 
 /// Returns the lowest memory limit of the process's cgroups and their ancestors, of version 1 or 2.

@@ -8,6 +8,7 @@ mod known_issues;
 mod ledger;
 mod local;
 mod maintenance;
+mod memory;
 mod model;
 mod node;
 mod old_ledgers;
