@@ -25,7 +25,7 @@ impl Listener {
     /// Fits a listener to any number of ratings. `fetched[i]` is the row of `ratings[i]`.
     pub fn fit(settings: &Settings, ratings: &[Rating], fetched: &[Row]) -> Self {
         let (ratings, fetched) = &select_usable_rows(ratings, fetched);
-        let Regression { vector, bias, center, .. } = Regression::solve(settings, ratings, fetched);
+        let Regression { vector, bias, center, .. } = Regression::solve_for_prediction(settings, ratings, fetched);
         Self { settings: settings.clone(), vector, bias, history_direction: normalize(&center) }
     }
 

@@ -9,7 +9,7 @@ use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
 use crate::disclosure::{Disclosure, choose_disclosures};
-use crate::linear::{Vector, add_scaled, clip_norm};
+use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
 use crate::participation::Role;
 use crate::regression::Regression;
@@ -24,6 +24,8 @@ pub(crate) const EMBEDDING_STEP: f32 = 1.7;
 /// After `n` repeats the step is divided by `1 + n * STEP_DECAY`, for up to `MAX_DECAY_REPEAT_COUNT` repeats.
 const STEP_DECAY: f32 = 0.1;
 const MAX_DECAY_REPEAT_COUNT: u32 = 30;
+/// The most that concurrent steps move an embedding, as a multiple of its distance to their optimum. From 2 on it oscillates.
+const MAX_RELAXATION: f32 = 1.8;
 /// The penalty on an embedding's squared norm, which its raters share.
 pub(crate) const WEIGHT_DECAY: f32 = 50.0;
 
@@ -119,8 +121,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
                 None => regression.sample_cover_gradient(rng),
             };
             let mut contribution = Contribution { embedding, bias, is_first };
-            contribution.add_noise(disclosure.signal_share, rng);
-            contribution.scale_to_step(settings, row, disclosure);
+            contribution.convert_to_step(settings, row, disclosure, &regression.vector, rng);
             history.role = match (is_rated, contribution.is_first, history.role) {
                 (true, true, _) => Role::RaterSince(input.version),
                 (false, true, _) => Role::Cover,
@@ -170,6 +171,19 @@ fn compute_step(disclosure: Disclosure, rater_count: u32) -> f32 {
     gain * EMBEDDING_STEP / compute_step_decay(disclosure.repeat_count)
 }
 
+/// Returns the factor, at most 1, that keeps `step` within [`MAX_RELAXATION`] on a row with `rater_count` raters.
+///
+/// The curvature of a rating's squared error in the embedding is the squared norm of the listener's `vector`. The
+/// curvatures of all raters add up if their vectors are parallel, as on polarized ratings.
+fn compute_stability_factor(settings: &Settings, rater_count: u32, step: f32, vector: &Vector) -> f32 {
+    // Steps are concurrent if none was trained on another's result. This allows for the uploads of sqrt(rounds_per_epoch)
+    // rounds: the whole epoch if that is one round, and 14 of 200 rounds.
+    let concurrent_count = rater_count as f32 / (settings.rounds_per_epoch as f32).sqrt();
+    let (weight, _) = Track::compute_weights(settings, rater_count);
+    let relaxation = step * dot(vector, vector) * concurrent_count / weight;
+    MAX_RELAXATION / relaxation.max(MAX_RELAXATION)
+}
+
 impl SessionInput<'_> {
     /// Returns the index and the lanes of the rated rows, and then of the cover rows.
     pub(crate) fn list_rows(&self) -> impl Iterator<Item = (u32, &Row)> {
@@ -195,10 +209,21 @@ impl Contribution {
         }
     }
 
-    /// Turns the gradient and the residual into increments to the sums of `fetched`.
-    fn scale_to_step(&mut self, settings: &Settings, fetched: &Row, disclosure: Disclosure) {
+    /// Turns the gradient and the residual of the listener with `vector` into noisy increments to the sums of `fetched`.
+    fn convert_to_step(
+        &mut self,
+        settings: &Settings,
+        fetched: &Row,
+        disclosure: Disclosure,
+        vector: &Vector,
+        rng: &mut impl Rng,
+    ) {
         let track = Track::decode(settings, fetched);
         let step = compute_step(disclosure, track.rater_count);
+        // The factor depends on the listener, so the size of the noise must not depend on it.
+        let stability_factor = compute_stability_factor(settings, track.rater_count, step, vector);
+        self.embedding = self.embedding.map(|value| stability_factor * value);
+        self.add_noise(disclosure.signal_share, rng);
         if self.is_first {
             // The divisor grows by one, so the sums grow by the current parameters as well as by the step.
             self.embedding = self.embedding.map(|value| step * value);
@@ -206,7 +231,7 @@ impl Contribution {
             self.bias += track.bias;
         } else {
             let (rater_count, damping) = compute_sharing(settings, &track, disclosure.rate);
-            add_scaled(&mut self.embedding, -WEIGHT_DECAY / rater_count, &track.embedding);
+            add_scaled(&mut self.embedding, -stability_factor * WEIGHT_DECAY / rater_count, &track.embedding);
             self.embedding = self.embedding.map(|value| damping * step * value);
             self.bias = damping * (self.bias - BIAS_PRIOR / rater_count * track.bias);
         }

@@ -5,10 +5,10 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 
 /// The expected hash is from running this test on version 0.2.2. With one round an epoch a rare row has no embedding
-/// step, so the only later change of the rule does not apply.
+/// step, and the large `rating_deviation` keeps the stability factor at 1, so the later changes of the rule do not apply.
 #[test]
 fn unit_64_gives_the_rows_of_version_0_2_2() {
-    let settings = Settings { rounds_per_epoch: 1, ..Settings::create_with_max_unit() };
+    let settings = Settings { rounds_per_epoch: 1, rating_deviation: 3.0, ..Settings::create_with_max_unit() };
     let mut rows = vec![[0; LANE_COUNT]; 60];
     generate_initial_rows(&settings, 1, 0, &mut rows);
     let mut participations = vec![Participation::default(); 20];
@@ -33,7 +33,7 @@ fn unit_64_gives_the_rows_of_version_0_2_2() {
         }
     }
     let bytes: Vec<u8> = rows.as_flattened().iter().flat_map(|lane| lane.to_le_bytes()).collect();
-    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "c1cf97f44acc5861");
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "aaa14d8e608c7f1d");
 }
 
 #[cfg(feature = "noise")]

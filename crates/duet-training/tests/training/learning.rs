@@ -1,8 +1,13 @@
-use duet_model::{NoiseSettings, Rating, Row, Track};
+use std::ops::RangeInclusive;
+
+use duet_model::{BIAS_LANE, COUNT_LANE, MAX_UNIT, NoiseSettings, Rating, Row, Settings, Track};
 use duet_training::{
-    CurvePoint, Dataset, PlaintextBackend, Plan, PlanOptions, ReadOptions, measure_ranking, measure_rmse,
-    render_learning_curve,
+    CurvePoint, Dataset, GeneratorOptions, PlaintextBackend, Plan, PlanOptions, ReadOptions, measure_ranking,
+    measure_rmse, render_learning_curve,
 };
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
 
 use crate::{create_plan, generate_dataset};
 
@@ -140,64 +145,91 @@ fn ndcg_does_not_depend_on_the_order_or_the_repeats_of_lines() {
     assert_eq!(measure_ndcg(&training_lines, &test_lines), expected);
 }
 
+fn generate_large_libraries() -> Dataset {
+    Dataset::generate(&GeneratorOptions {
+        seed: 1,
+        user_count: 1_000,
+        track_count: 3_000,
+        ratings_per_user: 50..=300,
+        zipf_exponent: 1.0,
+    })
+}
+
+/// Two camps of listeners like opposite halves of the catalog.
+#[test]
+fn training_converges_on_polarized_ratings() {
+    let mut dataset = generate_large_libraries();
+    let mut rng = ChaCha12Rng::seed_from_u64(1);
+    let mut draw_value = |user: u32, row: u32| f32::from(1 + 3 * ((user + row) % 2) as u8 + rng.random_range(0..2));
+    for (user, ratings) in (0..).zip(&mut dataset.ratings) {
+        ratings.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row));
+        let held_out = dataset.test_ratings.get_mut(&Some(user)).unwrap();
+        held_out.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row.unwrap()));
+    }
+    let (curve, _) = train_plan(&create_plan(dataset, 1_000, 10), 0);
+    assert!(curve[3..].is_sorted_by(|left, right| right.test_rmse < 1.02 * left.test_rmse), "test RMSE rises again");
+    assert!(curve[10].test_rmse < 0.6, "the rating noise is 0.5, but the curve is {curve:?}");
+}
+
+/// Returns ratings that are a listener's bias, a track's bias and noise, with the three standard `deviations`.
+fn generate_bias_ratings(user_count: u32, ratings_per_user: RangeInclusive<u32>, deviations: [f32; 3]) -> Dataset {
+    let options = GeneratorOptions { seed: 1, user_count, track_count: 2_000, ratings_per_user, zipf_exponent: 1.0 };
+    let (mut dataset, mut rng) = (Dataset::generate(&options), ChaCha12Rng::seed_from_u64(1));
+    let mut sample_normal = |deviation: f32| deviation * rng.sample::<f32, _>(StandardNormal);
+    let track_biases = Vec::from_iter((0..options.track_count).map(|_| sample_normal(deviations[1])));
+    for (ratings, held_out) in dataset.ratings.iter_mut().zip(dataset.test_ratings.values_mut()) {
+        let listener_bias = sample_normal(deviations[0]);
+        let mut draw_value = |row: u32| listener_bias + track_biases[row as usize] + sample_normal(deviations[2]);
+        ratings.iter_mut().for_each(|rating| rating.value = draw_value(rating.row));
+        held_out.iter_mut().for_each(|rating| rating.value = draw_value(rating.row.unwrap()));
+    }
+    dataset
+}
+
+/// Returns the test RMSE after `plan`, divided by that of a baseline without embeddings. The baseline's bias of a track is
+/// the mean distance of all its ratings from their listeners' means.
+fn measure_rmse_ratio_to_biases(plan: &Plan) -> f64 {
+    let (settings, mut rows) =
+        (Settings { unit: MAX_UNIT, ..plan.settings.clone() }, vec![[0; _]; plan.get_row_count() as usize]);
+    for ratings in &plan.dataset.ratings {
+        let mean = ratings.iter().map(|rating| rating.value).sum::<f32>() / ratings.len() as f32;
+        for rating in ratings {
+            let residual = (rating.value - mean) / settings.rating_deviation as f32;
+            rows[rating.row as usize][BIAS_LANE] += (MAX_UNIT as f32 * residual).round() as i32;
+            rows[rating.row as usize][COUNT_LANE] += 1;
+        }
+    }
+    train_plan(plan, 0).0.last().unwrap().test_rmse / measure_rmse(&plan.dataset, &settings, &rows).unwrap()
+}
+
+/// Logarithms of play counts have this shape. With about 11 ratings a listener, the noise of 0.7 allows no less than
+/// 0.73 even if every track's bias is known. An epoch has 200 rounds.
+#[test]
+fn large_listener_biases_are_learned_from_small_libraries() {
+    let (curve, _) = train_plan(&create_plan(generate_bias_ratings(20_000, 5..=20, [1.2, 0.2, 0.7]), 100, 2), 0);
+    assert!(curve.last().unwrap().test_rmse < 1.04 * 0.73, "{:?}", curve.last());
+}
+
+/// The baseline is the true model of these ratings, so no embedding can improve on it. An epoch has 200 rounds.
+#[test]
+fn embeddings_that_hold_only_noise_cost_less_than_half_a_percent() {
+    let ratio =
+        measure_rmse_ratio_to_biases(&create_plan(generate_bias_ratings(10_000, 30..=100, [0.4, 0.4, 0.8]), 50, 4));
+    assert!(ratio < 1.005, "ratio={ratio}");
+}
+
 mod known_issues {
-    use duet_model::{BIAS_LANE, COUNT_LANE, MAX_UNIT, Settings};
-    use duet_training::GeneratorOptions;
     use duet_training::hostile::{HostileValues, select_target_rows};
-    use rand::rngs::ChaCha12Rng;
-    use rand::{RngExt, SeedableRng};
 
     use super::*;
 
-    fn generate_large_libraries() -> Dataset {
-        Dataset::generate(&GeneratorOptions {
-            seed: 1,
-            user_count: 1_000,
-            track_count: 3_000,
-            ratings_per_user: 50..=300,
-            zipf_exponent: 1.0,
-        })
-    }
-
-    /// Two camps of listeners like opposite halves of the catalog.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "test RMSE rises again")]
-    fn training_converges_on_polarized_ratings() {
-        let mut dataset = generate_large_libraries();
-        let mut rng = ChaCha12Rng::seed_from_u64(1);
-        let mut draw_value = |user: u32, row: u32| f32::from(1 + 3 * ((user + row) % 2) as u8 + rng.random_range(0..2));
-        for (user, ratings) in (0..).zip(&mut dataset.ratings) {
-            ratings.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row));
-            let held_out = dataset.test_ratings.get_mut(&Some(user)).unwrap();
-            held_out.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row.unwrap()));
-        }
-        let (curve, _) = train_plan(&create_plan(dataset, 1_000, 10), 0);
-        assert!(
-            curve[3..].is_sorted_by(|left, right| right.test_rmse < 1.02 * left.test_rmse),
-            "test RMSE rises again"
-        );
-    }
-
-    /// The baseline has no embeddings. A track's bias is the mean distance of its ratings from their listeners' means.
+    /// In rounds of 5, the phones withhold two thirds of the ratings that the baseline uses.
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "biases alone predict better")]
     fn training_with_200_rounds_an_epoch_beats_biases_alone() {
-        let plan = create_plan(generate_large_libraries(), 5, 10);
-        let (settings, mut rows) =
-            (Settings { unit: MAX_UNIT, ..plan.settings.clone() }, vec![[0; _]; plan.get_row_count() as usize]);
-        for ratings in &plan.dataset.ratings {
-            let mean = ratings.iter().map(|rating| rating.value).sum::<f32>() / ratings.len() as f32;
-            for rating in ratings {
-                let residual = (rating.value - mean) / settings.rating_deviation as f32;
-                rows[rating.row as usize][BIAS_LANE] += (MAX_UNIT as f32 * residual).round() as i32;
-                rows[rating.row as usize][COUNT_LANE] += 1;
-            }
-        }
-        let bias_rmse = measure_rmse(&plan.dataset, &settings, &rows).unwrap();
-        let rmse = train_plan(&plan, 0).0.last().unwrap().test_rmse;
-        assert!(rmse < bias_rmse, "biases alone predict better: test RMSE is {rmse}, and theirs is {bias_rmse}");
+        let ratio = measure_rmse_ratio_to_biases(&create_plan(generate_large_libraries(), 5, 10));
+        assert!(ratio < 1.0, "biases alone predict better: the ratio of test RMSE is {ratio}");
     }
 
     /// A forgery in every round confirms itself, as a real hit does.
