@@ -1,0 +1,31 @@
+# At 200 rounds an epoch, biases alone predicted better
+
+**Found by** a reviewer that is a language model, on two public data sets that the project does not have. **It is partly fixed.**
+
+**Causes.** Generated ratings show three.
+
+1. The listener's vector fitted the privacy noise in the embeddings. On ratings with nothing but biases that cost 1.0% of RMSE.
+2. The penalty on the listener's bias was too strong if most of the variance is between listeners, as with play counts.
+3. In small rounds phones withhold most rare rows, so the tracks' biases rest on fewer ratings than a baseline's.
+
+**Fix.** Only `Listener::fit` changes, so nothing that leaves the phone does. It suppresses the small eigenvalues of the Gram matrix, scales the vector by its leave-one-out
+fit, and adapts the penalty on the bias. Smaller steps, and weight decay in first contributions, lost more on ratings with factors than they gained on ratings without.
+
+| RMSE at 200 rounds an epoch | Before | After |
+|---|---|---|
+| Generated, with large listener biases and 5 to 20 ratings each | 0.770 | 0.753 |
+| goodbooks-10k | 0.8289 | 0.8276 |
+| Million Song Dataset | 0.7545 | 0.7542 |
+| MovieLens 100K | 0.9820 | 0.9805 |
+| Amazon Digital Music | 0.9085 | 0.9093 |
+| Last.fm 2K | 0.8258 | 0.8245 |
+
+The new penalty helps a baseline too. Against biases that use it, the model was still 0.8% worse on 10,000 listeners of the first kind.
+
+**What is left.** The third cause is open. In `training_with_200_rounds_an_epoch_beats_biases_alone`, rounds of 5 phones send 52,323 first contributions for 156,520 ratings.
+The model's biases alone give 0.867, the whole model 0.850 and the baseline 0.840. Of 23 variants of the steps, the decay and the penalties, none was below 0.849.
+Sending more rare rows would weaken privacy, and was not tried.
+
+**Cost.** A fit has one more matrix-vector product for each rating.
+
+**Tests.** `embeddings_that_hold_only_noise_cost_less_than_half_a_percent` and `large_listener_biases_are_learned_from_small_libraries`.
