@@ -24,7 +24,8 @@ const CATCH_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct AckRecords {
     /// The blocks that workers or the other primary have reported, or that the ledger held before an adoption.
     known_blocks: AckedBlocks,
-    first_registration_time: Option<Duration>,
+    /// When `copy_count` workers were first registered.
+    registration_time: Option<Duration>,
     /// The block for all workers to record, unless one is missing.
     latest_block: Option<AckedBlock>,
     /// Leader: when `latest_block` was read from the chain, and the next version then.
@@ -64,10 +65,15 @@ impl AckRecords {
 impl PrimaryState {
     /// Takes the `blocks` that a worker has registered with.
     pub(super) fn handle_worker_blocks(&self, blocks: &AckedBlocks) {
-        let mut records = self.ack_records.lock();
-        records.first_registration_time.get_or_insert(self.get_time());
-        records.known_blocks.extend(blocks.iter());
+        self.ack_records.lock().known_blocks.extend(blocks.iter());
         self.record_signal.notify_one();
+    }
+
+    /// Starts the period of [`Self::has_worker_records`] if `scheduler` has `copy_count` workers.
+    pub(super) fn record_registration(&self, scheduler: &Scheduler) {
+        if scheduler.count_workers() >= self.coordinator.policy.copy_count {
+            self.ack_records.lock().registration_time.get_or_insert(self.get_time());
+        }
     }
 
     /// Takes the `block` in the other primary's status.
@@ -132,11 +138,11 @@ impl PrimaryState {
             || self.has_worker_records(&scheduler)
     }
 
-    /// Returns whether `copy_count` workers have brought their records, and the others have had the time to.
+    /// Returns whether `copy_count` workers have brought their records, and the others have had the time to. The period
+    /// follows the last of those registrations, because a worker reports its release only afterwards.
     pub(super) fn has_worker_records(&self, scheduler: &Scheduler) -> bool {
-        let first_time = self.ack_records.lock().first_registration_time;
-        first_time.is_some_and(|time| self.get_time() >= time + scheduler.get_registration_deadline())
-            && scheduler.count_workers() >= self.coordinator.policy.copy_count
+        let start_time = self.ack_records.lock().registration_time;
+        start_time.is_some_and(|time| self.get_time() >= time + scheduler.get_registration_deadline())
     }
 
     async fn adopt_acked_blocks(&self, MissingAcks { height, acked_height }: MissingAcks) -> Result<()> {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::commands::check_consent;
 use super::term::{PrimaryState, Responder, wait_for_signal};
 use crate::Failure;
-use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, SealRound, Submit};
+use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, ReplaceBlock, SealRound, Submit};
 
 /// How often the proposer's timers are checked.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -105,18 +105,17 @@ impl PrimaryState {
         Ok(BlockResponders { height, responders })
     }
 
-    /// Returns the helper's reply to the pending `proposal`. If that block must be voided, it first has the helper sign an
+    /// Returns the helper's reply to the pending `proposal`. If that block must be voided, it first offers the helper an
     /// empty block of the same height. The helper commits one block for each height, and this ledger then follows it.
     async fn request_signature(&self, proposal: &Proposal) -> Result<CosignReply> {
         let coordinator = &self.coordinator;
-        let send_proposal = |proposal| coordinator.peer.call(Cosign { proposal }, TIMING.cosign_timeout);
         // Earlier releases accepted the withdrawal of a change that was in the pending block.
         // A pause can begin while the helper is unreachable, so the search for it precedes the test.
         let search = timeout(TIMING.cosign_timeout, coordinator.peer.find_primary());
         search.await.context("the helper has no reachable primary")?;
         let consent = coordinator.read_ledger(|ledger| check_consent(ledger, &proposal.body));
         let reply = match consent {
-            Ok(()) => send_proposal(proposal.clone()).await?,
+            Ok(()) => coordinator.peer.call(Cosign { proposal: proposal.clone() }, TIMING.cosign_timeout).await?,
             Err(objection) => Err(objection),
         };
         let Err(objection) = reply else { return Ok(reply?) };
@@ -127,7 +126,9 @@ impl PrimaryState {
         let body = BlockBody { round_size: proposal.body.round_size, term_id: self.term_id, ..BlockBody::default() };
         let header = coordinator.read_chain(|chain| chain.execute(&body).header);
         ensure!(header.height == height, "block {height} is no longer pending");
-        Ok(match send_proposal(Proposal { body, header: self.sign_statement(header) }).await?? {
+        let replacement = Proposal { body, header: self.sign_statement(header) };
+        let request = ReplaceBlock { original: proposal.clone(), replacement };
+        Ok(match coordinator.peer.call(request, TIMING.cosign_timeout).await? {
             CosignReply::Signed(_) => CosignReply::LeaderIsBehind,
             reply => reply,
         })
@@ -187,13 +188,19 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_cosign(self: Arc<Self>, request: Cosign) -> Result<Result<CosignReply, Objection>> {
-        let objection = match self.sign_proposal(request.proposal).await {
-            Ok(reply) => return Ok(Ok(reply)),
-            Err(error) => error.downcast::<Objection>()?,
-        };
-        self.wait_for_releases().await;
-        ensure!(self.has_releases(), "a worker has shown that a lost ledger held the block; send it again");
-        Ok(Err(objection))
+        match self.sign_proposal(request.proposal).await {
+            Ok(reply) => Ok(Ok(reply)),
+            Err(error) => error.downcast::<Objection>().map(Err),
+        }
+    }
+
+    /// Whatever the objection, and whichever operator has it, a block whose list was released is never voided.
+    pub(super) async fn handle_replace_block(self: Arc<Self>, request: ReplaceBlock) -> Result<CosignReply> {
+        let ReplaceBlock { original, replacement } = request;
+        if self.may_have_released(&original).await? {
+            self.wait_for_worker_records().await?;
+        }
+        self.sign_proposal(if self.has_releases() { replacement } else { original }).await
     }
 
     async fn sign_proposal(&self, proposal: Proposal) -> Result<CosignReply> {
@@ -201,6 +208,7 @@ impl PrimaryState {
         let get_reply = || self.coordinator.read_ledger(|ledger| ledger.get_cosign_reply(&header));
         match get_reply() {
             None => {
+                self.wait_for_settings(&proposal.body).await?;
                 self.check_block_releases(|| Command::Append(Box::new(proposal.clone()))).await?;
                 // A refused block must neither wait for its files nor count as the end of an epoch.
                 self.check_consent(&proposal.body)?;

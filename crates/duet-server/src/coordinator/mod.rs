@@ -155,6 +155,7 @@ impl Coordinator {
                 }
                 Party::Helper => self
                     .route_ungated(PrimaryState::handle_cosign)
+                    .merge(self.route_ungated(PrimaryState::handle_replace_block))
                     .merge(self.route_ungated(PrimaryState::handle_exchange_status))
                     .merge(self.route_ungated(PrimaryState::handle_get_checkpoint))
                     .merge(self.route_ungated(PrimaryState::handle_put_checkpoint)),

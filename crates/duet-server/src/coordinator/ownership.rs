@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_consensus::{StateMachine, StoredState, is_initialized, read_stored_state};
+use duet_consensus::{StateMachine, StoredState, has_store, read_stored_state};
 use duet_ledger::{Ledger, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 
@@ -22,7 +22,7 @@ pub fn bind_coordinator_directory(
     secret: &OperatorSecret,
 ) -> Result<()> {
     bind_directory(directory, deployment, party, "coordinator", || {
-        if !is_initialized(directory) {
+        if !has_store(directory) {
             return Ok(());
         }
         let stored = read_stored_state(directory)
@@ -57,3 +57,17 @@ fn verify_ledger(stored: StoredState<ReplicatedLedger>, mut ledger: ReplicatedLe
 
 /// A signature covers the deployment ID but does not reveal it, so the other deployment cannot be named.
 const FOREIGN_LEDGER: &str = "its ledger was signed for another deployment";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_that_0_2_2_has_prepared_for_a_recovery_is_bound() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("recreate"), []).unwrap();
+        let (deployment, secret) =
+            (crate::fixture::create_deployment(), OperatorSecret::from_root(duet_protocol::Secret([1; 32])));
+        bind_coordinator_directory(directory.path(), &deployment, Party::Leader, &Policy::new(2), &secret).unwrap();
+    }
+}

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use duet_control::Release;
-use duet_ledger::{Command, Ledger};
+use duet_ledger::{Command, Ledger, Proposal};
 
 use super::term::PrimaryState;
 
@@ -24,8 +24,18 @@ impl PrimaryState {
         tokio::time::sleep(deadline.saturating_sub(self.get_time())).await;
     }
 
-    /// Fails unless a copy of the ledger holds every reported release after `commands`.
-    pub(super) async fn check_releases(&self, commands: Vec<Command>) -> Result<()> {
+    /// Helper: returns whether `proposal` is the next block, seals a round, and may have been in a ledger that is lost.
+    pub(super) async fn may_have_released(&self, proposal: &Proposal) -> Result<bool> {
+        let (height, open_round) = self.coordinator.read_chain(|chain| (chain.get_height(), chain.get_open_round()));
+        if proposal.header.value.height != height + 1 || self.cosigner.lock().is_synchronized() {
+            return Ok(false);
+        }
+        let ledger = self.apply_to_copy(vec![Command::Append(Box::new(proposal.clone()))]).await?;
+        Ok(ledger.get_chain().get_open_round() > open_round)
+    }
+
+    /// Returns a copy of the ledger after `commands`.
+    async fn apply_to_copy(&self, commands: Vec<Command>) -> Result<Ledger> {
         let mut ledger = self.coordinator.read_ledger(Ledger::clone);
         let apply = move || {
             for command in commands {
@@ -34,7 +44,12 @@ impl PrimaryState {
             }
             anyhow::Ok(ledger)
         };
-        let ledger = duet_consensus::spawn_blocking(apply).await??;
+        duet_consensus::spawn_blocking(apply).await?
+    }
+
+    /// Fails unless a copy of the ledger holds every reported release after `commands`.
+    pub(super) async fn check_releases(&self, commands: Vec<Command>) -> Result<()> {
+        let ledger = self.apply_to_copy(commands).await?;
         let scheduler = self.scheduler.lock();
         let omitted = scheduler.get_releases().iter().find(|release| !release.is_in_chain(ledger.get_chain()));
         let Some(Release { round, list_hash }) = omitted else { return Ok(()) };

@@ -1,10 +1,11 @@
-//! Keeps the helper from signing a block whose files its workers lack.
+//! Keeps the helper from signing a block whose files its workers lack, or before they have brought their records.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_control::{Decision, list_block_blobs};
-use duet_ledger::{Command, Proposal};
+use duet_ledger::{BlockBody, Command, Proposal};
 use tokio::time::{Instant, sleep};
 
 use super::term::PrimaryState;
@@ -14,6 +15,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl PrimaryState {
+    /// Returns once the settings that could forbid `body` are known. A restored ledger can lack a withdrawal or a pause.
+    /// Submissions need no case here, because [`Self::wait_for_blobs`] waits for a worker with their segments.
+    pub(super) async fn wait_for_settings(&self, body: &BlockBody) -> Result<()> {
+        if body.agreement.is_some() {
+            self.wait_for_worker_records().await?;
+        }
+        wait_for_workers(|| body.seal.is_none() || self.has_registration.load(Ordering::Relaxed)).await
+    }
+
+    /// Returns once [`Self::has_worker_records`] holds.
+    pub(super) async fn wait_for_worker_records(&self) -> Result<()> {
+        wait_for_workers(|| self.has_worker_records(&self.scheduler.lock())).await
+    }
+
     /// Returns once the helper may sign `proposal`. The error is an [`Objection`](duet_control::Objection) if it never may.
     pub(super) async fn wait_for_blobs(&self, proposal: &Proposal) -> Result<()> {
         if !self.cosigner.lock().needs_review(self.get_time()) {
@@ -42,4 +57,14 @@ impl PrimaryState {
             ensure!(Instant::now() < deadline, "the helper is still copying the files of block {}", header.height);
         }
     }
+}
+
+/// Fails unless `have_registered` returns true within `DECISION_TIMEOUT`.
+async fn wait_for_workers(have_registered: impl Fn() -> bool) -> Result<()> {
+    let deadline = Instant::now() + DECISION_TIMEOUT;
+    while !have_registered() {
+        ensure!(Instant::now() < deadline, "the helper decides on this block once its workers have registered");
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }

@@ -73,6 +73,7 @@ impl PrimaryState {
             coordinator.read_chain(|chain| scheduler.handle_registration(self.get_time(), chain, request.registration));
         self.scheduler_signal.notify_one();
         if admission.is_ok() {
+            self.record_registration(&scheduler);
             tracing::info!(address, "a worker registered");
         }
         Ok(admission.map(|admission| (admission, secrets)))

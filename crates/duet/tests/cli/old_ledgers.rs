@@ -12,7 +12,7 @@ use duet_control::LedgerRecord;
 use duet_local::{LocalCluster, Node, NodeRole};
 use duet_protocol::{Party, Round};
 use duet_server::api::LedgerStatus;
-use duet_server::embedded::LEDGER_RECORD_FILE;
+use duet_server::embedded::{LEDGER_RECORD_FILE, RELEASE_FILE_PREFIX};
 use duet_server::{Change, MissingVersionError};
 use tempfile::TempDir;
 
@@ -49,7 +49,7 @@ fn start_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
 /// Copies the directories of the stopped `nodes` to the backup `name`.
 fn back_up_nodes(nodes: &[&Node], name: &str) {
     for Node { data_directory, .. } in nodes {
-        let backup = data_directory.with_extension(name);
+        let backup = data_directory.with_added_extension(name);
         assert!(Command::new("cp").arg("-r").args([data_directory, &backup]).status().unwrap().success());
     }
 }
@@ -58,7 +58,7 @@ fn back_up_nodes(nodes: &[&Node], name: &str) {
 fn restore_nodes(nodes: &[&Node], name: &str) {
     for Node { data_directory, .. } in nodes {
         fs::remove_dir_all(data_directory).unwrap();
-        fs::rename(data_directory.with_extension(name), data_directory).unwrap();
+        fs::rename(data_directory.with_added_extension(name), data_directory).unwrap();
     }
 }
 
@@ -395,6 +395,59 @@ async fn a_command_before_the_workers_register_keeps_the_settings_that_they_stor
     assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
 }
 
+/// Has the helper sign the seal of round 0 and `workers` record its release. Then stops those, restores the helper's stopped
+/// coordinator to a time before the seal, and pauses the leader, whose pending block still holds the seal.
+async fn pause_with_released_seal(directory: &Path, cluster: &LocalCluster, workers: &[&Node]) {
+    /// The time for the leader to write its proposal to the connection, which is below the timeout of that call.
+    const PROPOSAL_DELAY: Duration = Duration::from_millis(700);
+    let [leader, helper] = PARTIES.map(|party| list_nodes(cluster, &[party], NodeRole::Coordinator));
+    Phones::open(directory).upload().await.unwrap();
+    cluster.pause(helper[0].id).unwrap();
+    cluster.get_admin(Party::Leader).unwrap().seal_round(Round(0)).await.unwrap();
+    tokio::time::sleep(PROPOSAL_DELAY).await;
+    cluster.pause(leader[0].id).unwrap();
+    back_up_nodes(&helper, "old");
+    cluster.resume(helper[0].id).unwrap();
+    let has_release = |worker: &&Node| {
+        let directories = fs::read_dir(&worker.data_directory).unwrap();
+        let mut files = directories.flat_map(|entry| fs::read_dir(entry.unwrap().path())).flatten();
+        files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with(RELEASE_FILE_PREFIX))
+    };
+    wait_until("the helper's workers record the release", async || workers.iter().all(has_release)).await;
+    tokio::time::sleep(PROPOSAL_DELAY).await;
+    kill_nodes(cluster, &[&leader, &helper, workers].concat());
+    restore_nodes(&helper, "old");
+    start_nodes(cluster, &leader);
+    wait_for_status(cluster, Party::Leader, "the leader has a primary", |_| true).await;
+    run_duet(directory, "pause --config leader/duet.toml").await;
+}
+
+async fn assert_released_seal_is_signed_again(start_order: [NodeRole; 2]) {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let workers = list_nodes(&cluster, &[Party::Helper], NodeRole::Worker);
+    pause_with_released_seal(directory.path(), &cluster, &workers).await;
+    let [first_nodes, last_nodes] = start_order.map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    start_nodes(&cluster, &first_nodes);
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    start_nodes(&cluster, &last_nodes);
+    wait_for_status(&cluster, Party::Leader, "the ledgers synchronize", |status| status.is_synchronized).await;
+    let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+    assert_eq!(status.open_round, Round(1), "the released seal is voided");
+    run_duet(directory.path(), "resume --config leader/duet.toml").await;
+    Phones::open(directory.path()).upload().await.unwrap();
+    run_duet(directory.path(), "seal --config leader/duet.toml").await;
+}
+
+#[tokio::test]
+async fn a_pause_voids_no_released_seal_if_the_helpers_coordinators_start_first() {
+    assert_released_seal_is_signed_again([NodeRole::Coordinator, NodeRole::Worker]).await;
+}
+
+#[tokio::test]
+async fn a_pause_voids_no_released_seal_if_the_helpers_workers_start_first() {
+    assert_released_seal_is_signed_again([NodeRole::Worker, NodeRole::Coordinator]).await;
+}
+
 /// Has half of the workers of `parties` miss an ack, and then restores all coordinators to a time before it. Returns the
 /// other half, which are the only nodes that are not started again.
 async fn restore_without_witnesses<'a>(cluster: &'a LocalCluster, phones: &Phones, parties: &[Party]) -> Vec<&'a Node> {
@@ -483,5 +536,49 @@ mod known_issues {
         restore_both_ledgers(&cluster, &Phones::open(directory.path())).await;
         let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
         assert!(status.open_upload_count == 1, "the acked upload is in no round");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the released seal is voided")]
+    async fn a_pause_voids_no_released_seal_if_workers_without_its_record_start_first() {
+        let (directory, cluster) = start_cluster_with(|options| {
+            (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 4, 2);
+            options.round_deadline = 10 * TEST_TIMEOUT;
+        })
+        .await;
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+        let (witnesses, stale) = workers.split_at(2);
+        kill_nodes(&cluster, stale);
+        wait_for_status(&cluster, Party::Helper, "two workers have left", |status| status.workers.len() == 2).await;
+        pause_with_released_seal(directory.path(), &cluster, witnesses).await;
+        start_nodes(&cluster, &[&coordinators, stale].concat());
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        start_nodes(&cluster, witnesses);
+        wait_for_status(&cluster, Party::Leader, "the ledgers synchronize", |status| status.is_synchronized).await;
+        let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+        assert_eq!(status.open_round, Round(1), "the released seal is voided");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the restored coordinators have no primary")]
+    async fn coordinators_that_are_restored_from_before_and_after_a_recovery_elect_a_primary() {
+        let (directory, cluster) = start_cluster(3, 2).await;
+        let coordinators = list_nodes(&cluster, &[Party::Helper], NodeRole::Coordinator);
+        kill_nodes(&cluster, &coordinators);
+        back_up_nodes(&coordinators[1..], "old");
+        coordinators[1..].iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
+        run_duet(directory.path(), &format_recovery(coordinators[0])).await;
+        start_nodes(&cluster, &coordinators);
+        wait_for_status(&cluster, Party::Helper, "the helper has caught up", |status| status.is_synchronized).await;
+        tokio::time::sleep(RECORD_DELAY).await;
+        kill_nodes(&cluster, &coordinators);
+        restore_nodes(&coordinators[1..], "old");
+        start_nodes(&cluster, &coordinators);
+        let election = wait_for_status(&cluster, Party::Helper, "a primary is elected", |_| true);
+        let result = tokio::time::timeout(Duration::from_secs(20), election).await;
+        assert!(result.is_ok(), "the restored coordinators have no primary");
     }
 }

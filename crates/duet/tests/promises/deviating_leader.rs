@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use duet_control::WorkerInfo;
 use duet_control::aggregation::{PassKind, RowWidths, Source, TotalQuery};
+use duet_control::{Objection, WorkerInfo};
 use duet_dpf::{RowTotal, Width};
 use duet_ledger::{BlockBody, Command, CosignReply, Ledger, Policy, Proposal, Submission, Verdict};
 use duet_local::NodeRole;
@@ -303,6 +303,7 @@ async fn the_helper_signs_no_epochs_faster_than_its_own_clock() {
             Ok(Ok(CosignReply::Signed(signature))) => {
                 leader.ledger.apply(Command::Commit(Box::new(proposal.attach_signature(signature)))).unwrap();
             }
+            Ok(Err(Objection::UnknownEpochAge)) => {}
             result => assert_failure(result, "ends an epoch after"),
         }
     }

@@ -64,16 +64,16 @@ async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back(
     cluster.nodes.kill(helper.id).unwrap();
     fs::remove_dir_all(&helper.data_directory).unwrap();
     fs::rename(backup, &helper.data_directory).unwrap();
-    cluster.nodes.start(helper.id).unwrap();
     // The records of the acks would stop the leader before it gets the checkpoint.
-    for index in 0..2 {
-        let worker = cluster.nodes.get_node(NodeId { party: Party::Leader, role: NodeRole::Worker, index }).unwrap();
+    for (party, index) in [(Party::Leader, 0), (Party::Leader, 1), (Party::Helper, 0), (Party::Helper, 1)] {
+        let worker = cluster.nodes.get_node(NodeId { party, role: NodeRole::Worker, index }).unwrap();
         cluster.nodes.kill(worker.id).unwrap();
         for entry in fs::read_dir(&worker.data_directory).unwrap() {
             _ = fs::remove_file(entry.unwrap().path().join(LEDGER_RECORD_FILE));
         }
         cluster.nodes.start(worker.id).unwrap();
     }
+    cluster.nodes.start(helper.id).unwrap();
     cluster.lose_disks(Party::Leader, &[NodeRole::Coordinator]);
     wait_until_ok(async || {
         ensure!(fs::read_to_string(&leader.log_file)?.contains(REFUSAL), "the leader has refused nothing");

@@ -16,7 +16,7 @@ use duet_transport::{Role, RpcError, Side};
 use futures::future::join_all;
 use tokio::task::JoinHandle;
 
-use crate::deviating_leader::{DeviatingLeader, list_submissions};
+use crate::deviating_leader::{DeviatingLeader, assert_failure, list_submissions};
 use crate::support::{TIMEOUT, TestCluster, Upload, wait_until_ok};
 
 const HELPER_COORDINATOR: NodeId = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
@@ -103,9 +103,8 @@ async fn the_helper_seals_no_round_during_its_own_pause() {
     assert_replacement(&mut leader, &ledger, Objection::Paused).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_helper_signs_no_change_that_it_has_endorsed_and_withdrawn() {
-    let (mut leader, _) = DeviatingLeader::start().await;
+/// Has the helper approve a change, and returns a copy of the leader's ledger with that change in its pending block.
+async fn propose_approved_change(leader: &DeviatingLeader) -> Ledger {
     let (mut ledger, deployment) = (leader.ledger.clone(), leader.cluster.nodes.get_deployment());
     let parameters = MutableParameters { max_round_size: 9, ..deployment.get_parameters().into() };
     let approval = Arc::new(Approval { sequence_number: 0, change: CosignedChange::SetParameters(parameters) });
@@ -114,10 +113,64 @@ async fn the_helper_signs_no_change_that_it_has_endorsed_and_withdrawn() {
     let endorsement = Signed::new(&key, deployment.get_id(), endorsement);
     let admin = leader.cluster.nodes.get_admin(Party::Helper).unwrap();
     admin.configure(Change::SetApproval(Some(approval.clone()))).await.unwrap();
-    admin.configure(Change::SetApproval(None)).await.unwrap();
     let agreement = Some(Box::new(Agreement { approval, endorsement }));
     ledger.apply(Command::Propose(BlockBody { agreement, ..BlockBody::default() })).unwrap();
+    ledger
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_helper_signs_no_change_that_it_has_endorsed_and_withdrawn() {
+    let (mut leader, _) = DeviatingLeader::start().await;
+    let ledger = propose_approved_change(&leader).await;
+    leader.cluster.nodes.get_admin(Party::Helper).unwrap().configure(Change::SetApproval(None)).await.unwrap();
     assert_replacement(&mut leader, &ledger, Objection::Unapproved).await;
+}
+
+/// Makes `change` at the helper, and restores its coordinator to a time before that. Checks that it does not sign the pending
+/// block of `ledger` while its workers are stopped, and then starts them.
+async fn assert_wait_for_workers(leader: &DeviatingLeader, ledger: &Ledger, change: Change) {
+    let nodes = &leader.cluster.nodes;
+    let (admin, directory) =
+        (nodes.get_admin(Party::Helper).unwrap(), &nodes.get_node(HELPER_COORDINATOR).unwrap().data_directory);
+    let workers = [0, 1].map(|index| NodeId { party: Party::Helper, role: NodeRole::Worker, index });
+    let wait_for_worker_count = async |expected| {
+        wait_until_ok(async || {
+            ensure!(admin.get_ledger_status().await?.workers.len() == expected, "the worker count is not {expected}");
+            Ok(())
+        })
+        .await
+    };
+    let backup = directory.with_extension("backup");
+    nodes.pause(HELPER_COORDINATOR).unwrap();
+    assert!(std::process::Command::new("cp").arg("-r").args([directory, &backup]).status().unwrap().success());
+    nodes.resume(HELPER_COORDINATOR).unwrap();
+    wait_for_worker_count(workers.len()).await;
+    admin.configure(change).await.unwrap();
+    workers.iter().chain([&HELPER_COORDINATOR]).for_each(|id| nodes.kill(*id).unwrap());
+    std::fs::remove_dir_all(directory).unwrap();
+    std::fs::rename(backup, directory).unwrap();
+    nodes.start(HELPER_COORDINATOR).unwrap();
+    wait_for_worker_count(0).await;
+    let request = Cosign { proposal: ledger.get_pending().unwrap().0.clone() };
+    assert_failure(leader.call_primary(request.clone()).await, "once its workers have registered");
+    workers.iter().for_each(|id| nodes.start(*id).unwrap());
+    _ = wait_until_ok(async || leader.call_primary(request.clone()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_helper_signs_no_change_before_its_workers_show_the_withdrawal() {
+    let (mut leader, _) = DeviatingLeader::start().await;
+    let ledger = propose_approved_change(&leader).await;
+    assert_wait_for_workers(&leader, &ledger, Change::SetApproval(None)).await;
+    assert_replacement(&mut leader, &ledger, Objection::Unapproved).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_helper_seals_no_round_before_its_workers_show_the_pause() {
+    let (mut leader, _) = DeviatingLeader::start().await;
+    let (ledger, _) = leader.propose_block(Vec::new());
+    assert_wait_for_workers(&leader, &ledger, Change::SetPaused(true)).await;
+    assert_replacement(&mut leader, &ledger, Objection::Paused).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
