@@ -37,5 +37,7 @@ pub use messages::{
 };
 pub use pacing::Pacer;
 pub use release::Release;
-pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus};
+pub use scheduler::{
+    AbsentVersions, AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus,
+};
 pub use timing::{TIMING, Timing};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion};
+use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion, Version};
 
 use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy, RoundAge, Settings, TermId};
 
@@ -32,6 +32,8 @@ pub enum Command {
     MergeSettings(Box<Settings>),
     /// Leader: records the age of the open round for later primaries, unless a later value is recorded.
     SetRoundAge(RoundAge),
+    /// Records that this operator stores the retained lists from this version on. Only the logged policy deletes them.
+    ConfirmLists(Version),
 }
 
 /// A block that the leader has committed and signed.

@@ -112,7 +112,9 @@ impl Ledger {
             Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
             Command::Configure(_) | Command::ChangeSetting(..) | Command::MergeSettings(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
-            Command::SetRetention(_) | Command::SetMissing(_) | Command::SetRoundAge(_) => Ok(()),
+            Command::SetRetention(_) | Command::SetMissing(_) | Command::ConfirmLists(_) | Command::SetRoundAge(_) => {
+                Ok(())
+            }
         }
     }
 
@@ -186,12 +188,7 @@ impl Ledger {
             }
             Command::Adopt(checkpoint) => {
                 self.check_checkpoint(&checkpoint)?;
-                let first_policy = self.chain.get_retention_policy().filter(|_| self.chain.get_height() == 0);
                 self.chain.adopt_checkpoint(*checkpoint);
-                // An empty ledger does not know which policies applied to the adopted versions.
-                if let Some(policy) = first_policy {
-                    self.chain.set_retention_policy(policy);
-                }
                 self.pending = None;
             }
             Command::Configure(change) => self.settings.apply_legacy_change(change),
@@ -203,6 +200,7 @@ impl Ledger {
             }
             Command::SetRoundAge(age) => self.round_age = self.round_age.max(age),
             Command::SetRetention(policy) => self.chain.set_retention_policy(policy),
+            Command::ConfirmLists(start) => self.chain.confirm_lists(start),
             Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }
         Ok(())

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
-    AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, LedgerRecord, Objection, PeerStatus, Progress,
-    Registration, Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage, WorkerStatus,
+    AbsentVersions, AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, LedgerRecord, Objection,
+    PeerStatus, Progress, Registration, Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage,
+    WorkerStatus,
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
-    BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, MissingVersions, Proposal, Receipt, RetainedModel,
-    SegmentId, Submission, SubmissionResult,
+    BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, SegmentId,
+    Submission, SubmissionResult,
 };
 use duet_protocol::{
     Day, Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret,
@@ -116,7 +117,7 @@ define_methods! {
     /// Returns some of the latest records in `versions`, newest first.
     Primary GetRecords { versions: Range<Version> } -> Vec<Arc<SignedVersion>>, callers: [PEER_COORDINATOR];
     /// Returns the part of `candidates` that this operator does not store, if it can tell. Its lists begin at `first_list`.
-    Primary FindMissingVersions { first_list: Version, candidates: MissingVersions } -> Option<MissingVersions>,
+    Primary FindMissingVersions { candidates: AbsentVersions } -> Option<AbsentVersions>,
         callers: [PEER_COORDINATOR];
 
     /// Succeeds if a quorum confirms this primary during the call.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use duet_ledger::{Chain, MissingVersions};
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_ledger::Chain;
 use duet_protocol::{Round, Version};
 
 use super::Scheduler;
@@ -16,28 +17,65 @@ const WINDOW_VERSION_COUNT: u64 = 2048;
 /// allows several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Retained versions of which an operator's registered workers have no file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AbsentVersions {
+    /// The versions without a list, as ascending ranges. A worker that missed deletions has lists between them.
+    pub lists: Vec<Range<Version>>,
+    /// The versions without any shard.
+    pub models: BTreeSet<Version>,
+}
+
+impl AbsentVersions {
+    /// Returns every version that `chain` allows to be missing.
+    pub fn list_candidates(chain: &Chain) -> Self {
+        let (lists, models) = chain.list_missing_candidates();
+        Self { lists: Vec::from_iter((!lists.is_empty()).then_some(lists)), models: models.collect() }
+    }
+
+    /// Returns the version after the latest one without a list, or version 0. Lists are deleted oldest first, so the
+    /// deletion of that list implies the deletion of all earlier ones.
+    pub fn get_list_end(&self) -> Version {
+        self.lists.last().map_or(Version(0), |versions| versions.end)
+    }
+}
+
 impl Scheduler {
-    /// Returns the part of `candidates` of which no worker has a file, where the lists begin at `first_list`. Returns
-    /// `None` while the workers lack part of the latest version, because too many of them are then absent or empty.
+    /// Returns the part of `candidates` of which no worker has a file, without the lists that `chain` knows to be kept.
+    /// Returns `None` while the workers lack part of the latest version, because too many are then absent or empty.
     pub fn find_missing_versions(
         &self,
         now: Duration,
         chain: &Chain,
-        first_list: Version,
-        mut candidates: MissingVersions,
-    ) -> Option<MissingVersions> {
+        mut candidates: AbsentVersions,
+    ) -> Option<AbsentVersions> {
         let latest = chain.get_latest_version()?.record.version;
         let shard_count = chain.get_manifest(latest)?.shards.len();
         if now < self.get_registration_deadline() || self.storage.list_shards(latest).count() < shard_count {
             return None;
         }
-        let first_stored = self.storage.find_first_list(first_list.get_source_round().unwrap_or(Round(0)));
-        // Version 0 has no list, and counts as stored with that of version 1.
-        let stored_start =
-            first_stored.map(|round| if round == Round(0) { Version(0) } else { round.get_output_version() });
-        candidates.list_end = candidates.list_end.min(stored_start.unwrap_or(candidates.list_end));
+        let unconfirmed = chain.list_missing_candidates().0;
+        let kept_start = unconfirmed.start.max(unconfirmed.end);
+        candidates.lists = (candidates.lists.iter())
+            .flat_map(|versions| self.find_absent_lists(versions.start..versions.end.min(kept_start)))
+            .collect();
         candidates.models.retain(|version| !self.storage.stores_any_shard(*version));
         Some(candidates)
+    }
+
+    fn find_absent_lists(&self, Range { mut start, end }: Range<Version>) -> Vec<Range<Version>> {
+        let mut ranges = Vec::new();
+        while start < end {
+            // Version 0 has no list, and counts as stored with that of version 1.
+            let round = start.get_source_round().unwrap_or(Round(0));
+            let stored_round = self.storage.find_first_list(round);
+            let absent_end = stored_round.map_or(end, |round| round.get_output_version().min(end));
+            if stored_round != Some(round) {
+                ranges.push(start..absent_end);
+            }
+            start = Version(absent_end.0 + 1);
+        }
+        ranges
     }
 }
 

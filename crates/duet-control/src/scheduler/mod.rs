@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregation::Aggregation;
+pub use archive::AbsentVersions;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Party, Round, SealingKeys, Version};
 use membership::{Membership, Worker};
@@ -338,11 +339,12 @@ impl Scheduler {
 
     /// Returns whether either operator has too few workers with disk space to store an upload.
     pub fn are_disks_full(&self) -> bool {
-        let is_full = |directory: &Arc<WorkerDirectory>| {
-            let members = directory.list_active();
-            members.iter().filter(|member| member.has_space).count() < self.policy.copy_count.min(members.len())
-        };
-        is_full(&self.membership.directory) || self.peer_directory.as_ref().is_some_and(is_full)
+        let members = self.membership.directory.list_active();
+        members.iter().filter(|member| member.has_space).count() < self.policy.copy_count.min(members.len())
+            || self
+                .status
+                .as_ref()
+                .is_some_and(|status| status.worker_shortage == Some(crate::WorkerShortage::DisksFull))
     }
 
     /// Returns the release records that workers have reported.

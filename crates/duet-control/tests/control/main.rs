@@ -1,5 +1,6 @@
 //! Tests of the control logic through its public interface.
 
+mod archive;
 mod builds;
 mod cosigning;
 mod deadlines;

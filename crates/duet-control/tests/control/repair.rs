@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use duet_control::{Event, Registration, Release, Task, WorkerCommand};
+use duet_control::{Event, Registration, Release, Task, WorkerCommand, WorkerShortage};
 use duet_ledger::{BlobId, BlockBody, Manifest, Policy, SegmentId};
 use duet_protocol::{Parameters, Round, Version};
 
@@ -194,4 +194,15 @@ fn a_surplus_copy_is_deleted_in_the_zone_that_has_two() {
         }
     }
     assert_eq!((deleted.len(), BTreeSet::from_iter(deleted)), (blobs.len(), BTreeSet::from_iter(blobs)));
+}
+
+#[test]
+fn the_other_operator_judges_its_disks_by_its_own_copy_count() {
+    let mut harness = Harness::new(0);
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[]));
+    for shortage in [None, Some(WorkerShortage::DisksFull), Some(WorkerShortage::TooFew)] {
+        harness.conditions.peer_shortage = shortage;
+        harness.run_for(SETTLING_MS);
+        assert_eq!(harness.scheduler.are_disks_full(), shortage == Some(WorkerShortage::DisksFull));
+    }
 }

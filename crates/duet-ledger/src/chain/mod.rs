@@ -254,6 +254,9 @@ impl Chain {
         checkpoint.manifests.append(&mut self.state.manifests);
         checkpoint.operator_updates.append(&mut self.state.operator_updates);
         *self = self.restore_checkpoint(checkpoint, self.get_retention_record().clone());
+        if self.get_retention_policy().is_some() {
+            self.reset_list_confirmation();
+        }
     }
 
     fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Manifest>) {

@@ -50,8 +50,9 @@ pub struct MissingVersions {
 pub(crate) struct RetentionRecord {
     /// The last logged policy. Formats 1 and 2 logged none.
     policy: Option<RetentionPolicy>,
-    /// The first version that was published under that policy.
-    policy_start: Version,
+    /// Only the lists of earlier versions may have been deleted without a record in this log: by an earlier release, or
+    /// during the blocks that an adoption skipped.
+    unconfirmed_list_end: Version,
     /// What the logged policies have kept. It only shrinks.
     kept: KeptVersions,
     missing: MissingVersions,
@@ -160,12 +161,12 @@ impl Chain {
     }
 
     /// Returns the versions whose lists, and those whose models, may be declared missing. A phone gets a final answer for
-    /// a missing list, so those are only the ones that an earlier policy may have deleted.
+    /// a missing list, so those are only the ones that may have been deleted without a record.
     pub fn list_missing_candidates(&self) -> (Range<Version>, impl Iterator<Item = Version>) {
         let Retention { record, kept, max_staleness, .. } = &self.retention;
         let first_needed = Version(self.get_next_version().0.saturating_sub(u64::from(*max_staleness) + 1));
         let models = self.state.manifests.range(..self.get_first_served_version()).map(|(version, _)| *version);
-        (kept.first_listed_version..record.policy_start.min(first_needed), models)
+        (kept.first_listed_version..record.unconfirmed_list_end.min(first_needed), models)
     }
 
     /// Returns the published versions whose models are retained, oldest first.
@@ -310,10 +311,24 @@ impl Chain {
 
     /// Applies `policy` from now on, to what has been kept so far.
     pub(crate) fn set_retention_policy(&mut self, policy: RetentionPolicy) {
-        let policy_start = self.get_next_version();
+        if self.retention.record.policy.is_none() {
+            self.reset_list_confirmation();
+        }
         let Retention { record, kept, .. } = &mut self.retention;
-        (record.policy, record.policy_start, record.kept) = (Some(policy), policy_start, kept.clone());
+        (record.policy, record.kept) = (Some(policy), kept.clone());
         self.retention.prune_state(&mut self.state);
+    }
+
+    /// Records that the log does not show which lists of the published versions were deleted.
+    pub(super) fn reset_list_confirmation(&mut self) {
+        self.retention.record.unconfirmed_list_end = self.get_next_version();
+    }
+
+    /// Records that no list from version `start` on was deleted without a record, so that none can be missing.
+    pub(crate) fn confirm_lists(&mut self, start: Version) {
+        let record = &mut self.retention.record;
+        record.unconfirmed_list_end = record.unconfirmed_list_end.min(start);
+        record.missing.list_end = record.missing.list_end.min(start);
     }
 
     /// Replaces the missing versions with those of `missing` that [`Chain::list_missing_candidates`] allows.

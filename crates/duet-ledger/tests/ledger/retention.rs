@@ -257,3 +257,28 @@ fn the_lists_that_an_empty_ledger_adopts_can_be_missing() {
     adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
     assert!(adopter.get_chain().list_missing_candidates().0.contains(&Version(1)));
 }
+
+#[test]
+fn a_change_of_policy_lets_no_list_be_missing() {
+    let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
+    pair.leader.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
+    record_rounds(&mut pair, 10);
+    let raised = Policy { retained_daily_models: 14, ..Policy::new(2) };
+    pair.leader.apply(Command::SetRetention(raised.get_retention())).unwrap();
+    pair.leader.apply(Command::SetMissing(MissingVersions { list_end: Version(5), ..Default::default() })).unwrap();
+    assert_eq!(pair.leader.get_chain().get_listed_versions(), Version(0)..Version(10));
+}
+
+#[test]
+fn a_confirmed_list_is_never_missing_again() {
+    let mut pair = create_pair(Policy::new(2));
+    pair.complete_rounds(10);
+    let set_missing = Command::SetMissing(MissingVersions { list_end: Version(7), ..Default::default() });
+    pair.leader.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
+    pair.leader.apply(set_missing.clone()).unwrap();
+    pair.leader.apply(Command::ConfirmLists(Version(3))).unwrap();
+    let mut ledger = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+    assert_eq!(ledger.get_chain().get_listed_versions().start, Version(3));
+    ledger.apply(set_missing).unwrap();
+    assert_eq!(ledger.get_chain().get_listed_versions().start, Version(3));
+}

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use duet_control::AbsentVersions;
 use duet_ledger::{Command, MissingVersions};
 use duet_protocol::{SignedVersion, Version};
 
@@ -42,37 +43,30 @@ impl PrimaryState {
 
     pub(super) async fn handle_find_missing_versions(
         self: Arc<Self>,
-        FindMissingVersions { first_list, candidates }: FindMissingVersions,
-    ) -> Result<Option<MissingVersions>> {
-        Ok(self.find_missing_versions(first_list, candidates))
+        FindMissingVersions { candidates }: FindMissingVersions,
+    ) -> Result<Option<AbsentVersions>> {
+        Ok(self.find_missing_versions(candidates))
     }
 
-    fn find_missing_versions(&self, first_list: Version, candidates: MissingVersions) -> Option<MissingVersions> {
+    fn find_missing_versions(&self, candidates: AbsentVersions) -> Option<AbsentVersions> {
         let (scheduler, now) = (self.scheduler.lock(), self.get_time());
-        self.coordinator.read_chain(|chain| scheduler.find_missing_versions(now, chain, first_list, candidates))
+        self.coordinator.read_chain(|chain| scheduler.find_missing_versions(now, chain, candidates))
     }
 
-    /// Logs the retained versions that neither operator stores, if they have changed.
+    /// Logs the unconfirmed lists that this operator stores, and any change in the versions that neither operator stores.
     async fn update_missing_versions(&self) -> Result<()> {
-        let (lists, models) = self.coordinator.read_chain(|chain| {
-            let (lists, models) = chain.list_missing_candidates();
-            (lists, models.collect())
-        });
-        let first_list = lists.start;
-        let normalize = |missing: MissingVersions| MissingVersions {
-            list_end: if missing.list_end > first_list { missing.list_end } else { Version(0) },
-            ..missing
-        };
-        let candidates = MissingVersions { list_end: lists.end, models };
-        let Some(mut missing) = self.find_missing_versions(first_list, candidates).map(normalize) else {
-            return Ok(());
-        };
-        if missing != MissingVersions::default() {
-            let request = FindMissingVersions { first_list, candidates: missing.clone() };
-            let Some(peer_missing) = self.coordinator.peer.call(request, CALL_TIMEOUT).await? else { return Ok(()) };
-            let (list_end, models) =
-                (missing.list_end.min(peer_missing.list_end), &missing.models & &peer_missing.models);
-            missing = normalize(MissingVersions { list_end, models });
+        let candidates = self.coordinator.read_chain(AbsentVersions::list_candidates);
+        let unconfirmed_end = candidates.get_list_end();
+        let Some(mut absent) = self.find_missing_versions(candidates) else { return Ok(()) };
+        if absent.get_list_end() < unconfirmed_end {
+            self.commit_command(Command::ConfirmLists(absent.get_list_end())).await?;
+        }
+        let mut missing = MissingVersions { list_end: absent.get_list_end(), models: absent.models.clone() };
+        if absent != AbsentVersions::default() {
+            let request = FindMissingVersions { candidates: absent };
+            let Some(peer_absent) = self.coordinator.peer.call(request, CALL_TIMEOUT).await? else { return Ok(()) };
+            missing.list_end = missing.list_end.min(peer_absent.get_list_end());
+            missing.models = &missing.models & &peer_absent.models;
         }
         if self.coordinator.read_chain(|chain| *chain.get_missing_versions() != missing) {
             if missing != MissingVersions::default() {

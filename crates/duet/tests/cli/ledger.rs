@@ -91,12 +91,12 @@ async fn publish_rounds(prepare: impl FnOnce(&LocalCluster)) -> (TempDir, LocalC
     (directory, cluster, upload_ids)
 }
 
-/// Replaces the helper's ledger with an empty one, and leaves its coordinator stopped.
-async fn recover_helper(directory: &TempDir, cluster: &LocalCluster) {
-    let node = get_coordinator(cluster, Party::Helper);
+/// Replaces the ledger of `party` with an empty one, and leaves its coordinator stopped.
+pub async fn recover_ledger(directory: &TempDir, cluster: &LocalCluster, party: Party) {
+    let node = get_coordinator(cluster, party);
     cluster.kill(node.id).unwrap();
     fs::remove_dir_all(&node.data_directory).unwrap();
-    let config = format!("--config {}/duet.toml", get_party_name(Party::Helper));
+    let config = format!("--config {}/duet.toml", get_party_name(party));
     run_duet(
         directory.path(),
         &format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id),
@@ -114,7 +114,7 @@ async fn a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks() {
     .await;
 
     // The helper adopts a checkpoint that has only the last 3 records.
-    recover_helper(&directory, &cluster).await;
+    recover_ledger(&directory, &cluster, Party::Helper).await;
     // A record is not absent before the other operator has been asked for it, which starts 5 s into a term.
     let backfill_time = std::time::Instant::now() + std::time::Duration::from_secs(5);
     cluster.start(get_coordinator(&cluster, Party::Helper).id).unwrap();
@@ -144,7 +144,7 @@ async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
     let (client, address) =
         (cluster.get_rpc_client(Party::Leader, Role::Coordinator).unwrap(), node.rpc.advertised.to_string());
     let checkpoint = client.call(Side::Peer, &address, GetCheckpoint {}, TEST_TIMEOUT).await.unwrap().unwrap();
-    recover_helper(&directory, &cluster).await;
+    recover_ledger(&directory, &cluster, Party::Helper).await;
 
     // This checkpoint has only the last 3 records, as one of a long history has only the last 256.
     let deployment = cluster.get_deployment().clone();

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use duet_config::PARTIES;
-use duet_local::{LocalCluster, NodeRole};
+use duet_local::{LocalCluster, NodeId, NodeRole};
 use duet_protocol::{Party, Version};
 use tempfile::TempDir;
 
+use crate::ledger::recover_ledger;
 use crate::support::phones::Phones;
 use crate::support::{run_duet, start_cluster_with, wait_until};
 
@@ -84,7 +85,6 @@ async fn a_raised_retention_never_lists_a_deleted_model() {
 async fn versions_that_neither_operator_stores_are_no_longer_listed() {
     let (directory, cluster) = publish_versions(100).await;
     cluster.stop_all().unwrap();
-    set_retention(&cluster, 100, 101);
     let workers = cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker);
     for worker in workers {
         let mut prefixes = vec!["shard-0-", "shard-1-", "shard-3-", "list-0-", "list-1-"];
@@ -103,6 +103,38 @@ async fn versions_that_neither_operator_stores_are_no_longer_listed() {
     }
     cluster.start_all().unwrap();
     cluster.wait_until_ready().await.unwrap();
+    // An adopted ledger, like an upgraded one, does not show which lists were deleted.
+    for party in [Party::Helper, Party::Leader] {
+        recover_ledger(&directory, &cluster, party).await;
+        cluster.start(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap();
+        let admin = cluster.get_admin(party).unwrap();
+        wait_until("the ledger is adopted", async || admin.get_head().await.is_ok_and(|head| head.is_some())).await;
+    }
     wait_until_healthy(directory.path(), &cluster, &[2, 4, 5, 6]).await;
     run_duet(directory.path(), "model export model.npy --model-version 2 --config leader/duet.toml").await;
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the helper does not list its retained models")]
+    async fn an_adopted_ledger_lists_the_models_that_only_this_operator_retains() {
+        let (directory, cluster) = publish_versions(100).await;
+        let helper_config = fs::read(cluster.get_config_path(Party::Helper)).unwrap();
+        cluster.stop_all().unwrap();
+        set_retention(&cluster, 100, 3);
+        fs::write(cluster.get_config_path(Party::Helper), helper_config).unwrap();
+        cluster.start_all().unwrap();
+        let count_models = async |party| list_models(&cluster, party).await.map_or(0, |models| models.len());
+        wait_until("the leader retains 3 models", async || count_models(Party::Leader).await == 3).await;
+        wait_until("the helper retains 7 models", async || count_models(Party::Helper).await == 7).await;
+        recover_ledger(&directory, &cluster, Party::Helper).await;
+        cluster.start(NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 }).unwrap();
+        wait_until("the ledger is adopted", async || count_models(Party::Helper).await > 0).await;
+        // The backfill runs every 5 s.
+        tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+        assert_eq!(count_models(Party::Helper).await, 7, "the helper does not list its retained models");
+    }
 }
