@@ -20,7 +20,7 @@ An observation can be wrong while workers are down, so it has limits:
 
 - A missing version is not garbage, and is listed and repaired again when a copy returns.
 - An operator answers only while it has every shard of the latest version.
-- A missing list gives a phone the final `lists_deleted`. So only lists from before the last change of policy, or the upgrade, can be missing.
+- A missing list gives a phone the final `lists_deleted`. So only [unconfirmed lists](stopped-workers-made-lists-count-as-deleted.md) can be missing.
 
 ## Costs
 
