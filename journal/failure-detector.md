@@ -70,9 +70,6 @@ The parts act on separate faults, so each row shows one part by itself: the dete
 
 ## Left
 
-- The median is the reference, so a fault that more than half of the workers develop at the same moment cordons nobody, unless it returns errors or breaks links.
-- A split does not always keep the larger side.
-- If both operators are split, all four copies of a segment can be out of reach until the repair.
 - A worker that only the other operator cannot call, while its own calls succeed, is not cordoned. Each of its shards then waits 3 s for another owner.
 - A worker whose link to the primary is broken times out, although another worker could pass its calls on.
 - With the SDK on HTTP/2, 1 of 8 runs of `slow-workers` on two contended cores had a fetch of 12.4 s. A waiting request now also heeds a refresh that another request has caused, which cannot help a phone with one request.

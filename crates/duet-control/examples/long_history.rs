@@ -67,7 +67,8 @@ fn complete_round(pair: &mut LedgerPair) {
 }
 
 fn measure_scans(chain: &Chain, policy: &Policy) {
-    let mut scheduler = Scheduler::new(duet_protocol::Party::Leader, policy.clone(), Duration::ZERO);
+    let mut scheduler =
+        Scheduler::new(duet_protocol::Party::Leader, policy.clone(), duet_protocol::Secret([0; 32]), Duration::ZERO);
     let load = WorkerLoad { has_space: true, ..WorkerLoad::default() };
     let register = |number: usize| {
         let info = WorkerInfo { address: format!("worker-{number}"), ..WorkerInfo::default() };
@@ -78,6 +79,7 @@ fn measure_scans(chain: &Chain, policy: &Policy) {
             info,
             incarnation: 0,
             cordon: None,
+            cordon_period: None,
             role: Default::default(),
             load,
             blobs,

@@ -113,6 +113,8 @@ pub struct Member {
     pub role: WorkerRole,
     /// Whether its disk has room for more uploads.
     pub has_space: bool,
+    /// See [`WorkerLoad::is_out_of_space`](crate::WorkerLoad::is_out_of_space).
+    pub is_out_of_space: bool,
 }
 
 impl Member {
@@ -175,15 +177,19 @@ impl WorkerDirectory {
     }
 
     /// Returns the member that sums and builds the shard `shard_index` after `attempt` failures. Any member can, but
-    /// when both operators expect the same one, it computes its total only once.
+    /// when both operators expect the same one, it computes its total only once. An owner must write a release
+    /// record and the shard, so one whose writes fail is chosen only if those of all active members do.
     pub fn get_shard_owner(&self, shard_index: u32, attempt: u32) -> Option<&Member> {
         let select_index = |count| (shard_index as usize + attempt as usize).checked_rem(count);
         // An inactive member's shards move, and the others keep their owners.
         let member = &self.members[select_index(self.members.len())?];
-        if member.is_active() {
+        if member.is_active() && !member.is_out_of_space {
             return Some(member);
         }
-        let active = self.list_active();
+        let mut active = self.list_active();
+        if active.iter().any(|member| !member.is_out_of_space) {
+            active.retain(|member| !member.is_out_of_space);
+        }
         Some(active[select_index(active.len())?])
     }
 }

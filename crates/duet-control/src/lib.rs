@@ -27,7 +27,7 @@ pub use cosigning::{
     check_agreement, check_pause, check_withdrawal, list_block_blobs,
 };
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
-pub use health::{FailureDetector, Fault, LinkState, Route, RouteSelector};
+pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
 pub use ledger_record::LedgerRecord;

@@ -14,7 +14,7 @@ use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, UpdateOrigin, Ver
 use serde::Serialize;
 
 use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
-use crate::{Fault, KeyWindow, Release, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
+use crate::{CordonPeriod, Fault, KeyWindow, Release, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
 
 /// A worker's whole state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,6 +27,8 @@ pub struct Registration {
     pub incarnation: u64,
     /// Why an earlier primary has cordoned the worker, if it has.
     pub cordon: Option<Fault>,
+    /// The period of its latest cordon, which may have ended.
+    pub cordon_period: Option<CordonPeriod>,
     /// The role that an earlier primary has given it.
     pub role: WorkerRole,
     /// The worker's current load.
@@ -58,6 +60,8 @@ pub struct Admission {
 pub struct WorkerLoad {
     /// Whether the disk has room for more uploads.
     pub has_space: bool,
+    /// Whether writes fail for lack of bytes, inodes or quota, so that even the reserve is unusable.
+    pub is_out_of_space: bool,
     /// The recent rate of evaluation while busy, or 0 before the first batch.
     pub uploads_per_second: u32,
     /// Leader: the uploads that both operators are storing and evaluating for this worker.
@@ -72,6 +76,8 @@ pub struct WorkerLoad {
     pub disk_time_ms: u32,
     /// The time for which the process was ready to run and did not, during its last 16 sleeps of 20 ms.
     pub stall_ms: u32,
+    /// The duration of the last probe of the bandwidth, or the age of the one in progress if that is longer.
+    pub transfer_time_ms: u32,
     /// The connections that the worker has opened to other nodes.
     pub connection_count: u32,
     /// Whether no route from the worker to any of its neighbors in the other operator works.
@@ -126,6 +132,8 @@ pub enum WorkerCommand {
     Run(Task),
     /// Drops all accumulators and tasks, because the worker is no longer active and they have gone to others.
     DiscardWork,
+    /// States the period of the cordon that begins, for later registrations.
+    SetCordonPeriod(CordonPeriod),
     /// Deletes a blob that will never be needed.
     Delete(BlobId),
 }

@@ -140,6 +140,11 @@ impl WorkerSecrets {
         self.shared_secret.derive(Domain::VerifyKey, &(deployment.get_id(), Self::get_verify_key_index(base_version)))
     }
 
+    /// Returns the key of the hash that names the uploads in this operator's sums. The other operator does not know it.
+    pub fn derive_multiset_key(&self) -> Secret {
+        self.noise_seed.derive(Domain::OperatorKey, &"multiset")
+    }
+
     /// Returns the seed of the noise in one shard of a round's total. A repeated release thus repeats the same noise.
     pub fn derive_noise_seed(&self, deployment: &Deployment, round: Round, shard_index: u32) -> Secret {
         self.noise_seed.derive(Domain::NoiseSeed, &(deployment.get_id(), round, shard_index))

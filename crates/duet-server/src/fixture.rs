@@ -22,6 +22,7 @@ pub(crate) fn create_directory(worker_count: usize) -> WorkerDirectory {
             state: Default::default(),
             role: Default::default(),
             has_space: true,
+            is_out_of_space: false,
         }
     };
     let mut members: Vec<Member> = (0..worker_count).map(create_member).collect();

@@ -128,12 +128,13 @@ impl<K> AccumulatorState<K> {
 
 #[cfg(test)]
 mod tests {
-    use duet_protocol::Digest;
+    use duet_protocol::{Digest, Secret};
     use proptest::prelude::*;
 
     use super::*;
     use crate::aggregation::MultisetHash;
 
+    const KEY: Secret = Secret([1; 32]);
     const DEADLINE: Duration = Duration::from_secs(10);
 
     fn create_uploads(segment_index: u8, mask: u64) -> UploadSet {
@@ -194,7 +195,7 @@ mod tests {
             let get_batch = |index: u32| create_uploads(index as u8, listed_masks[index as usize]);
             let run_pass = |state: &mut AccumulatorState<()>, contents: &mut MultisetHash, now, is_closed| {
                 for change in state.poll_pass(now, is_closed, is_closed) {
-                    contents.update(change.sign, change.uploads);
+                    contents.update(&KEY, change.sign, change.uploads);
                     change.batch_index.into_iter().for_each(|index| state.handle_completion(index));
                 }
             };
@@ -204,7 +205,7 @@ mod tests {
                 match action {
                     0 => {
                         let mask = if extra_mask % 4 == 0 { extra_mask | 1 } else { batch.mask | extra_mask };
-                        contents.update(Sign::Plus, create_uploads(index, mask));
+                        contents.update(&KEY, Sign::Plus, create_uploads(index, mask));
                         state.handle_arrival(now + DEADLINE, create_uploads(index, mask), ());
                     }
                     1 => {
@@ -219,7 +220,7 @@ mod tests {
             (0..200).for_each(|_| run_pass(&mut state, &mut contents, Duration::ZERO, true));
             prop_assert!(state.is_complete());
             prop_assert_eq!(state.get_evaluated(), &assigned);
-            prop_assert_eq!(contents, assigned.into_iter().map(get_batch).collect());
+            prop_assert_eq!(contents, MultisetHash::from_uploads(&KEY, assigned.into_iter().map(get_batch)));
         }
     }
 }

@@ -27,6 +27,8 @@ pub enum AggregationEvent {
     PartEnded(PartId, Option<Digest>),
     /// The worker has computed these blobs. It repeats its latest version's builds after each registration.
     Built(Box<ShardBuild>),
+    /// A sum of all accumulators of the round has this hash, which is not the plan's.
+    SumMismatched(Round, MultisetHash),
 }
 
 impl AggregationEvent {
@@ -34,7 +36,11 @@ impl AggregationEvent {
     pub fn get_accumulator_round(&self) -> Option<Round> {
         match self {
             Self::Evaluated(round, _) | Self::EvaluationFailed(round, _) | Self::AccumulatorLost(round) => Some(*round),
-            Self::Claimed(..) | Self::TotalRequested(_) | Self::PartEnded(..) | Self::Built(_) => None,
+            Self::Claimed(..)
+            | Self::TotalRequested(_)
+            | Self::PartEnded(..)
+            | Self::Built(_)
+            | Self::SumMismatched(..) => None,
         }
     }
 }
@@ -51,6 +57,8 @@ pub enum AggregationCommand {
     EvaluatePart(PartId, Arc<Vec<UploadSet>>),
     /// Drops the round's accumulator with all assignments to it, because its batches go to other accumulators.
     DiscardAccumulator(Round),
+    /// Answers [`AggregationEvent::SumMismatched`]: the co-signed batches do have this hash, and the plan's is wrong.
+    ConfirmHash(Round, MultisetHash),
 }
 
 /// One batch to evaluate in a round's first pass.

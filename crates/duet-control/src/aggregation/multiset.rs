@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Sign;
 use duet_ledger::{Batch, SegmentId};
-use duet_protocol::{Domain, hash_value};
+use duet_protocol::{Digest, Domain, Secret};
 
 /// Some uploads of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,28 +36,29 @@ impl From<&Batch> for UploadSet {
 }
 
 /// Every partial sum carries this hash of its uploads, so that a missing, repeated or unlisted one is detected.
+///
+/// Collisions in a sum of known values are easy to find, and the leader chooses the segments. So each operator has a secret key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MultisetHash(u128);
 
 impl MultisetHash {
+    /// Returns the hash of all of `sets` under `key`.
+    pub fn from_uploads(key: &Secret, sets: impl IntoIterator<Item = UploadSet>) -> Self {
+        let mut hash = Self::default();
+        sets.into_iter().for_each(|uploads| hash.update(key, Sign::Plus, uploads));
+        hash
+    }
+
     /// Adds or removes `uploads`.
-    pub fn update(&mut self, sign: Sign, uploads: UploadSet) {
+    pub fn update(&mut self, key: &Secret, sign: Sign, uploads: UploadSet) {
         for index in uploads.list_indices() {
-            let element =
-                u128::from_le_bytes(hash_value(Domain::SumElement, &(uploads.segment, index as u8)).truncate());
+            let digest = Digest(key.derive(Domain::SumElement, &(uploads.segment, index as u8)).0);
+            let element = u128::from_le_bytes(digest.truncate());
             self.0 = match sign {
                 Sign::Plus => self.0.wrapping_add(element),
                 Sign::Minus => self.0.wrapping_sub(element),
             };
         }
-    }
-}
-
-impl FromIterator<UploadSet> for MultisetHash {
-    fn from_iter<I: IntoIterator<Item = UploadSet>>(sets: I) -> Self {
-        let mut hash = Self::default();
-        sets.into_iter().for_each(|uploads| hash.update(Sign::Plus, uploads));
-        hash
     }
 }
 
@@ -68,31 +69,40 @@ impl AddAssign for MultisetHash {
 }
 
 #[cfg(test)]
-mod known_issues {
-    use duet_protocol::Digest;
-
+mod tests {
     use super::*;
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "two disjoint sets of chosen segments have the same hash")]
-    fn chosen_segments_give_no_collision() {
-        let create_set = |epoch| UploadSet { segment: SegmentId { epoch, hash: Digest::default() }, mask: 1 };
-        let compute_hash = |epochs: &[u64]| MultisetHash::from_iter(epochs.iter().copied().map(create_set));
+    fn compute_hash(key: &Secret, epochs: &[u64]) -> MultisetHash {
+        let create_set = |&epoch| UploadSet { segment: SegmentId { epoch, hash: Digest::default() }, mask: 1 };
+        MultisetHash::from_uploads(key, epochs.iter().map(create_set))
+    }
+
+    /// Returns two disjoint sets of segments that have the same hash under `key`.
+    fn find_collision(key: &Secret) -> (Vec<u64>, Vec<u64>) {
         // Each entry has two disjoint sets and the difference of their hashes. Subtracting neighbors shrinks the differences.
-        let mut entries = Vec::from_iter((0..1 << 18).map(|epoch| (compute_hash(&[epoch]).0, vec![epoch], vec![])));
-        while entries.len() > 1 {
+        let mut entries =
+            Vec::from_iter((0..1 << 18).map(|epoch| (compute_hash(key, &[epoch]).0, vec![epoch], vec![])));
+        loop {
             entries.sort_unstable();
-            let (_, left, right) = &entries[0];
-            assert!(
-                compute_hash(left) != compute_hash(right),
-                "two disjoint sets of chosen segments have the same hash"
-            );
+            if let (0, left, right) = &entries[0] {
+                return (left.clone(), right.clone());
+            }
             let differences =
                 entries.as_chunks().0.iter().map(|[low, high]| {
                     (high.0 - low.0, [&high.1[..], &low.2].concat(), [&high.2[..], &low.1].concat())
                 });
             entries = differences.collect();
         }
+    }
+
+    #[test]
+    fn chosen_segments_give_no_collision() {
+        let (leader_key, helper_key) = (Secret([1; 32]), Secret([2; 32]));
+        let (left, right) = find_collision(&leader_key);
+        assert_eq!(compute_hash(&leader_key, &left), compute_hash(&leader_key, &right));
+        assert!(
+            compute_hash(&helper_key, &left) != compute_hash(&helper_key, &right),
+            "two disjoint sets of chosen segments have the same hash"
+        );
     }
 }

@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use duet_dpf::UPDATE_BATCH_SIZE;
 
-use super::Fault;
+use super::{CordonPeriod, Fault};
 use crate::{TIMING, WorkerId, WorkerLoad};
 
 /// A time, or a count of failed tasks, is evidence above this multiple of the median.
 const LATE_FACTOR: u32 = 10;
 /// A pass that yields to other threads is already 10 times slower than one that does not.
 const LATE_PASS_FACTOR: u32 = 2 * LATE_FACTOR;
+/// A slow majority sets the median itself, so a time is also evidence above this multiple of the second shortest.
+const MAJORITY_LATE_FACTOR: u32 = 100;
 const MIN_FAILED_TASK_COUNT: u32 = 3;
 
 /// Judges one operator's workers by their completed work. It remembers a worker across its sessions.
@@ -53,6 +55,8 @@ struct Cordon {
     fault: Fault,
     start_time: Duration,
     min_duration: Duration,
+    /// The part of `min_duration` that had passed under earlier primaries.
+    inherited_duration: Duration,
     /// When the worker last passed a probe.
     probe_time: Option<Duration>,
 }
@@ -61,7 +65,11 @@ impl FailureDetector {
     /// Records the times in a report of the worker `id`.
     pub fn record_load(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
         let sample = |duration| Sample { duration, time: Some(now) };
-        for (fault, milliseconds) in [(Fault::SlowDisk, load.disk_time_ms), (Fault::Stalled, load.stall_ms)] {
+        for (fault, milliseconds) in [
+            (Fault::SlowDisk, load.disk_time_ms),
+            (Fault::Stalled, load.stall_ms),
+            (Fault::SlowNetwork, load.transfer_time_ms),
+        ] {
             self.samples.entry(fault).or_default().insert(id, sample(Duration::from_millis(milliseconds.into())));
         }
         // A worker repeats its rate until it has run another pass.
@@ -103,7 +111,33 @@ impl FailureDetector {
             Some((last_duration, _)) => TIMING.max_cordon_duration.min(2 * *last_duration),
             None => TIMING.min_cordon_duration,
         };
-        self.cordons.insert(id, Cordon { fault, start_time: now, min_duration, probe_time: None });
+        self.cordons.insert(
+            id,
+            Cordon { fault, start_time: now, min_duration, inherited_duration: Duration::ZERO, probe_time: None },
+        );
+    }
+
+    /// Takes over what an earlier primary knew of the worker `id`: the `fault` for which it is cordoned, and the `period`
+    /// of its latest cordon.
+    pub fn inherit_cordon(&mut self, now: Duration, id: WorkerId, fault: Option<Fault>, period: Option<CordonPeriod>) {
+        let is_known = self.cordons.contains_key(&id) || self.history.contains_key(&id);
+        if let Some(fault) = fault {
+            self.start_cordon(now, id, fault);
+        }
+        let Some(period) = period.filter(|_| !is_known) else { return };
+        let [duration, elapsed] = [period.duration_ms, period.elapsed_ms].map(|ms| Duration::from_millis(ms.into()));
+        if let Some(cordon) = self.cordons.get_mut(&id) {
+            (cordon.min_duration, cordon.inherited_duration) = (duration.max(cordon.min_duration), elapsed);
+        } else if elapsed < duration + 2 * TIMING.max_cordon_duration {
+            self.history.insert(id, (duration, now));
+        }
+    }
+
+    /// Returns the period of the current cordon of the worker `id`.
+    pub fn get_cordon_period(&self, now: Duration, id: WorkerId) -> Option<CordonPeriod> {
+        let cordon = self.cordons.get(&id)?;
+        let period = CordonPeriod { duration_ms: cordon.min_duration.as_millis() as u32, elapsed_ms: 0 };
+        Some(period.add_elapsed_time(now.saturating_sub(cordon.start_time) + cordon.inherited_duration))
     }
 
     /// Returns the fault for which the worker `id` is cordoned, or would be if its operator could spare it.
@@ -126,6 +160,7 @@ impl FailureDetector {
         self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);
         self.judge_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);
         self.judge_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
+        self.judge_samples(Fault::SlowNetwork, LATE_FACTOR, TIMING.min_late_transfer_time);
         self.judge_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
         let (unreachable, others): (Vec<_>, Vec<_>) =
             self.list_confirmed(now, workers).into_iter().partition(|accusation| accusation.reporter.is_some());
@@ -161,7 +196,12 @@ impl FailureDetector {
     fn judge_samples(&mut self, fault: Fault, factor: u32, min_late_time: Duration) {
         let Some(samples) = self.samples.get_mut(&fault) else { return };
         let healthy = samples.iter().filter(|(id, _)| !self.cordons.contains_key(id));
-        let limit = min_late_time.max(factor * get_median(healthy.map(|(_, sample)| sample.duration)));
+        let mut durations = Vec::from_iter(healthy.map(|(_, sample)| sample.duration));
+        durations.sort_unstable();
+        let majority_limit = durations
+            .get(1)
+            .map_or(Duration::MAX, |time| TIMING.min_late_majority_time.max(MAJORITY_LATE_FACTOR * *time));
+        let limit = min_late_time.max(factor * get_median(durations.into_iter())).min(majority_limit);
         let judge = |(&id, sample): (&WorkerId, &mut Sample)| Some((id, sample.time.take()?, sample.duration > limit));
         for (target, time, is_late) in Vec::from_iter(samples.iter_mut().filter_map(judge)) {
             if is_late {
@@ -207,7 +247,15 @@ impl FailureDetector {
                 let first = Accusation { target: *target, fault: Fault::Unreachable, reporter: None };
                 self.evidence.range(first..=Accusation { reporter: Some(WorkerId(u64::MAX)), ..first }).count()
             };
-            let targets = accusations.iter().filter(|accusation| accusation.reporter.is_some_and(is_believed));
+            // The smaller side may have noticed the split first, so the evidence against it gets time to be confirmed.
+            let is_outvoted = |accusation: &Accusation| {
+                believed.is_empty()
+                    && now < self.evidence[accusation].first_time + 2 * TIMING.fault_confirmation_time
+                    && accusation.reporter.is_some_and(|id| count_accusers(&id) > count_accusers(&accusation.target))
+            };
+            let targets = accusations
+                .iter()
+                .filter(|accusation| accusation.reporter.is_some_and(is_believed) && !is_outvoted(accusation));
             let targets = targets.map(|accusation| accusation.target).filter(|id| !self.is_disqualified(*id));
             let Some(target) = targets.max_by_key(count_accusers) else { return };
             self.start_cordon(now, target, Fault::Unreachable);
@@ -224,7 +272,7 @@ impl FailureDetector {
             let cordon = self.cordons.get(&accusation.target);
             !is_about_work(accusation.fault) || cordon.is_none_or(|cordon| accusation.fault < cordon.fault)
         });
-        let is_due = |cordon: &Cordon| now >= cordon.start_time + cordon.min_duration;
+        let is_due = |cordon: &Cordon| now + cordon.inherited_duration >= cordon.start_time + cordon.min_duration;
         self.remove_cordons(now, |id, cordon| is_due(cordon) && !workers.contains(id));
         self.end_recovered_cordons(now, |_, cordon| is_due(cordon));
     }

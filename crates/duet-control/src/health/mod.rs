@@ -7,6 +7,7 @@ mod detector;
 mod routes;
 
 use std::fmt;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use detector::FailureDetector;
@@ -27,12 +28,30 @@ pub enum Fault {
     Stalled,
     /// Its disk operations hang, or take far longer than its peers'.
     SlowDisk,
+    /// Its transfers to other workers take far longer than its peers'.
+    SlowNetwork,
     /// It cannot connect to the other operator, and its peers can.
     PeerUnreachable,
     /// Its evaluation passes take far longer than its peers'.
     SlowEvaluation,
     /// Its tasks fail far more often than its peers'.
     TaskFailed,
+}
+
+/// The length of a worker's latest cordon. The worker keeps it for the next primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CordonPeriod {
+    /// The least duration, which the next cordon doubles.
+    pub duration_ms: u32,
+    /// The time since its start.
+    pub elapsed_ms: u32,
+}
+
+impl CordonPeriod {
+    /// Returns this period as it is after `elapsed`.
+    pub fn add_elapsed_time(self, elapsed: Duration) -> Self {
+        Self { elapsed_ms: self.elapsed_ms.saturating_add(elapsed.as_millis().try_into().unwrap_or(u32::MAX)), ..self }
+    }
 }
 
 impl fmt::Display for Fault {
@@ -42,6 +61,7 @@ impl fmt::Display for Fault {
             Self::DiskFailed => "its disk returns errors",
             Self::Unreachable => "other workers cannot connect to it",
             Self::SlowDisk => "its disk is slow or hangs",
+            Self::SlowNetwork => "its network link is slow",
             Self::Stalled => "its process rarely runs",
             Self::PeerUnreachable => "it cannot connect to the other operator",
             Self::SlowEvaluation => "it evaluates slowly",

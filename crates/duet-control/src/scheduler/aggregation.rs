@@ -5,22 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::{Round, Version};
+use duet_protocol::{Round, Secret, Version};
 
 use super::build::Build;
 use super::claims::Claims;
 use super::evaluation::Evaluation;
 use super::membership::Membership;
+use super::mismatch::Mismatches;
 use super::passes::Passes;
 use super::storage::Storage;
 use super::timeline::{Phase, Timeline};
-use crate::aggregation::{AggregationCommand, AggregationEvent, ReducePlan, Source, UploadSet};
+use crate::aggregation::{AggregationCommand, AggregationEvent, MultisetHash, ReducePlan, Source, UploadSet};
 use crate::{WorkerCommand, WorkerId};
 
 /// One error shows in each pass that it affects, so a worker's wrong results for one version count once in this time.
 const INCIDENT_DURATION: Duration = Duration::from_secs(30);
 
 pub(super) struct Aggregation {
+    multiset_key: Secret,
+    mismatches: Mismatches,
     pub(super) claims: Claims,
     pub(super) evaluation: Evaluation,
     pub(super) build: Build,
@@ -35,9 +38,11 @@ pub(super) struct Aggregation {
     incident_times: BTreeMap<WorkerId, Duration>,
 }
 
-impl Default for Aggregation {
-    fn default() -> Self {
+impl Aggregation {
+    pub(super) fn new(multiset_key: Secret) -> Self {
         Self {
+            multiset_key,
+            mismatches: Mismatches::default(),
             claims: Claims::default(),
             evaluation: Evaluation::default(),
             build: Build::new(Version(0)),
@@ -48,12 +53,10 @@ impl Default for Aggregation {
             incident_times: BTreeMap::new(),
         }
     }
-}
 
-impl Aggregation {
     /// Follows the chain, and returns the workers that a publication has proved to have erred.
     pub(super) fn synchronize(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) -> Vec<WorkerId> {
-        self.evaluation.synchronize_rounds(now, chain, membership);
+        self.evaluation.synchronize_rounds(now, chain, &self.multiset_key, membership);
         let version = chain.get_next_version();
         if self.build.get_version() == version {
             self.build.update_bases(chain);
@@ -90,6 +93,11 @@ impl Aggregation {
             }
             AggregationEvent::TotalRequested(query) => self.passes.handle_request(now, query),
             AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
+            AggregationEvent::SumMismatched(round, hash) => {
+                if self.plan.as_ref().is_some_and(|plan| plan.round == round) {
+                    self.mismatches.record_report(worker, hash);
+                }
+            }
             AggregationEvent::Built(build) => self.build.record_build(*build, worker),
         }
         Vec::new()
@@ -154,10 +162,17 @@ impl Aggregation {
         membership: &mut Membership,
         copy_count: usize,
     ) -> bool {
+        if self.mismatches.resolve_reports(now, round, membership, || hash_round(&self.multiset_key, chain, round)) {
+            self.evaluation.restart_round(now, round, membership);
+            (self.passes, self.plan) = (Passes::new(round), None);
+            membership.broadcast_command(WorkerCommand::SetPasses(Arc::default()));
+        }
         if self.passes.are_passes_due(now, self.timeline.get_start_time().unwrap_or(now), unbuilt_shards)
             && let Some(partition) = self.partition_batches(round, chain, storage, membership)
         {
-            membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(self.passes.start_passes(partition))));
+            membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(
+                self.passes.start_passes(&self.multiset_key, partition),
+            )));
         }
         self.passes.assign_parts(now, membership, copy_count);
         let plan = self.update_plan(round, chain, membership);
@@ -187,7 +202,9 @@ impl Aggregation {
                 WorkerCommand::Aggregate(AggregationCommand::VerifyAccumulator(round, multiset_hash)),
             );
         }
-        let multiset_hash = earlier.map_or_else(|| list_batches(chain, round).collect(), |plan| plan.multiset_hash);
+        self.mismatches = Mismatches::default();
+        let multiset_hash =
+            earlier.map_or_else(|| hash_round(&self.multiset_key, chain, round), |plan| plan.multiset_hash);
         let holds_legacy_uploads = chain.holds_legacy_uploads(round);
         let list_hash = chain.get_sealed_round(round).expect("the round is sealed").summary.hash;
         let plan =
@@ -218,6 +235,10 @@ impl Aggregation {
         }
         Some(partition)
     }
+}
+
+fn hash_round(multiset_key: &Secret, chain: &Chain, round: Round) -> MultisetHash {
+    MultisetHash::from_uploads(multiset_key, list_batches(chain, round))
 }
 
 fn list_batches(chain: &Chain, round: Round) -> impl Iterator<Item = UploadSet> {

@@ -13,7 +13,7 @@ use duet_ledger::{BlobId, Chain, Manifest};
 use duet_model::Rule;
 use duet_protocol::{UpdateOrigin, Version};
 
-use super::deadline::PeerDeadline;
+use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
 use super::membership::Membership;
 use super::storage::Storage;
 use crate::{BaseShard, ShardBuild, Task, WorkerId};
@@ -135,7 +135,10 @@ impl Build {
             let task = Task::Build { version: self.version, index, base };
             let (attempt, previous_time) =
                 self.attempts.get(&index).map_or((0, None), |&(count, time)| (count, Some(time)));
-            let is_late = self.start_times.get(&index).is_some_and(|time| now - *time >= time_limit);
+            let is_late = self
+                .start_times
+                .get(&index)
+                .is_some_and(|time| now - *time >= time_limit.unwrap_or(IDLE_WORKER_TIMEOUT));
             if in_progress.contains(&task) && !is_late || previous_time.is_some_and(|time| now < time + retry_delay) {
                 continue;
             }
@@ -143,6 +146,11 @@ impl Build {
                 return;
             };
             self.attempts.insert(index, (attempt + 1, now));
+            let is_build = |task: &Task| matches!(task, Task::Build { .. });
+            let is_busy = membership.workers.get(&owner).is_some_and(|worker| worker.tasks.iter().any(is_build));
+            if time_limit.is_none() && in_progress.contains(&task) && is_busy {
+                continue;
+            }
             self.start_times.insert(index, now);
             if let Some(worker) = membership.workers.get_mut(&owner).filter(|worker| !worker.tasks.contains(&task)) {
                 worker.start_task(task);

@@ -7,8 +7,11 @@ const MEDIAN_FACTOR: u32 = 3;
 /// Covers the reports and commands around a task that takes no time.
 const SLACK: Duration = Duration::from_secs(2);
 
+/// A task also starts on an idle worker after this long, because it may have too few finished peers for a median.
+pub(super) const IDLE_WORKER_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Returns the time limit of a task whose peers take `median`.
-pub fn compute_time_limit(median: Duration) -> Duration {
+pub(super) fn compute_time_limit(median: Duration) -> Duration {
     MEDIAN_FACTOR * median + SLACK
 }
 
@@ -22,7 +25,7 @@ impl PeerDeadline {
     }
 
     /// Returns the time limit of each of `task_count` tasks. There is none until half of them have finished.
-    pub(super) fn get_time_limit(&self, task_count: usize) -> Duration {
-        self.0.get(task_count.saturating_sub(1) / 2).map_or(Duration::MAX, |median| compute_time_limit(*median))
+    pub(super) fn get_time_limit(&self, task_count: usize) -> Option<Duration> {
+        self.0.get(task_count.saturating_sub(1) / 2).copied().map(compute_time_limit)
     }
 }

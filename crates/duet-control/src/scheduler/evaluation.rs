@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::Round;
+use duet_protocol::{Round, Secret};
 
 use super::claims::Claims;
 use super::evaluation_deadline::EvaluationDeadline;
@@ -66,7 +66,13 @@ enum BatchState {
 
 impl Evaluation {
     /// Adds the chain's new batches and drops its published rounds. A round with legacy uploads has no first pass.
-    pub(super) fn synchronize_rounds(&mut self, now: Duration, chain: &Chain, membership: &mut Membership) {
+    pub(super) fn synchronize_rounds(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        multiset_key: &Secret,
+        membership: &mut Membership,
+    ) {
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
             work.free_batches(now, membership, |_| true);
             self.deadline.start_round(|worker| membership.is_active(worker));
@@ -77,7 +83,7 @@ impl Evaluation {
             for (batch_index, batch) in (0..).zip(batches).skip(work.batches.len()) {
                 let uploads = UploadSet::from(&**batch);
                 let assignment = Assignment { round, batch_index, uploads };
-                let multiset_hash = [uploads].into_iter().collect();
+                let multiset_hash = MultisetHash::from_uploads(multiset_key, [uploads]);
                 work.batches.push(BatchWork { assignment, multiset_hash, state, failure_counts: BTreeMap::new() });
                 work.unassigned.insert(batch_index);
             }
@@ -165,6 +171,15 @@ impl Evaluation {
             membership.send_now(worker, WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(round)));
         }
         late_workers
+    }
+
+    /// Discards every accumulator of `round`. The next synchronization reads its batches from the chain again.
+    pub(super) fn restart_round(&mut self, now: Duration, round: Round, membership: &mut Membership) {
+        let Some(mut work) = self.rounds.remove(&round) else { return };
+        work.free_batches(now, membership, |_| true);
+        for worker in membership.workers.values_mut() {
+            worker.send_now(WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(round)));
+        }
     }
 
     /// Frees every batch that `worker` has in one of `rounds`.

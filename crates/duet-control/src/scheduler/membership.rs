@@ -41,6 +41,8 @@ pub(super) struct Worker {
     pub(super) disconnect_time: Option<Duration>,
     pub(super) queued_upload_count: u32,
     pub(super) tasks: BTreeSet<Task>,
+    /// When it last ended a repair.
+    pub(super) repair_end_time: Duration,
     /// The round of the release record that it had when it registered.
     pub(super) reported_release_round: Option<Round>,
     /// The round of its latest durable release record.
@@ -69,6 +71,7 @@ impl Worker {
             disconnect_time: None,
             queued_upload_count: 0,
             tasks: BTreeSet::new(),
+            repair_end_time: now,
             reported_release_round: None,
             durable_release_round: None,
             commands,
@@ -215,6 +218,7 @@ impl Membership {
                 state: worker.state,
                 role: worker.role,
                 has_space: worker.load.has_space,
+                is_out_of_space: worker.load.is_out_of_space,
             }
         };
         let directory = WorkerDirectory { members: self.workers.iter().map(get_member).collect() };

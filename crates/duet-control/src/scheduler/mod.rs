@@ -13,6 +13,7 @@ mod deadline;
 mod evaluation;
 mod evaluation_deadline;
 mod membership;
+mod mismatch;
 mod passes;
 mod placement;
 mod progress;
@@ -30,7 +31,7 @@ use std::time::Duration;
 use aggregation::Aggregation;
 pub use archive::AbsentVersions;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
-use duet_protocol::{Party, Round, SealingKeys, Version};
+use duet_protocol::{Party, Round, SealingKeys, Secret, Version};
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
 use roles::RoleBalancer;
@@ -115,8 +116,8 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Returns a scheduler that knows no workers.
-    pub fn new(party: Party, policy: Policy, now: Duration) -> Self {
+    /// Returns a scheduler that knows no workers. `multiset_key` must be the one that its workers use.
+    pub fn new(party: Party, policy: Policy, multiset_key: Secret, now: Duration) -> Self {
         Self {
             party,
             policy,
@@ -127,7 +128,7 @@ impl Scheduler {
             roles: RoleBalancer::default(),
             notices: Vec::new(),
             storage: Storage::default(),
-            aggregation: Aggregation::default(),
+            aggregation: Aggregation::new(multiset_key),
             releases: BTreeSet::new(),
             distributed_release: None,
             status: None,
@@ -162,9 +163,7 @@ impl Scheduler {
             worker.delayed_version = earlier.delayed_version;
         } else {
             self.join_time = now;
-            if let Some(fault) = registration.cordon {
-                self.health.start_cordon(now, id, fault);
-            }
+            self.health.inherit_cordon(now, id, registration.cordon, registration.cordon_period);
             worker.state = self.health.get_fault(id).map_or(WorkerState::Active, WorkerState::Cordoned);
         }
         let is_active = worker.state == WorkerState::Active;
@@ -201,6 +200,9 @@ impl Scheduler {
                 Event::TaskEnded(task) => {
                     if let Some(worker) = self.membership.workers.get_mut(&id) {
                         worker.tasks.remove(&task);
+                        if task.get_repaired_blob().is_some() {
+                            worker.repair_end_time = now;
+                        }
                     }
                 }
                 Event::Fault(target, fault) => self.record_fault(now, id, target, fault),

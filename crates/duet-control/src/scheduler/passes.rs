@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_protocol::{Digest, Round};
+use duet_protocol::{Digest, Round, Secret};
 
-use super::deadline::PeerDeadline;
+use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
 use super::membership::Membership;
 use crate::aggregation::{
     AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, TotalQuery, UploadSet, Vote,
@@ -127,8 +127,14 @@ impl Passes {
     }
 
     /// Turns the requests into passes whose parts are `partition`, and returns all passes so far.
-    pub(super) fn start_passes(&mut self, partition: BTreeMap<WorkerId, Vec<UploadSet>>) -> Vec<Arc<FurtherPass>> {
-        let hash_part = |(worker, batches): (_, Vec<_>)| (worker, batches.iter().copied().collect(), Arc::new(batches));
+    pub(super) fn start_passes(
+        &mut self,
+        multiset_key: &Secret,
+        partition: BTreeMap<WorkerId, Vec<UploadSet>>,
+    ) -> Vec<Arc<FurtherPass>> {
+        let hash_part = |(worker, batches): (_, Vec<_>)| {
+            (worker, MultisetHash::from_uploads(multiset_key, batches.iter().copied()), Arc::new(batches))
+        };
         let partition: Vec<_> = partition.into_iter().map(hash_part).collect();
         while let Some(kind) = self.requests.first().map(|query| query.kind) {
             // Two requests for one shard differ only after a hardware error, and go into separate passes.
@@ -158,20 +164,31 @@ impl Passes {
     /// Starts each part on as many workers as could decide it. An attempt that is late does not count.
     pub(super) fn assign_parts(&mut self, now: Duration, membership: &mut Membership, copy_count: usize) {
         let workers = membership.list_active_ids();
+        let parts = self.passes.iter().flat_map(|work| &work.parts);
+        let mut busy_workers = BTreeSet::from_iter(parts.flat_map(|part| part.start_times.keys().copied()));
         for work in self.passes.iter_mut().filter(|_| !workers.is_empty()) {
             // An operator that has lost all workers but one must wait for another, as it must for a second copy.
             let voter_count = if work.pass.kind == PassKind::Replicated { workers.len().max(copy_count) } else { 1 };
             let time_limit = work.deadline.get_time_limit(work.parts.len());
             for part in &mut work.parts {
                 part.vote.set_worker_count(voter_count);
-                let timely_count = part.start_times.values().filter(|time| now - **time < time_limit).count();
+                let timely_count = part
+                    .start_times
+                    .values()
+                    .filter(|time| now - **time < time_limit.unwrap_or(IDLE_WORKER_TIMEOUT))
+                    .count();
                 for _ in (timely_count..part.vote.count_missing_results()).filter(|_| now >= part.next_attempt_time) {
                     let first_index = workers.partition_point(|worker| *worker < part.first_worker);
                     let worker = workers[(first_index + part.attempt_count) % workers.len()];
                     part.attempt_count += 1;
-                    if part.start_times.contains_key(&worker) {
+                    let needs_idle_worker =
+                        time_limit.is_none() && part.start_times.len() >= part.vote.count_missing_results();
+                    let is_idle =
+                        !busy_workers.contains(&worker) && membership.workers[&worker].role.evaluates_uploads();
+                    if part.start_times.contains_key(&worker) || needs_idle_worker && !is_idle {
                         continue;
                     }
+                    busy_workers.insert(worker);
                     part.start_times.insert(worker, now);
                     let id = PartId { pass: work.pass.id, multiset_hash: part.multiset_hash };
                     let command = AggregationCommand::EvaluatePart(id, part.batches.clone());

@@ -2,6 +2,7 @@
 //!
 //! Urgent and other repairs have separate slots on each worker, and builds use neither. Within each class, first attempts
 //! precede retries, and the retry that has waited longest is next. So blobs that exist nowhere delay no others for long.
+//! An urgent repair that is late also starts on another worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -66,15 +67,18 @@ impl RepairPlanner<'_> {
     pub(super) fn plan_tasks(&self, now: Duration, repairs: &mut [(BlobId, Repair)]) -> Vec<(WorkerId, Task)> {
         let urgent: BTreeSet<_> =
             repairs.iter().filter(|(_, repair)| repair.is_urgent).map(|(blob, _)| *blob).collect();
-        let (mut in_progress, mut task_counts) = (BTreeSet::new(), BTreeMap::<(WorkerId, bool), usize>::new());
+        let (mut in_progress, mut task_counts) =
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<(WorkerId, bool), usize>::new());
         for (&id, worker) in &self.membership.workers {
             for blob in worker.tasks.iter().filter_map(Task::get_repaired_blob) {
-                in_progress.insert(blob);
+                in_progress.entry(blob).or_default().push(id);
                 *task_counts.entry((id, urgent.contains(&blob))).or_default() += 1;
             }
         }
-        let mut due: Vec<_> =
-            repairs.iter_mut().filter(|(blob, repair)| now >= repair.due_time && !in_progress.contains(blob)).collect();
+        let is_due = |blob: &BlobId, repair: &Repair| {
+            now >= repair.due_time && in_progress.get(blob).is_none_or(|workers| self.is_late(now, repair, workers))
+        };
+        let mut due: Vec<_> = repairs.iter_mut().filter(|(blob, repair)| is_due(blob, repair)).collect();
         due.sort_by_key(|(_, repair)| repair.attempt_time);
         let (mut tasks, mut max_task_count) = (Vec::new(), MAX_TASKS_PER_WORKER);
         for is_urgent in [true, false] {
@@ -86,6 +90,10 @@ impl RepairPlanner<'_> {
                     let count_tasks = |id: &WorkerId| task_counts.get(&(*id, is_urgent)).copied().unwrap_or(0);
                     let candidates = self.list_candidates(blob, repair, &workers);
                     let Some(id) = choose_least_busy(blob, &candidates, count_tasks) else { break };
+                    // Only an idle worker repeats a repair in progress, so a saturated operator repeats none.
+                    if in_progress.contains_key(blob) && count_tasks(&id) > 0 {
+                        break;
+                    }
                     is_blocked = count_tasks(&id) >= max_task_count;
                     if is_blocked {
                         break;
@@ -109,6 +117,14 @@ impl RepairPlanner<'_> {
             }
         }
         tasks
+    }
+
+    /// Returns whether none of the `workers` that run the urgent `repair` has ended any repair within the time limit, which
+    /// doubles with each of them.
+    fn is_late(&self, now: Duration, repair: &Repair, workers: &[WorkerId]) -> bool {
+        let time_limit = self.retry_delay.saturating_mul(2_u32.saturating_pow(workers.len() as u32));
+        let mut times = workers.iter().map(|id| self.membership.workers[id].repair_end_time).chain(repair.attempt_time);
+        repair.is_urgent && times.all(|time| now.saturating_sub(time) >= time_limit)
     }
 
     /// Returns the best workers for the next task of `repair`, of which `chosen_workers` already have one.

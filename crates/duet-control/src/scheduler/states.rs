@@ -139,6 +139,9 @@ impl Scheduler {
             self.aggregation.remove_worker(now, id, &mut self.membership);
         }
         if state != previous_state {
+            if let Some(period) = self.health.get_cordon_period(now, id) {
+                self.membership.send_now(id, WorkerCommand::SetCordonPeriod(period));
+            }
             self.last_scan = None;
             self.add_notice(id, Notice::StateChanged(state));
         }

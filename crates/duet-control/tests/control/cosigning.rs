@@ -14,7 +14,8 @@ fn create_leader(pair: &LedgerPair) -> (Cosigner, PeerStatus) {
     let key = OperatorSecret::from_root(Secret([2; 32]))
         .sign_sealing_key(pair.get_chain().get_deployment(), Default::default())
         .unwrap();
-    let scheduler = Scheduler::new(duet_protocol::Party::Leader, pair.policy.clone(), START);
+    let scheduler =
+        Scheduler::new(duet_protocol::Party::Leader, pair.policy.clone(), crate::scheduler::MULTISET_KEY, START);
     let status = Cosigner::new(Party::Helper, &pair.policy).create_status(START, &scheduler, &pair.helper, key);
     (Cosigner::new(Party::Leader, &pair.policy), PeerStatus { is_synchronized: true, worker_count: 2, ..status })
 }

@@ -1,11 +1,13 @@
 //! Work that is late or keeps failing moves to another worker.
 
-use duet_control::aggregation::{AggregationCommand, AggregationEvent};
-use duet_control::{Fault, WorkerCommand};
+use duet_control::aggregation::{AggregationCommand, AggregationEvent, MultisetHash, PassKind, RowWidths, TotalQuery};
+use duet_control::{Event, Fault, Registration, Task, WorkerCommand};
+use duet_ledger::BlobId;
 use duet_protocol::Round;
 
 use crate::scheduler::{
     Commands, Harness, SETTLING_MS, STEP_MS, create_registration, find_plan_members, get_ids, list_assignments,
+    list_builds, list_restores,
 };
 
 /// The time within which a sealed round must be published.
@@ -96,4 +98,64 @@ fn a_worker_that_is_late_in_two_consecutive_rounds_is_cordoned() {
         harness.pair.publish_version();
         harness.pair.fill_round();
     }
+}
+
+#[test]
+fn a_copy_of_a_sealed_list_that_one_worker_cannot_load_is_made_by_another() {
+    let mut harness = Harness::new(1);
+    let (lists, blobs): (Vec<_>, Vec<_>) =
+        harness.pair.get_chain().list_required_blobs().partition(|blob| matches!(blob, BlobId::List { .. }));
+    for number in 0..4 {
+        let blobs = if number < 2 { blobs.clone() } else { Vec::new() };
+        harness.add_worker(number, Registration { blobs, ..create_registration(number) });
+    }
+    let [(finished_number, list), (stuck_number, _)] = list_restores(&harness.run_for(SETTLING_MS))[..] else {
+        panic!("expected two restores of {lists:?}")
+    };
+    let task = Task::Restore(list);
+    harness.report_events(finished_number, vec![Event::Stored(list), Event::TaskEnded(task)]);
+    let restores = list_restores(&harness.run_for(PUBLICATION_TIMEOUT_MS));
+    let has_moved = restores.iter().any(|&(number, blob)| number != stuck_number && blob == list);
+    assert!(has_moved, "no other worker has been asked for the copy");
+}
+
+#[test]
+fn builds_and_parts_without_a_finished_peer_also_start_on_an_idle_worker() {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[0]);
+    (1..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    let builds = list_builds(&harness.run_for(SETTLING_MS));
+    let [(number, _)] = list_builds(&harness.run_for(9 * PUBLICATION_TIMEOUT_MS))[..] else {
+        panic!("expected one repeated build")
+    };
+    assert!(builds.iter().all(|(owner, _)| *owner != number));
+
+    let widths = RowWidths::new(&[Some(duet_dpf::Width::Bits32)]);
+    let query = TotalQuery { round: Round(0), shard_index: 0, kind: PassKind::Widened, widths };
+    harness.report_event(0, AggregationEvent::TotalRequested(query));
+    let mut commands = harness.run_for(4 * PUBLICATION_TIMEOUT_MS);
+    commands.retain(|(_, command)| matches!(command, WorkerCommand::Aggregate(AggregationCommand::EvaluatePart(..))));
+    assert!(matches!(commands[..], [(0, _), (1 | 2, _)]), "{commands:?}");
+}
+
+#[test]
+fn a_round_is_evaluated_again_once_its_sums_have_been_wrong_for_long() {
+    let mut harness = Harness::new(2);
+    (0..2).for_each(|number| _ = harness.add_holder(number, &[number as u32]));
+    harness.run_for(SETTLING_MS);
+    let (right_hash, wrong_hash) = (harness.hash_first_round(), MultisetHash::default());
+    let mut report_mismatches = |hash, seconds| {
+        let mut commands = Vec::new();
+        for _ in 0..seconds {
+            harness.report_event(0, AggregationEvent::SumMismatched(Round(0), hash));
+            commands.extend(harness.run_for(1000));
+        }
+        let is_confirmed = commands
+            .iter()
+            .any(|(_, command)| matches!(command, WorkerCommand::Aggregate(AggregationCommand::ConfirmHash(..))));
+        (is_confirmed, list_discards(&commands), list_assignments(&commands).len())
+    };
+    assert_eq!(report_mismatches(right_hash, 20), (true, vec![], 0));
+    assert_eq!(report_mismatches(wrong_hash, 10), (false, vec![], 0));
+    assert_eq!(report_mismatches(wrong_hash, 5), (false, vec![0, 1], 2));
 }

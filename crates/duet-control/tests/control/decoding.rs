@@ -34,7 +34,12 @@ fn the_scheduler_accepts_every_report_that_decodes() {
     let registration = Registration { blobs, accumulators, ..create_registration(0) };
     let run_scheduler = |(registration, events): (Registration, Vec<Event>)| -> Vec<WorkerCommand> {
         let (session, load) = (registration.session, registration.load);
-        let mut scheduler = Scheduler::new(duet_protocol::Party::Leader, pair.policy.clone(), Duration::ZERO);
+        let mut scheduler = Scheduler::new(
+            duet_protocol::Party::Leader,
+            pair.policy.clone(),
+            crate::scheduler::MULTISET_KEY,
+            Duration::ZERO,
+        );
         scheduler.handle_registration(SETTLED_TIME, chain, registration).unwrap();
         scheduler.step(SETTLED_TIME, chain, &Conditions::default());
         scheduler.handle_report(SETTLED_TIME, session, load, events).unwrap();

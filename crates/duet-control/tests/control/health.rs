@@ -275,6 +275,7 @@ fn workers_are_ranked_by_link_then_by_suspicion_then_by_load() {
                 state,
                 role: Default::default(),
                 has_space: true,
+                is_out_of_space: false,
             };
             routes.rank_member(now, &member, 0.5)
         });
@@ -284,33 +285,25 @@ fn workers_are_ranked_by_link_then_by_suspicion_then_by_load() {
     assert_eq!(rank_workers(TIMING.suspicion_duration), [2, 4, 3, 1, 0]);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_majority_of_slow_disks_is_cordoned_beside_enough_healthy_ones() {
+    let mut harness = Harness::new(5);
+    harness.run_with_loads(10 * SECOND, |_| create_load(20, 0));
+    harness.run_with_loads(60 * SECOND, |number| create_load(if number < 3 { 30_000 } else { 20 }, 0));
+    let expected = [0, 1, 2].map(|number| (number, Fault::SlowDisk));
+    assert_eq!(harness.list_faults(), expected, "the slow majority is not cordoned");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the slow majority is not cordoned")]
-    fn a_majority_of_slow_disks_is_cordoned_beside_enough_healthy_ones() {
-        let mut harness = Harness::new(5);
-        harness.run_with_loads(10 * SECOND, |_| create_load(20, 0));
-        harness.run_with_loads(60 * SECOND, |number| create_load(if number < 3 { 30_000 } else { 20 }, 0));
-        let expected = [0, 1, 2].map(|number| (number, Fault::SlowDisk));
-        assert_eq!(harness.list_faults(), expected, "the slow majority is not cordoned");
-    }
-
-    /// Workers 0 and 1 notice the split one report before the other five.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the larger side is cordoned")]
-    fn a_split_keeps_the_larger_side() {
-        let mut harness = Harness::new(7);
-        harness.run_for(15 * SECOND, |detector, now, id| {
-            if id.0 < 2 || now > TIMING.report_interval {
-                let targets = (0..7).filter(|number| (*number < 2) != (id.0 < 2));
-                targets.for_each(|number| detector.record_report(now, id, WorkerId(number), Fault::Unreachable));
-            }
-        });
-        let expected = [0, 1].map(|number| (number, Fault::Unreachable));
-        assert_eq!(harness.list_faults(), expected, "the larger side is cordoned");
-    }
+/// Workers 0 and 1 notice the split one report before the other five.
+#[test]
+fn a_split_keeps_the_larger_side() {
+    let mut harness = Harness::new(7);
+    harness.run_for(15 * SECOND, |detector, now, id| {
+        if id.0 < 2 || now > TIMING.report_interval {
+            let targets = (0..7).filter(|number| (*number < 2) != (id.0 < 2));
+            targets.for_each(|number| detector.record_report(now, id, WorkerId(number), Fault::Unreachable));
+        }
+    });
+    let expected = [0, 1].map(|number| (number, Fault::Unreachable));
+    assert_eq!(harness.list_faults(), expected, "the larger side is cordoned");
 }

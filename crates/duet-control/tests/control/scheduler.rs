@@ -9,10 +9,11 @@ use duet_control::{
 };
 use duet_ledger::{BlobId, BlockBody, Policy};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Party, Round, Version};
+use duet_protocol::{Party, Round, Secret, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 
+pub const MULTISET_KEY: Secret = Secret([1; 32]);
 pub const STEP_MS: u64 = 100;
 /// Longer than every delay of the scheduler, and shorter than `worker_timeout`.
 pub const SETTLING_MS: u64 = 3000;
@@ -27,6 +28,7 @@ pub fn create_registration(number: u64) -> Registration {
         info,
         incarnation: 0,
         cordon: None,
+        cordon_period: None,
         role: Default::default(),
         load: WorkerLoad { has_space: true, ..WorkerLoad::default() },
         blobs: Vec::new(),
@@ -51,7 +53,7 @@ impl Harness {
         let mut pair = LedgerPair::with_initial_version(32 * batch_count.max(1));
         let uploads: Vec<_> = (0..32 * batch_count).map(|number| create_upload(number.into(), 0)).collect();
         uploads.chunks(32).for_each(|uploads| _ = pair.submit_uploads(uploads));
-        let scheduler = Scheduler::new(Party::Leader, pair.policy.clone(), Duration::ZERO);
+        let scheduler = Scheduler::new(Party::Leader, pair.policy.clone(), MULTISET_KEY, Duration::ZERO);
         Self {
             pair,
             scheduler,
@@ -84,6 +86,11 @@ impl Harness {
         self.report_events(number, vec![Event::Aggregation(event)]);
     }
 
+    pub fn hash_first_round(&self) -> MultisetHash {
+        let batches = self.pair.get_chain().get_batches()[&Round(0)].iter();
+        MultisetHash::from_uploads(&MULTISET_KEY, batches.map(|batch| UploadSet::from(&**batch)))
+    }
+
     pub fn run_for(&mut self, duration_ms: u64) -> Commands {
         let mut commands = Vec::new();
         for _ in 0..duration_ms / STEP_MS {
@@ -100,6 +107,11 @@ impl Harness {
                         .into_iter()
                         .map(|command| (number, command)),
                 );
+            }
+        }
+        for (number, command) in &commands {
+            if let WorkerCommand::SetCordonPeriod(period) = command {
+                self.workers.get_mut(number).unwrap().cordon_period = Some(*period);
             }
         }
         commands
@@ -270,8 +282,7 @@ fn an_accumulator_is_verified_again_after_its_worker_discards_it() {
         };
         commands.into_iter().filter_map(get_verification).collect()
     };
-    let expected: MultisetHash =
-        harness.pair.get_chain().get_batches()[&Round(0)].iter().map(|batch| UploadSet::from(&**batch)).collect();
+    let expected = harness.hash_first_round();
     harness.add_holder(0, &[0, 1, 2]);
     assert_eq!(list_verifications(harness.run_for(SETTLING_MS)), [(0, expected)]);
     harness.report_event(0, AggregationEvent::AccumulatorLost(Round(0)));
@@ -417,7 +428,7 @@ fn the_status_names_the_refusal_and_the_version_that_both_operators_have_loaded(
 #[test]
 fn evaluation_on_arrival_stops_before_a_round_of_the_maximum_size_is_full() {
     let mut harness = Harness::new(0);
-    harness.scheduler = Scheduler::new(Party::Leader, Policy::new(u32::MAX), Duration::ZERO);
+    harness.scheduler = Scheduler::new(Party::Leader, Policy::new(u32::MAX), MULTISET_KEY, Duration::ZERO);
     let round_size = harness.pair.get_chain().clamp_round_size(u32::MAX);
     for (storing_upload_count, expected) in [(round_size / 4, Some(Round(0))), (round_size * 3 / 4, None)] {
         let load = WorkerLoad { storing_upload_count, ..WorkerLoad::default() };

@@ -1,7 +1,7 @@
 //! How the scheduler takes a worker out of service, and returns it.
 
-use duet_control::{AddressInUse, Event, Fault, Registration, WorkerCommand, WorkerState};
-use duet_protocol::Round;
+use duet_control::{AddressInUse, Event, Fault, Registration, Scheduler, WorkerCommand, WorkerState};
+use duet_protocol::{Party, Round};
 
 use crate::scheduler::{
     Harness, SETTLING_MS, STEP_MS, create_registration, find_plan_members, get_ids, list_assignments, list_restores,
@@ -138,51 +138,20 @@ fn a_new_primary_takes_an_absent_worker_for_stopped_only_after_a_session_timeout
     assert_eq!(has_stopped(&harness), [false, true]);
 }
 
-mod known_issues {
-    use duet_control::{Scheduler, Task};
-    use duet_ledger::BlobId;
-    use duet_protocol::Party;
-
-    use super::*;
-
-    /// The time within which a sealed round must be published.
-    const PUBLICATION_TIMEOUT_MS: u64 = 10_000;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the cordon of 64 s has ended after 10 s")]
-    fn a_new_primary_keeps_the_duration_of_a_repeated_cordon() {
-        let mut harness = start_long_cordon();
-        let directory = harness.scheduler.get_directory().clone();
-        harness.scheduler = Scheduler::new(Party::Leader, harness.pair.policy.clone(), harness.now);
-        for (number, registration) in harness.workers.clone() {
-            let cordon = directory.get_member(registration.session.worker).unwrap().state.get_fault();
-            harness.add_worker(number, Registration { cordon, ..registration });
-        }
-        run_with_failing_disks(&mut harness, &[], 3);
-        assert_eq!(list_active_numbers(&harness), [1, 2]);
-        run_with_failing_disks(&mut harness, &[], 7);
-        assert_eq!(list_active_numbers(&harness), [1, 2], "the cordon of 64 s has ended after 10 s");
+#[test]
+fn a_new_primary_keeps_the_duration_of_a_repeated_cordon() {
+    let mut harness = start_long_cordon();
+    let directory = harness.scheduler.get_directory().clone();
+    harness.scheduler =
+        Scheduler::new(Party::Leader, harness.pair.policy.clone(), crate::scheduler::MULTISET_KEY, harness.now);
+    for (number, registration) in harness.workers.clone() {
+        let cordon = directory.get_member(registration.session.worker).unwrap().state.get_fault();
+        harness.add_worker(number, Registration { cordon, ..registration });
     }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "no other worker has been asked for the copy")]
-    fn a_copy_of_a_sealed_list_that_one_worker_cannot_load_is_made_by_another() {
-        let mut harness = Harness::new(1);
-        let (lists, blobs): (Vec<_>, Vec<_>) =
-            harness.pair.get_chain().list_required_blobs().partition(|blob| matches!(blob, BlobId::List { .. }));
-        for number in 0..4 {
-            let blobs = if number < 2 { blobs.clone() } else { Vec::new() };
-            harness.add_worker(number, Registration { blobs, ..create_registration(number) });
-        }
-        let [(finished_number, list), (stuck_number, _)] = list_restores(&harness.run_for(SETTLING_MS))[..] else {
-            panic!("expected two restores of {lists:?}")
-        };
-        let task = Task::Restore(list);
-        harness.report_events(finished_number, vec![Event::Stored(list), Event::TaskEnded(task)]);
-        let restores = list_restores(&harness.run_for(PUBLICATION_TIMEOUT_MS));
-        let has_moved = restores.iter().any(|&(number, blob)| number != stuck_number && blob == list);
-        assert!(has_moved, "no other worker has been asked for the copy");
-    }
+    run_with_failing_disks(&mut harness, &[], 3);
+    assert_eq!(list_active_numbers(&harness), [1, 2]);
+    run_with_failing_disks(&mut harness, &[], 7);
+    assert_eq!(list_active_numbers(&harness), [1, 2], "the cordon of 64 s has ended after 10 s");
+    run_with_failing_disks(&mut harness, &[], 54);
+    assert_eq!(list_active_numbers(&harness), [0, 1, 2]);
 }

@@ -53,11 +53,18 @@ pub(super) struct PrimaryState {
 
 impl PrimaryState {
     pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
+        let multiset_key =
+            coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party).derive_multiset_key();
         let round_age = coordinator.read_ledger(Ledger::get_round_age);
         Self {
             start_time: Instant::now(),
             command_lock: Arc::default(),
-            scheduler: Mutex::new(Scheduler::new(coordinator.party, coordinator.policy.clone(), Duration::ZERO)),
+            scheduler: Mutex::new(Scheduler::new(
+                coordinator.party,
+                coordinator.policy.clone(),
+                multiset_key,
+                Duration::ZERO,
+            )),
             proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO).with_round_age(round_age)),
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),

@@ -99,6 +99,7 @@ fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discrimin
         | WorkerCommand::RecordRelease(_)
         | WorkerCommand::Run(_)
         | WorkerCommand::DiscardWork
+        | WorkerCommand::SetCordonPeriod(_)
         | WorkerCommand::Delete(_) => {
             return None;
         }

@@ -50,7 +50,15 @@ mod tests {
         {
             let create_member = |(role, has_space): (WorkerRole, bool)| {
                 let info = WorkerInfo { url: format!("{role:?}"), ..WorkerInfo::default() };
-                Member { id: WorkerId(role as u64), info, weight: 1, state: WorkerState::Active, role, has_space }
+                Member {
+                    id: WorkerId(role as u64),
+                    info,
+                    weight: 1,
+                    state: WorkerState::Active,
+                    role,
+                    has_space,
+                    is_out_of_space: false,
+                }
             };
             let members =
                 [WorkerRole::Serving, WorkerRole::Evaluating].into_iter().zip(spaces).map(create_member).collect();

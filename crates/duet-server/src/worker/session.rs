@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use duet_control::aggregation::ReducePlan;
 use duet_control::{
-    Event, Registration, Release, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory, WorkerLoad,
-    WorkerState,
+    CordonPeriod, Event, Registration, Release, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory,
+    WorkerLoad, WorkerState,
 };
 use duet_io::Backoff;
 use duet_protocol::{Party, Version};
@@ -57,6 +57,8 @@ pub(crate) struct PrimarySession {
     stall_monitor: StallMonitor,
     utilization_meter: UtilizationMeter,
     tasks: Mutex<JoinSet<()>>,
+    /// The period of the latest cordon, and when the primary stated it.
+    cordon_period: Mutex<Option<(CordonPeriod, Instant)>>,
 }
 
 impl PrimarySession {
@@ -88,6 +90,7 @@ impl PrimarySession {
             stall_monitor: shared.stall_monitor.clone(),
             utilization_meter: shared.utilization_meter.clone(),
             tasks: Mutex::default(),
+            cordon_period: Mutex::default(),
         }
     }
 
@@ -150,6 +153,7 @@ impl PrimarySession {
             info: self.identity.info.clone(),
             incarnation: self.identity.incarnation,
             cordon: self.view.get_state().get_fault(),
+            cordon_period: self.cordon_period.lock().map(|(period, time)| period.add_elapsed_time(time.elapsed())),
             role: self.view.get_role(),
             load: self.measure_load(),
             blobs: self.storage.store.list_blobs(),
@@ -197,6 +201,9 @@ impl PrimarySession {
                     WorkerCommand::DiscardWork => {
                         self.tasks.lock().abort_all();
                         self.aggregator.discard_work();
+                    }
+                    WorkerCommand::SetCordonPeriod(period) => {
+                        *self.cordon_period.lock() = Some((period, Instant::now()))
                     }
                     WorkerCommand::Delete(blob) => garbage.push(blob),
                 }
@@ -274,6 +281,7 @@ impl PrimarySession {
     fn measure_load(&self) -> WorkerLoad {
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
+            is_out_of_space: self.storage.store.is_out_of_space(),
             uploads_per_second: self.aggregator.first_pass.get_rate(),
             storing_upload_count: self.admission.upload_window.count_uploads() as u32,
             refusal_delay_ms: self.pacer.get_refusal_delay().as_millis() as u32,
@@ -281,6 +289,7 @@ impl PrimarySession {
             loaded_version: self.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
             stall_ms: self.stall_monitor.get_stall_ms(),
+            transfer_time_ms: self.network.get_transfer_time().as_millis().try_into().unwrap_or(u32::MAX),
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
         };

@@ -107,6 +107,7 @@ impl StubWorker {
             info,
             incarnation: 0,
             cordon: None,
+            cordon_period: None,
             role: Default::default(),
             load,
             blobs,

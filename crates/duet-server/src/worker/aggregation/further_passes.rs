@@ -22,6 +22,7 @@ use super::sum::Sum;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
+use crate::worker::keyring::Keyring;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::view::wait_for_value;
 use crate::worker::{Identity, Shared};
@@ -33,6 +34,7 @@ pub(super) struct FurtherPasses {
     identity: Arc<Identity>,
     evaluator: Arc<Evaluator>,
     compute: Arc<Compute>,
+    keyring: Arc<Keyring>,
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
     faults: Arc<MemoryFaults>,
@@ -58,6 +60,7 @@ impl FurtherPasses {
             identity: shared.identity.clone(),
             evaluator: shared.evaluator.clone(),
             compute: shared.compute.clone(),
+            keyring: shared.keyring.clone(),
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
             faults: shared.faults.clone(),
@@ -118,8 +121,8 @@ impl FurtherPasses {
         pass: Arc<FurtherPass>,
         batches: &[UploadSet],
     ) -> Result<Digest> {
-        let layout_pass = pass.clone();
-        let create_sum = move |passes: &Self| Sum::new(Arc::new(passes.create_layout(&layout_pass)));
+        let (layout_pass, multiset_key) = (pass.clone(), self.keyring.get_secrets()?.derive_multiset_key());
+        let create_sum = move |passes: &Self| Sum::new(Arc::new(passes.create_layout(&layout_pass)), multiset_key);
         let mut sum = self.compute.run_with(self, Priority::Publication, create_sum).await?;
         let load = |uploads: &UploadSet| {
             let (loader, uploads) = (self.loader.clone(), *uploads);
@@ -160,7 +163,7 @@ impl FurtherPasses {
                 match keys {
                     LoadedKeys::Current(keys) => current.push((*uploads, keys)),
                     LoadedKeys::Legacy(keys) => {
-                        sum.multiset_hash.update(Sign::Plus, *uploads);
+                        sum.multiset_hash.update(&sum.multiset_key, Sign::Plus, *uploads);
                         keys.iter().for_each(|key| passes.evaluator.accumulate_legacy(key, &mut sum.accumulator));
                     }
                 }

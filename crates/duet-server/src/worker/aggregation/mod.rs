@@ -98,6 +98,7 @@ impl Aggregator {
             AggregationCommand::EvaluatePart(id, batches) => {
                 tokio::spawn(self.further_passes.clone().run_part(id, batches));
             }
+            AggregationCommand::ConfirmHash(round, hash) => self.plans.correct_hash(round, hash),
             AggregationCommand::DiscardAccumulator(round) => self.first_pass.discard_rounds(|other| other == round),
         }
     }

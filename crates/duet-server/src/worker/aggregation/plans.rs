@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use duet_control::aggregation::{FurtherPass, PassKind, ReducePlan, Source, TotalQuery};
+use duet_control::aggregation::{FurtherPass, MultisetHash, PassKind, ReducePlan, Source, TotalQuery};
 use duet_protocol::Round;
 use tokio::sync::watch;
 
@@ -26,6 +26,16 @@ pub(super) struct PlannedPass<'a> {
 impl Plans {
     pub(super) async fn wait_for_plan(&self, round: Round) -> Arc<ReducePlan> {
         wait_for_value(&self.plan, |plan| plan.clone().filter(|plan| plan.round == round)).await
+    }
+
+    /// Replaces the multiset hash of the current plan, if that is the plan of `round`.
+    pub(super) fn correct_hash(&self, round: Round, hash: MultisetHash) {
+        self.plan.send_modify(|plan| {
+            if let Some(plan) = plan.as_mut().filter(|plan| plan.round == round && plan.multiset_hash != hash) {
+                tracing::error!(%round, "the plan had a wrong hash; check the memory of the primary and of this worker");
+                Arc::make_mut(plan).multiset_hash = hash;
+            }
+        });
     }
 
     /// Calls `read` with the pass that yields `query`, if the current plan has one.

@@ -6,18 +6,20 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use duet_control::aggregation::{MultisetHash, UploadSet};
 use duet_dpf::{Accumulator, Layout, RowTotal, Sign, UpdateKey, Width};
+use duet_protocol::Secret;
 
 use super::segment_keys::SegmentKeys;
 
 pub(super) struct Sum {
     pub(super) accumulator: Accumulator,
     pub(super) multiset_hash: MultisetHash,
+    pub(super) multiset_key: Secret,
 }
 
 impl Sum {
-    pub(super) fn new(layout: Arc<Layout>) -> Result<Self> {
+    pub(super) fn new(layout: Arc<Layout>, multiset_key: Secret) -> Result<Self> {
         let accumulator = Accumulator::new(layout).context("cannot allocate an accumulator")?;
-        Ok(Self { accumulator, multiset_hash: MultisetHash::default() })
+        Ok(Self { accumulator, multiset_hash: MultisetHash::default(), multiset_key })
     }
 
     /// Counts `batches` as added or subtracted, and returns their keys for the caller to evaluate.
@@ -27,7 +29,11 @@ impl Sum {
         batches: impl IntoIterator<Item = (UploadSet, &'a SegmentKeys)>,
     ) -> Vec<&'a UpdateKey> {
         let record_batch = |(uploads, keys): (UploadSet, &'a SegmentKeys)| {
-            self.multiset_hash.update(sign, UploadSet { mask: uploads.mask & keys.get_mask(), ..uploads });
+            self.multiset_hash.update(
+                &self.multiset_key,
+                sign,
+                UploadSet { mask: uploads.mask & keys.get_mask(), ..uploads },
+            );
             keys.select_keys(uploads)
         };
         batches.into_iter().flat_map(record_batch).collect()

@@ -202,7 +202,9 @@ impl Totals {
             let index = wrong.input_hashes.iter().zip(&right.input_hashes).position(|(wrong, right)| wrong != right);
             Event::Fault(index.map_or(root, |index| trees.list_inputs(root, sources)[index].adder), Fault::WrongResult)
         };
-        let roots = trees.list_disjoint_roots(self.identity.id);
+        let (mut roots, directory) = (trees.list_disjoint_roots(self.identity.id), self.view.get_directory(Side::Own));
+        // A root must write the release record.
+        roots.sort_by_key(|root| directory.get_member(*root).is_some_and(|member| member.is_out_of_space));
         let total = self.voting.decide_result(None, &roots, compute_total, find_wrong_adder).await?;
         // The hashes of partial sums would let the other operator test guesses about a few uploads.
         Ok(Total { input_hashes: Vec::new(), ..total })
@@ -214,6 +216,7 @@ impl Totals {
         let round = shard.query.round;
         let (sum, input_hashes) = self.reducer.sum_inputs(&shard, inputs).await?;
         if sum.multiset_hash != self.plans.wait_for_plan(round).await.multiset_hash {
+            self.events.push(Event::Aggregation(AggregationEvent::SumMismatched(round, sum.multiset_hash)), false);
             return Err(anyhow!("the accumulators do not hold exactly the uploads of round {round}").into());
         }
         self.releases.wait_until_recorded(round).await?;

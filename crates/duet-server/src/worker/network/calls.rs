@@ -34,14 +34,15 @@ impl Network {
         self.call_while((side, id), request, timeout, |member| member.state.get_fault().is_none()).await
     }
 
-    /// Like [`Self::call_worker`], also for a cordoned worker of this operator.
+    /// Like [`Self::call_worker`], also for a cordoned worker.
     pub(crate) async fn call_cordoned_worker<M: Method + Clone>(
         &self,
+        side: Side,
         id: WorkerId,
         request: M,
         timeout: Duration,
     ) -> Result<M::Response, RpcError> {
-        self.call_while((Side::Own, id), request, timeout, |_| true).await
+        self.call_while((side, id), request, timeout, |_| true).await
     }
 
     /// Sends `request` at most once to the worker `id` of this operator, and gives up as soon as the link is in doubt.

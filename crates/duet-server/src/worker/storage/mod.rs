@@ -13,12 +13,12 @@ mod timer;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{TIMING, WorkerId, WorkerInfo, may_use_reserve};
+use duet_control::{Fault, TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
 use duet_transport::{Router, Side};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::scrubber::run_scrubber;
@@ -120,10 +120,14 @@ impl Storage {
             Err(error) => error,
         };
         let peer = self.choose_peer().with_context(|| format!("{own_error:#}; the other operator has no workers"))?;
-        let bytes = self
-            .network
-            .call_worker(Side::Peer, peer, ReadBlob { id, searches_operator: true }, TIMING.attempt_timeout)
-            .await;
+        let request = ReadBlob { id, searches_operator: true };
+        let mut bytes = self.network.call_worker(Side::Peer, peer, request.clone(), TIMING.attempt_timeout).await;
+        // If both operators' workers are split, all copies can be on the sides that are cordoned.
+        if bytes.is_err()
+            && let Some(peer) = self.choose_unreachable_peer()
+        {
+            bytes = self.network.call_cordoned_worker(Side::Peer, peer, request, TIMING.attempt_timeout).await;
+        }
         check_hash(id, bytes.with_context(|| format!("{own_error:#}; from the other operator"))?)
     }
 
@@ -135,6 +139,13 @@ impl Storage {
             .iter()
             .map(WorkerInfo::get_id)
             .collect())
+    }
+
+    /// Returns a random worker of the other operator that its active workers cannot reach.
+    fn choose_unreachable_peer(&self) -> Option<WorkerId> {
+        let directory = self.view.get_directory(Side::Peer);
+        let members = directory.members.iter().filter(|member| member.state.get_fault() == Some(Fault::Unreachable));
+        members.map(|member| member.id).choose(&mut rand::rng())
     }
 
     fn choose_peer(&self) -> Option<WorkerId> {
@@ -185,7 +196,7 @@ impl Storage {
             let request = ReadBlob { id, searches_operator: false };
             let result = if is_cordoned(holder) {
                 // The other operator has copies too, so a cordoned worker's is not worth a long wait.
-                self.network.call_cordoned_worker(holder, request, TIMING.max_hedge_delay).await
+                self.network.call_cordoned_worker(Side::Own, holder, request, TIMING.max_hedge_delay).await
             } else {
                 self.network.call_worker(Side::Own, holder, request, TIMING.attempt_timeout).await
             };

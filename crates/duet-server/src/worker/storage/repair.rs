@@ -59,8 +59,9 @@ impl Storage {
     async fn collect_damaged_copies(&self, id: BlobId) -> Vec<Payload> {
         let holders = self.locate_blob(id).await.unwrap_or_default();
         let request = ReadDamagedCopies { id, searches_operator: false };
-        let calls = (holders.into_iter().take(MAX_COPIES_PER_OPERATOR))
-            .map(|holder| self.network.call_cordoned_worker(holder, request.clone(), TIMING.attempt_timeout));
+        let calls = (holders.into_iter().take(MAX_COPIES_PER_OPERATOR)).map(|holder| {
+            self.network.call_cordoned_worker(Side::Own, holder, request.clone(), TIMING.attempt_timeout)
+        });
         join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 

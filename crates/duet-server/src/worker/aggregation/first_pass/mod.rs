@@ -30,6 +30,7 @@ use crate::monitor::WorkerMetrics;
 use crate::worker::Shared;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
+use crate::worker::keyring::Keyring;
 use crate::worker::memory_faults::MemoryFaults;
 use crate::worker::view::View;
 
@@ -39,6 +40,7 @@ pub(super) type SharedSum = Arc<RwLock<Option<Sum>>>;
 pub(crate) struct FirstPass {
     evaluator: Arc<Evaluator>,
     compute: Arc<Compute>,
+    keyring: Arc<Keyring>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
@@ -84,6 +86,7 @@ impl FirstPass {
         Self {
             evaluator: shared.evaluator.clone(),
             compute: shared.compute.clone(),
+            keyring: shared.keyring.clone(),
             view: shared.view.clone(),
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),

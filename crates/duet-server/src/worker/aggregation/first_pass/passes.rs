@@ -133,7 +133,7 @@ impl FirstPass {
         let mut sum = target.sum.write();
         let sum = match &mut *sum {
             Some(sum) => sum,
-            empty => empty.insert(Sum::new(target.layout.clone())?),
+            empty => empty.insert(Sum::new(target.layout.clone(), self.keyring.get_secrets()?.derive_multiset_key())?),
         };
         let keys = sum.record_batches(sign, batches);
         let start_time = Instant::now();

@@ -37,7 +37,8 @@ pub fn assert_within_limit(quantity: &str, limit: u64, measure: impl FnOnce(&Pat
         std::process::exit(0);
     }
     let seed = read_variable(SEED_VARIABLE).unwrap_or(0);
-    let run = |trigger| run_test_process(&["--ignored", "--exact", test_name], &[(TRIGGER_VARIABLE, trigger)], seed);
+    let run =
+        |trigger| run_test_process(&["--include-ignored", "--exact", test_name], &[(TRIGGER_VARIABLE, trigger)], seed);
     let values: Vec<u64> = ["0", "1"].into_par_iter().map(|trigger| run(trigger).unwrap()).collect();
     assert!(values[0] <= limit, "the control run has measured {}, above the limit of {limit}", values[0]);
     assert!(

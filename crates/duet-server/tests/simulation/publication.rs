@@ -1,0 +1,143 @@
+//! Rounds are published in time under one scripted fault. Each test also has a control run without that fault.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use duet_control::WorkerCommand;
+use duet_control::aggregation::{AggregationCommand, MultisetHash};
+use duet_protocol::{Party, Round};
+use duet_server::api::PollCommands;
+use duet_transport::{Method, Role};
+
+use crate::disk::DiskMode;
+use crate::endpoint::Message;
+use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
+use crate::system::get_time;
+use crate::topology::{NodeId, PARTIES};
+
+const PUBLICATION_DELAY: &str = "seconds from a seal to its publication";
+const PUBLICATION_TIMEOUT_SECONDS: u64 = 10;
+
+/// The holders of one segment lose their links to their operator's other workers. The control splits only the leader.
+#[test]
+fn rounds_are_published_while_both_operators_workers_are_split() {
+    assert_within_limit(PUBLICATION_DELAY, 30, |directory, has_trigger| {
+        let options =
+            Options { worker_count: 5, phone_count: 40, round_deadline: Duration::from_secs(25), ..Options::default() };
+        let mut scenario = Scenario::start(directory, options);
+        scenario.run_for(15);
+        let needed_files: Vec<_> = scenario.world.checkers.lock().storage.list_needed_files().cloned().collect();
+        let split_workers = |name: &String| {
+            let is_holder = |id: &NodeId| scenario.world.nodes[id].files.lock().has_intact_copy(name);
+            PARTIES.map(|party| scenario.list_workers(party).into_iter().partition::<Vec<_>, _>(is_holder))
+        };
+        let mut splits = needed_files.iter().filter(|name| name.starts_with("segment-")).map(split_workers);
+        let splits = splits.find(|splits| splits.iter().all(|(holders, _)| holders.len() == 2)).unwrap();
+        for (holders, other_workers) in &splits[..if has_trigger { 2 } else { 1 }] {
+            scenario.cut_links(holders, other_workers);
+        }
+        scenario.run_for(75);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// The leader's plan of the first round has a wrong hash, as after a memory error in the primary, which computes it once.
+#[test]
+fn a_round_is_published_after_a_multiset_mismatch() {
+    assert_within_limit(PUBLICATION_DELAY, 60, |directory, has_trigger| {
+        let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+            let is_affected =
+                has_trigger && endpoint.source.get_party() == Party::Leader && call.method_name == PollCommands::NAME;
+            Box::pin(async move {
+                let response = endpoint.send(Message::Rpc(call)).await?;
+                if !is_affected {
+                    return Ok(response);
+                }
+                let mut commands: <PollCommands as Method>::Response = borsh::from_slice(&response).unwrap();
+                for command in commands.iter_mut().flatten() {
+                    if let WorkerCommand::SetPlan(plan) = command
+                        && plan.round == Round(0)
+                    {
+                        Arc::get_mut(plan).unwrap().multiset_hash = MultisetHash::default();
+                    }
+                }
+                Ok(borsh::to_vec(&commands).unwrap().into())
+            })
+        });
+        scenario.run_for(100);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// The leader's primary takes the first round's second batch for its first, so it has no reason to reject an accumulator.
+#[test]
+fn a_round_is_published_after_a_wrong_assignment() {
+    assert_within_limit(PUBLICATION_DELAY, 30, |directory, has_trigger| {
+        let first_batch = Arc::new(OnceLock::new());
+        let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+            let is_affected =
+                has_trigger && endpoint.source.get_party() == Party::Leader && call.method_name == PollCommands::NAME;
+            let first_batch = first_batch.clone();
+            Box::pin(async move {
+                let response = endpoint.send(Message::Rpc(call)).await?;
+                if !is_affected || get_time().as_secs() >= 15 {
+                    return Ok(response);
+                }
+                let mut commands: <PollCommands as Method>::Response = borsh::from_slice(&response).unwrap();
+                for command in commands.iter_mut().flatten() {
+                    match command {
+                        WorkerCommand::Aggregate(AggregationCommand::Evaluate(assignment))
+                            if assignment.round == Round(0) && assignment.batch_index < 2 =>
+                        {
+                            assignment.uploads = *first_batch.get_or_init(|| assignment.uploads);
+                        }
+                        WorkerCommand::Aggregate(AggregationCommand::VerifyAccumulator(Round(0), _)) => {
+                            *command = WorkerCommand::SetPasses(Arc::default());
+                        }
+                        _ => {}
+                    }
+                }
+                Ok(borsh::to_vec(&commands).unwrap().into())
+            })
+        });
+        scenario.run_for(60);
+        let delay_seconds = scenario.max_publication_delay.as_secs();
+        assert_eq!(delay_seconds > PUBLICATION_TIMEOUT_SECONDS, has_trigger, "only the trigger restarts the round");
+        delay_seconds
+    });
+}
+
+/// One of the helper's four workers has 0.5 Mbit/s. In the control it has none, because its links are cut.
+#[test]
+fn a_worker_with_a_slow_network_card_delays_no_round() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let (link, worker) = (CappedLink::new(62_500), NodeId::new(Party::Helper, Role::Worker, 0));
+        let options = Options { catalog_rows: 20_000, ..Options::default() };
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            let side_index =
+                [endpoint.source == worker, call.address == worker.get_address()].iter().position(|is_end| *is_end);
+            let is_capped = has_trigger && get_time().as_secs() >= 10 && endpoint.source.get_address() != call.address;
+            link.send_call(endpoint, call, side_index.filter(|_| is_capped))
+        });
+        scenario.run_for(10);
+        if !has_trigger {
+            scenario.cut_links(&[worker], &scenario.world.topology.nodes.clone());
+        }
+        scenario.run_for(60);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// Two of seven workers are healthy, which is `copy_count`. In the control the other five have no free bytes instead.
+#[test]
+fn workers_without_free_inodes_delay_no_round() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let mut scenario =
+            Scenario::start(directory, Options { worker_count: 7, catalog_rows: 7168, ..Options::default() });
+        scenario.run_for(10);
+        let mode = if has_trigger { DiskMode::NoInodes } else { DiskMode::Full };
+        scenario.set_disk_mode(&scenario.list_workers(Party::Helper)[..5], mode);
+        scenario.run_for(90);
+        scenario.max_publication_delay.as_secs()
+    });
+}
