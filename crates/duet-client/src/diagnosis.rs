@@ -28,7 +28,9 @@ impl Diagnosis {
             Error::Unreachable { cause, .. } => Some(Self::from_tls_error(cause.get_ref()?.downcast_ref()?)),
             Error::InvalidResponse { cause, .. } => match cause.downcast_ref()? {
                 duet_protocol::Error::WrongDeployment { .. } => Some(Self::OutdatedDeployment),
-                duet_protocol::Error::ExpiredKey(_) => Some(Self::WrongClock),
+                duet_protocol::Error::ExpiredKey(_) | duet_protocol::Error::DistantKeyExpiry(_) => {
+                    Some(Self::WrongClock)
+                }
                 _ => None,
             },
             _ => matches!(error.get_code()?, ErrorCode::NotFound | ErrorCode::UnsupportedVersion)

@@ -28,6 +28,10 @@ pub enum Error {
     Diagnosed { diagnosis: Diagnosis, cause: String },
     #[error("the leader has enough sessions now, and defers this one by at least {} s", .0.start_seconds)]
     Deferred(Window),
+    #[error(
+        "the phone has sent {sent_bytes} bytes in this round with max_sent_bytes={max_sent_bytes}: call again in a later round"
+    )]
+    SendLimit { sent_bytes: u64, max_sent_bytes: u64 },
     #[error("{0} within timeout={1:?}")]
     Timeout(String, Duration),
     #[error("the phone has no device token: call set_tokens")]
@@ -54,6 +58,7 @@ impl Error {
             | Self::ExpiredSealingKey { .. }
             | Self::Diagnosed { .. }
             | Self::Deferred(_)
+            | Self::SendLimit { .. }
             | Self::MissingToken => Outcome::Refused,
             _ => Outcome::Unknown,
         }
@@ -110,6 +115,7 @@ impl Error {
             | Self::InvalidResponse { .. }
             | Self::Discovery(_)
             | Self::ExpiredSealingKey { .. }
+            | Self::SendLimit { .. }
             | Self::Timeout(..) => true,
             _ => false,
         }

@@ -15,8 +15,8 @@ pub struct RetryPolicy {
     pub max_retry_after: Duration,
     /// No retry starts later than this after the first attempt. Zero means one attempt.
     pub timeout: Duration,
-    /// No retry starts once the requests of a session have this many bytes. A fetch or a delivery of the outbox that is
-    /// not part of a session has the same limit.
+    /// No retry starts once the sessions and the deliveries of the outbox have sent this many bytes in one round, and no such
+    /// call starts above 1.5 times as many. A fetch that is not part of a session has a count of its own.
     pub max_sent_bytes: u64,
 }
 

@@ -22,6 +22,8 @@ pub enum Error {
     Sealing(Party),
     #[error("the sealing key of the {0:?} has expired")]
     ExpiredKey(Party),
+    #[error("the sealing key of the {0:?} expires more than {max} days ahead, so that operator's clock is fast or this one is slow", max = crate::sealing::MAX_VALIDITY_DAYS)]
+    DistantKeyExpiry(Party),
     #[error("the record of version {0} is not the one that the co-signed header names")]
     RecordMismatch(Version),
     #[error("the ack does not prove the inclusion of upload {0}")]

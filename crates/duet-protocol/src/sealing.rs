@@ -115,12 +115,21 @@ impl SealingKeys {
     }
 
     /// Checks that both keys expire after `unix_time`. Otherwise the leader could keep relaying a key that it has stolen.
+    /// For the same reason, it refuses a key that an operator has signed under a clock that is days ahead.
     pub fn check_expiry(&self, unix_time: Duration) -> Result<(), Error> {
-        let keys = [(Party::Leader, &self.leader), (Party::Helper, &self.helper)];
-        let expired = keys.iter().find(|(_, key)| key.value.id.get_expiry() <= Some(Day::from_unix_time(unix_time)));
-        expired.map_or(Ok(()), |(party, _)| Err(Error::ExpiredKey(*party)))
+        let today = Day::from_unix_time(unix_time);
+        for (party, key) in [(Party::Leader, &self.leader), (Party::Helper, &self.helper)] {
+            let expiry = key.value.id.get_expiry().filter(|&expiry| expiry > today).ok_or(Error::ExpiredKey(party))?;
+            if expiry > today.add_days(MAX_VALIDITY_DAYS) {
+                return Err(Error::DistantKeyExpiry(party));
+            }
+        }
+        Ok(())
     }
 }
+
+/// An operator advertises a key 3 days before its expiry, and a phone's clock may be 2 days behind.
+pub(crate) const MAX_VALIDITY_DAYS: u16 = 5;
 
 /// An operator's HPKE private key, which `hpke` overwrites when it is dropped.
 #[derive(Clone)]

@@ -227,7 +227,7 @@ impl Connection {
     }
 }
 
-fn read_unix_time() -> Duration {
+pub(crate) fn read_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

@@ -30,6 +30,7 @@ use tokio::sync::{Notify, watch};
 
 use self::directory::Directory;
 use self::discovery::ServiceCache;
+pub(crate) use self::discovery::read_unix_time;
 use self::exchange::{Message, Traffic};
 pub use self::fetch::{FetchedRows, SealedFetch};
 pub use self::interceptor::{Attempt, BodyStream, Interceptor};
@@ -173,6 +174,11 @@ impl Connection {
     /// Starts a new count, which earlier clones do not share.
     pub(crate) fn reset_sent_bytes(&mut self) {
         self.sent_bytes = Arc::default();
+    }
+
+    /// Continues the count in `counter`.
+    pub(crate) fn set_sent_counter(&mut self, counter: Arc<AtomicU64>) {
+        self.sent_bytes = counter;
     }
 
     pub(crate) fn get_sent_bytes(&self) -> u64 {
@@ -323,7 +329,8 @@ fn encode_authorization(token: &str) -> Result<HeaderValue, Error> {
     Ok(value)
 }
 
-/// Reports an attempt exactly once. A cancelled attempt may have arrived, so its outcome is unknown.
+/// Reports an attempt exactly once. A cancelled attempt may have arrived, so its outcome is unknown and all of its
+/// bytes count as sent.
 struct AttemptGuard<'a> {
     connection: &'a Connection,
     worker: &'a Worker,
@@ -352,6 +359,7 @@ impl AttemptGuard<'_> {
 impl Drop for AttemptGuard<'_> {
     fn drop(&mut self) {
         if self.is_open {
+            self.connection.sent_bytes.fetch_add(self.request.as_bytes().len() as u64, Ordering::Relaxed);
             self.report_attempt(Err(None), Traffic::default());
         }
     }

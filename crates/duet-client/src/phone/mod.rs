@@ -1,5 +1,6 @@
 //! One device: its key, its token and its durable state.
 
+mod budget;
 mod delivery;
 mod fetch;
 mod outbox;
@@ -17,6 +18,7 @@ use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
 
+use self::budget::SendBudget;
 pub use self::outbox::PreparedUpload;
 pub use self::pregenerated::{SessionKeys, UpdateKeys};
 pub use self::session::{MAX_CANDIDATE_COUNT, SessionReport, TrainingInput};
@@ -57,6 +59,7 @@ pub struct Phone {
     next_session_delay: Duration,
     /// The worker that has the shared levels of the upload in the outbox, from that session's fetch.
     tree_holder: Option<Worker>,
+    budget: SendBudget,
 }
 
 impl Phone {
@@ -77,6 +80,7 @@ impl Phone {
             resume_at: Instant::now(),
             next_session_delay: Duration::ZERO,
             tree_holder: None,
+            budget: SendBudget::new(state.sent_count),
         })
     }
 

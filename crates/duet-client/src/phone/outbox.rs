@@ -5,6 +5,7 @@ use duet_model::{Participation, PendingUpdate};
 use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
 use tokio::time::Instant;
 
+use super::budget::SendBudget;
 use super::delivery::Delivery;
 use super::state::Outbox;
 use super::{FetchedTree, Phone, TrainingInput, create_secret_rng, wait_for_deadline};
@@ -89,8 +90,13 @@ impl Phone {
     /// After an error the upload stays in the outbox, unless [`Error::ends_upload`] is true. An upload that an SDK of an
     /// earlier wire version left there is not sent. It is acked if it is in a round, and has expired otherwise.
     pub async fn flush_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
-        self.connection.reset_sent_bytes();
-        self.deliver_outbox().await
+        let result = match self.resume_sent_count().await {
+            Ok(()) => self.deliver_outbox().await,
+            Err(_) if self.store.read(|state| Ok(state.outbox.is_none())).await? => Ok(None),
+            Err(error) => Err(error),
+        };
+        self.store_sent_count().await?;
+        result
     }
 
     pub(super) async fn deliver_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
@@ -180,7 +186,7 @@ impl Phone {
         change.await.inspect(|_| self.tree_holder = tree_holder)
     }
 
-    fn draw_resume_time(&mut self) {
+    pub(super) fn draw_resume_time(&mut self) {
         self.resume_at = Instant::now() + rand::random_range(self.options.upload_delay.clone());
     }
 
@@ -189,15 +195,20 @@ impl Phone {
         let next_worker_url = self.connection.draw_worker_url();
         let change = self.store.update(move |state| {
             state.next_worker_url = next_worker_url;
-            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return Ok(()) };
+            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return Ok(false) };
+            state.sent_count.take_if(|_| applied_round.is_some());
             match applied_round {
                 Some(round) => state.participation.record_ack(&outbox.pending, round.0),
                 // An SDK of 0.2.2 or earlier did not record the update when it sealed the upload.
                 None => state.participation.record_update(&outbox.pending),
             }
-            Ok(())
+            Ok(applied_round.is_some())
         });
-        change.await
+        if change.await? {
+            // The next session waits for the end of the ack's round.
+            self.budget = SendBudget::new(None);
+        }
+        Ok(())
     }
 }
 

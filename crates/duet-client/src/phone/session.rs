@@ -59,8 +59,8 @@ impl Phone {
     pub async fn run_session(&mut self, ratings: &[Rating]) -> Result<SessionReport, Error> {
         // This delay remains if the future is dropped.
         self.next_session_delay = PacingLimits::draw_failure_delay();
-        self.connection.reset_sent_bytes();
         let result = self.deliver_update(ratings).await;
+        self.store_sent_count().await?;
         let (limits, window) = match &result {
             Ok(_) => (PacingLimits::AFTER_ACK, self.connection.get_next_session_window()),
             Err(error) => (PacingLimits::AFTER_FAILURE, error.get_retry_window().unwrap_or_default()),
@@ -92,6 +92,7 @@ impl Phone {
 
     /// Returns the ack and, if the phone trained, the number of dropped rows.
     async fn deliver_update(&mut self, ratings: &[Rating]) -> Result<(VerifiedAck, Option<usize>), Error> {
+        self.resume_sent_count().await?;
         let mut trained_drop_count = None;
         loop {
             match self.deliver_outbox().await {

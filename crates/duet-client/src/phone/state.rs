@@ -7,11 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_model::{Participation, PendingUpdate};
 use duet_protocol::{Digest, Payload, Secret, UploadId, Version};
 
+use super::budget::SentCount;
 use crate::{Error, Storage};
 
 /// The first byte of the stored state. The Borsh encoding of [`State`] follows it.
-const STATE_FORMAT_VERSION: u8 = 3;
-/// Format 2 only adds cover rows to the training history, and format 3 appends `next_worker_url`.
+const STATE_FORMAT_VERSION: u8 = 4;
+/// Format 2 only adds cover rows to the training history, format 3 appends `next_worker_url`, and format 4 `sent_count`.
 const MIN_STATE_FORMAT_VERSION: u8 = 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -24,6 +25,8 @@ pub(super) struct State {
     pub outbox: Option<Outbox>,
     /// Where the next session starts. It stays on that worker, so this spreads the phones over all workers.
     pub next_worker_url: Option<String>,
+    /// What failed sessions have sent since the last ack.
+    pub sent_count: Option<SentCount>,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -52,6 +55,7 @@ impl StateStore {
                     participation: Participation::default(),
                     outbox: None,
                     next_worker_url: None,
+                    sent_count: None,
                 };
                 store_state(&mut storage, &state).map_err(Error::Storage)?;
                 state
@@ -116,7 +120,8 @@ fn decode_state(mut bytes: &[u8]) -> io::Result<State> {
     match u8::deserialize(&mut bytes)? {
         STATE_FORMAT_VERSION => State::try_from_slice(bytes),
         // A zero byte encodes `None`.
-        MIN_STATE_FORMAT_VERSION..STATE_FORMAT_VERSION => State::try_from_slice(&[bytes, &[0]].concat()),
+        3 => State::try_from_slice(&[bytes, &[0]].concat()),
+        MIN_STATE_FORMAT_VERSION..3 => State::try_from_slice(&[bytes, &[0, 0]].concat()),
         version => {
             let message = format!(
                 "format version {version} is unsupported, expected {MIN_STATE_FORMAT_VERSION} to {STATE_FORMAT_VERSION}"

@@ -25,8 +25,13 @@ async fn send_outbox(phone: &Phone, connection: &Connection) -> Result<VerifiedA
 
 #[tokio::test]
 async fn upload_is_resent_unchanged_until_a_valid_ack_arrives() {
-    let cluster = MockCluster::start(2);
-    let (mut phone, log) = cluster.create_phone();
+    let (cluster, log, mut options) =
+        (MockCluster::start(2), std::sync::Arc::new(AttemptLog::default()), create_phone_options());
+    // Nine whole attempts exceed the default.
+    options.retry.max_sent_bytes = 2_000_000;
+    let mut phone =
+        Phone::open(cluster.connect().with_interceptor(log.clone()), MemoryStorage::default(), options).unwrap();
+    phone.set_token(TOKEN);
     let upload_id = prepare_upload(&mut phone).await;
     let cases = [
         (Fault::Error(ErrorCode::Overloaded), Outcome::Refused),

@@ -37,6 +37,15 @@ async fn nothing_is_sealed_to_an_old_key_that_the_leader_keeps_relaying() {
 }
 
 #[tokio::test]
+async fn nothing_is_sealed_to_a_key_that_was_signed_under_a_fast_clock() {
+    let cluster = MockCluster::start(1);
+    cluster.lock().rotate_sealing_keys(SealingKeyId::new(compute_key_expiry().add_days(30), [0; 10]));
+    let error = cluster.create_phone().0.fetch_rows(&[1]).await.err().unwrap();
+    assert_eq!(error.get_diagnosis(), Some(Diagnosis::WrongClock), "{error}");
+    assert!(cluster.lock().requests.is_empty());
+}
+
+#[tokio::test]
 async fn worker_of_another_authority_or_deployment_is_not_trusted() {
     let (cluster, other) = (MockCluster::start(1), MockCluster::start(1));
     let [mut leader, helper] =
@@ -68,7 +77,7 @@ async fn expired_keys_are_refreshed_and_outlive_a_failed_refresh() {
     let mut cluster = MockCluster::start(1);
     cluster.lock().service.max_age_seconds = 0;
     let connection = cluster.connect();
-    let new_id = SealingKeyId::new(Day(u16::MAX), [1; 10]);
+    let new_id = SealingKeyId::new(compute_key_expiry(), [1; 10]);
     assert_ne!(connection.get_sealing_keys().await.unwrap().helper.value.id, new_id);
     cluster.lock().rotate_sealing_keys(new_id);
     tokio::time::sleep(REFRESH_INTERVAL).await;
@@ -83,7 +92,7 @@ async fn a_fetch_with_an_expired_key_is_sealed_again_to_the_current_keys() {
     let cluster = MockCluster::start(1);
     let (mut phone, _) = cluster.create_phone();
     phone.fetch_rows(&[1]).await.unwrap();
-    let new_id = SealingKeyId::new(Day(u16::MAX), [1; 10]);
+    let new_id = SealingKeyId::new(compute_key_expiry(), [1; 10]);
     cluster.lock().rotate_sealing_keys(new_id);
     cluster.lock().faults.push_back(Fault::EarlyError(ErrorCode::KeyExpired));
     tokio::time::sleep(REFRESH_INTERVAL).await;

@@ -90,23 +90,30 @@ async fn a_link_that_is_too_slow_for_the_early_bytes_is_not_abandoned() {
     assert!(result.is_err(), "the attempt ended with {result:?}");
 }
 
-/// Returns the bytes that `call_count` sessions send while every upload is refused after its body.
+/// Returns the bytes that `call_count` calls send while every upload is refused after its body. The app restarts between some.
 async fn measure_refused_sessions(call_count: usize) -> usize {
     let cluster = MockCluster::start(1);
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
     let refusals = [Fault::Error(ErrorCode::Unavailable); 30];
     cluster.lock().faults.extend([Fault::SlowResponse].into_iter().chain(refusals));
     let connection_options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
-    let mut options = create_phone_options();
-    options.retry.max_sent_bytes = RetryPolicy::default().max_sent_bytes;
-    let connection = Connection::new(deployment, connection_options).unwrap();
-    let mut phone = Phone::open(connection, MemoryStorage::default(), options).unwrap();
-    phone.set_token(TOKEN);
-    for _ in 0..call_count {
-        assert!(phone.run_session(&create_ratings(5)).await.unwrap_err().is_transient());
+    let (connection, storage) = (Connection::new(deployment, connection_options).unwrap(), MemoryStorage::default());
+    let mut phone = open_phone(connection.clone(), storage.clone());
+    for index in 0..call_count {
+        let error = match index % 3 {
+            2 => phone.flush_outbox().await.unwrap_err(),
+            _ => phone.run_session(&create_ratings(5)).await.unwrap_err(),
+        };
+        assert!(error.is_transient(), "{error}");
+        if index % 2 == 1 {
+            phone = open_phone(connection.clone(), storage.clone());
+        }
     }
     let sent_bytes = link.get_sent_bytes().len();
-    cluster.lock().faults.truncate(1);
+    cluster.lock().faults.clear();
+    if call_count > 1 {
+        cluster.lock().publish_version();
+    }
     assert!(phone.run_session(&create_ratings(5)).await.unwrap().is_resumed);
     sent_bytes
 }
@@ -117,12 +124,11 @@ async fn a_call_ends_at_max_sent_bytes_and_keeps_its_outbox() {
     assert!(sent_bytes < 700_000, "{sent_bytes} bytes");
 }
 
-mod known_issues {
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the calls of one round sent over 1 MB")]
-    async fn repeated_calls_in_one_round_share_max_sent_bytes() {
-        assert!(super::measure_refused_sessions(2).await < 1_000_000, "the calls of one round sent over 1 MB");
+#[tokio::test]
+async fn repeated_calls_in_one_round_share_max_sent_bytes() {
+    for call_count in [2, 12] {
+        let sent_bytes = measure_refused_sessions(call_count).await;
+        assert!(sent_bytes < 1_000_000, "{call_count} calls of one round sent {sent_bytes} bytes");
     }
 }
 

@@ -49,3 +49,19 @@ async fn damaged_state_is_an_error_and_not_a_new_device() {
     FileStorage::open(&directory).unwrap().store(vec![200].into()).unwrap();
     assert_open_fails(&cluster, directory.path(), "format version 200 is unsupported");
 }
+
+/// Each later format appends one optional field, which is a zero byte in this state.
+#[tokio::test]
+async fn a_state_of_an_earlier_format_delivers_its_outbox() {
+    for (format_version, later_field_count) in [(1, 2), (2, 2), (3, 1)] {
+        let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
+        let mut phone = open_phone(cluster.connect(), storage.clone());
+        let upload = phone.prepare_rows(Default::default(), vec![(7, [1; 68])]).await.unwrap();
+        let mut bytes = storage.load().unwrap().unwrap().to_vec();
+        bytes[0] = format_version;
+        bytes.truncate(bytes.len() - later_field_count);
+        storage.store(bytes.into()).unwrap();
+        let ack = open_phone(cluster.connect(), storage).flush_outbox().await.unwrap().unwrap();
+        assert_eq!(ack.get_upload_id(), upload.upload_id);
+    }
+}

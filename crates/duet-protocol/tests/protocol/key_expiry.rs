@@ -15,7 +15,7 @@ fn a_key_is_refused_from_its_expiry_on_or_without_one() {
 
     keys.helper = get_secret(Party::Helper).sign_sealing_key(&deployment, SealingKeyId::default()).unwrap();
     keys.verify(&deployment).unwrap();
-    assert!(keys.check_expiry(Duration::ZERO).is_err());
+    assert!(keys.check_expiry(expiry_time - Duration::from_secs(1)).is_err());
     keys.helper.value.id = SealingKeyId::new(KEY_EXPIRY, [0; 10]);
     assert!(keys.verify(&deployment).is_err());
 }
@@ -37,17 +37,11 @@ fn a_deletion_removes_the_earlier_keys_and_changes_no_other() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a key that expires in a year is accepted")]
-    fn a_key_with_a_distant_expiry_is_refused() {
-        let unix_time = Duration::from_hours(24) * (KEY_EXPIRY.0 - 365).into();
-        assert!(
-            Fixture::new().sealing_keys.check_expiry(unix_time).is_err(),
-            "a key that expires in a year is accepted"
-        );
+#[test]
+fn a_key_with_a_distant_expiry_is_refused() {
+    let keys = Fixture::new().sealing_keys;
+    for (day_count, is_accepted) in [(5, true), (6, false), (365, false)] {
+        let unix_time = Duration::from_hours(24) * (KEY_EXPIRY.0 - day_count).into();
+        assert_eq!(keys.check_expiry(unix_time).is_ok(), is_accepted, "the key expires in {day_count} days");
     }
 }

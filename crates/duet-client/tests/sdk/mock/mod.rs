@@ -102,13 +102,8 @@ impl MockCluster {
 
 pub fn create_phone_options() -> PhoneOptions {
     let backoff = Duration::from_millis(5);
-    let retry = RetryPolicy {
-        initial_backoff: backoff,
-        max_backoff: backoff,
-        max_retry_after: backoff,
-        max_sent_bytes: u64::MAX,
-        ..Default::default()
-    };
+    let retry =
+        RetryPolicy { initial_backoff: backoff, max_backoff: backoff, max_retry_after: backoff, ..Default::default() };
     PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO }
 }
 
@@ -151,4 +146,9 @@ impl Interceptor for AttemptLog {
         let (kind, url) = (attempt.request.get_header().kind, attempt.worker.get_url().into());
         self.0.lock().push(LoggedAttempt { kind, url, result, sent_bytes, received_bytes });
     }
+}
+
+/// Returns the expiry of the sealing keys that an operator advertises today.
+pub fn compute_key_expiry() -> duet_protocol::Day {
+    duet_protocol::Day::from_unix_time(std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap()).add_days(3)
 }

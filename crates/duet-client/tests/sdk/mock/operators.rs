@@ -83,7 +83,7 @@ impl Operators {
             sealing_keys: sign_sealing_keys(
                 &secrets,
                 &deployment,
-                SealingKeyId::new(duet_protocol::Day(u16::MAX), [0; 10]),
+                SealingKeyId::new(super::compute_key_expiry(), [0; 10]),
             ),
             endpoints: urls.into_iter().map(|url| Endpoint { url, weight: 1 }).collect(),
             out_of_service_urls: Vec::new(),
