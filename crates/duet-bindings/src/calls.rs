@@ -4,6 +4,7 @@
 //! would keep the state directory locked.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, process, thread};
@@ -25,6 +26,9 @@ static ORPHANED_CALLS: Mutex<Vec<(PathBuf, AbortHandle)>> = Mutex::new(Vec::new(
 
 /// The runtime of all calls, with the ID of the process that has its thread.
 static RUNTIME: OnceLock<(u32, Handle)> = OnceLock::new();
+
+/// The number of calls of [`start_notification`] whose `notify` has not returned.
+static NOTIFICATION_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Cancels the calls that it is passed to. Swift needs it, because cancelling a task does not reach the SDK there.
 #[derive(Default, uniffi::Object)]
@@ -101,15 +105,29 @@ impl Calls {
         let Some(runtime) = get_runtime() else { return };
         let (tasks, (sender, receiver)) = (std::mem::take(&mut *self.tasks.lock()), mpsc::channel());
         tasks.iter().for_each(AbortHandle::abort);
-        // The runtime has one thread, so this task cannot run between the end of a call and the notification.
+        // The runtime has one thread, so this task cannot run between the end of a call and the start of its notification.
         runtime.spawn(async move {
             while !tasks.iter().all(AbortHandle::is_finished) {
                 tokio::task::yield_now().await;
+            }
+            let deadline = Instant::now() + LOCK_TIMEOUT;
+            while NOTIFICATION_COUNT.load(Ordering::Acquire) > 0 && Instant::now() < deadline {
+                tokio::time::sleep(LOCK_POLL_INTERVAL).await;
             }
             sender.send(())
         });
         let _ = receiver.recv_timeout(LOCK_TIMEOUT);
     }
+}
+
+/// Runs `notify` on a thread that may block, because the caller's code can continue inside it.
+pub(crate) fn start_notification(notify: impl FnOnce() + Send + 'static) {
+    let Some(runtime) = get_runtime() else { return notify() };
+    NOTIFICATION_COUNT.fetch_add(1, Ordering::Relaxed);
+    runtime.spawn_blocking(|| {
+        notify();
+        NOTIFICATION_COUNT.fetch_sub(1, Ordering::Release);
+    });
 }
 
 /// Returns `None` before the first call, and in a process that was forked after it.

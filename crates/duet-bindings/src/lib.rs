@@ -2,7 +2,13 @@
 //!
 //! It converts types and runs calls. All other behavior is in `duet-client`.
 
+// The generated code names `::uniffi`. That is this crate, which has all of UniFFI's items but its own `ffi`.
+extern crate self as uniffi;
+extern crate uniffi as real_uniffi;
+
 mod calls;
+#[expect(unsafe_code, reason = "it wraps a function of the C interface")]
+mod ffi;
 mod options;
 
 use std::panic::catch_unwind;
@@ -10,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use duet_client::{Connection, Diagnosis, Error, PacingLimits, VerifiedAck};
+use real_uniffi::{deps, *};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use self::calls::Calls;
