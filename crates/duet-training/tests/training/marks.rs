@@ -275,6 +275,30 @@ fn a_forgery_of_any_size_removes_no_noise_from_a_rare_row() {
 mod known_issues {
     use super::*;
 
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the row has lost its raters")]
+    fn raters_count_themselves_again_after_a_restore_removes_them() {
+        let mut deployment = Deployment::new(1, 20);
+        deployment.run_epochs(1);
+        deployment.restore_row(ZERO);
+        deployment.run_epochs(6);
+        assert_eq!(deployment.row[COUNT_LANE], 20, "the row has lost its raters");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the row has lost its raters")]
+    fn raters_count_themselves_again_after_their_uploads_are_rejected() {
+        let mut deployment = Deployment::new(1, 12);
+        for index in 0..8 {
+            let update = deployment.train_phone(index);
+            deployment.phones[index].record_update(&update.pending);
+        }
+        deployment.run_epochs(6);
+        assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
+    }
+
     /// The sums are those of a real hit that lasts for an eighth of an epoch.
     #[test]
     #[ignore = "known issue"]
