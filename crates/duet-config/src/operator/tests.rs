@@ -202,3 +202,32 @@ fn addresses_can_change_but_keys_and_parameters_cannot() {
     let newer = initialize_operator(&directory, "newer", &LEADER.replace("format_version = 1", "format_version = 2"));
     assert_error(newer.join(read_profile(&helper)), "parameters.learning.unit is 64, expected 8");
 }
+
+mod known_issues {
+    use duet_transport::{RequiredRotations, read_rotation_ids};
+
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the other operator refuses the new credential")]
+    fn a_rotation_on_a_restored_machine_needs_no_new_profile() {
+        let (_directory, leader, helper, _) = join_operators();
+        let key_paths = fs::read_dir(leader.get_key_path("")).unwrap().map(|entry| entry.unwrap().path());
+        let paths = key_paths.chain([leader.get_profile_path()]);
+        let backup = Vec::from_iter(paths.map(|path| (files::read_text(&path).unwrap(), path)));
+        leader.renew_credentials(1).unwrap();
+        leader.revoke_credentials(&[]).unwrap();
+        leader.initialize().unwrap();
+        let deployment = helper.join(read_profile(&leader)).unwrap();
+
+        fs::remove_file(leader.get_key_path("authority.revoked.pem")).unwrap();
+        backup.iter().for_each(|(text, path)| files::write_private(path, text).unwrap());
+        leader.renew_credentials(1).unwrap();
+        let required = RequiredRotations::parse_pem(deployment.get_profile(Party::Leader).authority_pem.as_bytes());
+        let blocks = pem::parse_many(files::read_text(&leader.get_credential_path(Role::Worker)).unwrap()).unwrap();
+        let certificate = blocks.iter().find(|block| block.tag() == "CERTIFICATE").unwrap();
+        let ids = read_rotation_ids(certificate.contents()).unwrap();
+        assert!(ids.is_superset(&required.unwrap().node), "the other operator refuses the new credential");
+    }
+}
