@@ -14,7 +14,7 @@
 - Only listed words may precede a rating's name, and a track or rating column that has a plausible alternative is refused.
 - A file without a header is refused if it also fits the different columns of the other file.
 - A file with lines in two encodings is refused.
-- With a tab or `::`, one quoted title no longer turns on quoting. This remains a heuristic: a file whose only quoted title is `"Hey, Jude"` loses those quotes.
+- With a tab or `::`, one quoted title no longer turns on quoting ([quotes-were-guessed.md](quotes-were-guessed.md)).
 
 **Cost.** Some files that were read correctly by chance now need an option.
 

@@ -70,6 +70,7 @@ impl Dataset {
                 let unseen_track_id = track_matcher.unseen_lines.get(rating.track).map(|&line| line as u32);
                 test_ratings.entry(user).or_default().push(TestRating { row, unseen_track_id, value: rating.value });
             })?;
+            summary.check_quoting(&training)?;
             summary.check_columns(&training, options)?;
             training.check_columns(&summary, options)?;
             Ok((summary, [user_matcher.check_overlap(path, "user")?, track_matcher.check_overlap(path, "track")?]))

@@ -5,6 +5,7 @@
 mod columns;
 mod layout;
 mod number;
+mod quotes;
 mod records;
 mod separator;
 mod text;
@@ -35,6 +36,8 @@ pub struct ReadOptions {
     pub separator: Option<Separator>,
     /// Whether a line that starts with `#` or `%` and has the fields of a rating is a comment. By default it is refused.
     pub has_comments: Option<bool>,
+    /// Whether quotes enclose fields as in CSV. By default they do, but with a tab or `::` the whole file decides it.
+    pub has_quoting: Option<bool>,
     /// The decimal separator. By default both are accepted, but no thousands separator.
     pub decimal_separator: Option<DecimalSeparator>,
     /// Whether the values are play counts, whose natural logarithm is the rating.
@@ -49,6 +52,8 @@ pub struct FileSummary {
     column_labels: [String; 3],
     columns: Columns,
     header_line: Option<usize>,
+    /// See [`Table::inferred_quoting`].
+    inferred_quoting: Option<bool>,
     /// The smallest and the largest value, before the log transform.
     range: [f32; 2],
     pub(crate) rating_count: usize,
@@ -165,6 +170,7 @@ fn parse_table(
         column_labels,
         columns: layout.columns,
         header_line,
+        inferred_quoting: table.inferred_quoting,
         range,
         rating_count,
         has_assumed_columns,
@@ -190,6 +196,16 @@ fn check_artist(
 }
 
 impl FileSummary {
+    /// Refuses this file if its quotes were read differently from those of `other`, so that equal fields give different IDs.
+    pub(crate) fn check_quoting(&self, other: &Self) -> Result<(), ReadError> {
+        if self.inferred_quoting.zip(other.inferred_quoting).is_none_or(|(left, right)| left == right) {
+            return Ok(());
+        }
+        let reason =
+            format!("seems to use quotes differently from {}; {}", other.path.display(), quotes::QUOTES_ADVICE);
+        Err(ReadError::InvalidFile { path: self.path.clone(), reason })
+    }
+
     /// Refuses this file if it has no header and also fits the different columns that the header of `other` names, as
     /// happens when one table is split in two.
     pub(crate) fn check_columns(&self, other: &Self, options: ReadOptions) -> Result<(), ReadError> {

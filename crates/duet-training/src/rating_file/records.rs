@@ -1,9 +1,8 @@
 //! Splits text into records and fields.
 
-use std::collections::HashMap;
-
 use csv::StringRecord;
 
+use super::quotes::{QuoteEvidence, is_quoting_optional};
 use super::{ParseError, ReadOptions, Separator};
 
 /// Stands for `::`.
@@ -19,6 +18,8 @@ const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
 pub(super) struct Table {
     text: String,
     pub dialect: Dialect,
+    /// Whether quotes enclose fields, if the text decided that.
+    pub inferred_quoting: Option<bool>,
     /// See [`ReadOptions::has_comments`].
     has_comments: Option<bool>,
 }
@@ -51,7 +52,12 @@ impl Table {
     pub fn new(text: String, options: ReadOptions) -> Result<Self, ParseError> {
         let Separator(delimiter) = options.separator.map_or_else(|| Separator::detect(&text, options.columns), Ok)?;
         let text = if delimiter == UNIT_SEPARATOR { text.replace("::", "\x1f") } else { text };
-        Ok(Self { dialect: Dialect::detect(&text, delimiter), text, has_comments: options.has_comments })
+        let inferred_quoting = match options.has_quoting {
+            Some(_) => None,
+            None => QuoteEvidence::collect(&text, delimiter).decide_quoting()?,
+        };
+        let dialect = Dialect::new(delimiter, options.has_quoting.or(inferred_quoting));
+        Ok(Self { dialect, inferred_quoting, text, has_comments: options.has_comments })
     }
 
     pub fn is_matrix_market(&self) -> bool {
@@ -122,35 +128,10 @@ pub(super) fn is_number(field: &str) -> bool {
     field.replace([',', '.'], "").parse::<f64>().is_ok()
 }
 
-/// Returns whether a program has quoted the fields of `text`, as opposed to titles that have quotes of their own. A program
-/// quotes either all text in a column, or only fields that hold a quote, which it doubles, or a comma.
-fn has_added_quotes(text: &str, delimiter: char) -> bool {
-    fn unquote_field(field: &str) -> Option<&str> {
-        field.strip_prefix('"')?.strip_suffix('"')
-    }
-    if !text.contains('"') {
-        return false;
-    }
-    // For each column, the number of quoted fields minus that of other text fields.
-    let mut margins = HashMap::<usize, i32>::new();
-    for line in text.lines().take(SAMPLE_RECORD_COUNT) {
-        for (column, field) in
-            line.split(delimiter).enumerate().filter(|(_, field)| !field.is_empty() && !is_number(field))
-        {
-            *margins.entry(column).or_default() += if unquote_field(field).is_some() { 1 } else { -1 };
-        }
-    }
-    let contents = || text.split([delimiter, '\n']).filter_map(unquote_field);
-    margins.values().any(|&margin| margin > 0)
-        || contents().any(|content| content.contains('"') && !content.replace("\"\"", "").contains('"'))
-        || (contents().next().is_some() && contents().all(|content| content.contains(',')))
-}
-
 impl Dialect {
-    /// Data sets that are separated by tab or `::` do not quote, and their titles may hold stray quotes. Spreadsheets do.
-    pub fn detect(text: &str, delimiter: u8) -> Self {
-        let has_quoting = ![b'\t', UNIT_SEPARATOR].contains(&delimiter) || has_added_quotes(text, delimiter.into());
-        Self { delimiter, has_quoting }
+    /// `has_quoting` overrides the default, which is to follow CSV unless `delimiter` is a tab or `::`.
+    pub fn new(delimiter: u8, has_quoting: Option<bool>) -> Self {
+        Self { delimiter, has_quoting: has_quoting.unwrap_or(!is_quoting_optional(delimiter)) }
     }
 
     /// Returns each record with its source text.

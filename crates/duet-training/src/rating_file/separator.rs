@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use super::columns::ColumnNames;
+use super::quotes::QuoteEvidence;
 use super::records::{COMMENT_MARKERS, Dialect, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, UNIT_SEPARATOR};
 use super::{Columns, ParseError};
 
@@ -48,7 +49,8 @@ impl Separator {
             lines.filter(|(_, line)| !has_other_lines || !is_comment(line)).take(SAMPLE_RECORD_COUNT).unzip();
         let sample = lines.join("\n").replace("::", "\x1f");
         let readings = SEPARATORS.map(|(delimiter, name)| {
-            let records = Dialect::detect(&sample, delimiter).split_text(&sample).map(|(record, _)| record).collect();
+            let has_quoting = QuoteEvidence::collect(&sample, delimiter).has_enclosing_quotes().then_some(true);
+            let records = Dialect::new(delimiter, has_quoting).split_text(&sample).map(|(record, _)| record).collect();
             Reading { delimiter, name, records }
         });
 

@@ -244,19 +244,35 @@ fn every_test_line_is_kept() {
     assert_eq!(dataset.derive_settings().validate(1, 0), Ok(()));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn quotes_in_a_tab_separated_file_do_not_depend_on_the_order_of_lines() {
+    let create_lines = |title: &str, count| Vec::from_iter((0..count).map(|user| format!("{user}\t{title}\t4\n")));
+    let (quoted, plain) = (create_lines("\"Heroes\"", 100).concat(), create_lines("Heroes", 300).concat());
+    let counts = [[&quoted, &plain], [&plain, &quoted]].map(|[first, second]| {
+        let text = format!("user\ttrack\trating\n{first}{second}0\tLow\t1\n");
+        read_dataset(text.as_bytes(), None, ReadOptions::default()).unwrap().0.track_ids.len()
+    });
+    assert_eq!(counts[0], counts[1], "the order of the lines changes the tracks");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the order of the lines changes the tracks")]
-    fn quotes_in_a_tab_separated_file_do_not_depend_on_the_order_of_lines() {
-        let create_lines = |title: &str, count| Vec::from_iter((0..count).map(|user| format!("{user}\t{title}\t4\n")));
-        let (quoted, plain) = (create_lines("\"Heroes\"", 100).concat(), create_lines("Heroes", 300).concat());
-        let counts = [[&quoted, &plain], [&plain, &quoted]].map(|[first, second]| {
-            let text = format!("user\ttrack\trating\n{first}{second}0\tLow\t1\n");
-            read_dataset(text.as_bytes(), None, ReadOptions::default()).unwrap().0.track_ids.len()
-        });
-        assert_eq!(counts[0], counts[1], "the order of the lines changes the tracks");
-    }
+#[test]
+fn quotes_with_two_readings_are_refused_until_the_option_settles_them() {
+    let set_quoting = |has_quoting| ReadOptions { has_quoting: Some(has_quoting), ..ReadOptions::default() };
+    let mixed = "a\t\"Hey, Jude\"\t5\nb\t\"Heroes\"\t3\nc\tLow\t1\n";
+    let error = read_dataset(mixed.as_bytes(), None, ReadOptions::default()).err().unwrap().to_string();
+    assert!(error.contains("line 2") && error.contains("--quotes"), "{error}");
+    assert_eq!(describe_ratings(mixed, set_quoting(true)), "a/Hey, Jude=5 b/Heroes=3 c/Low=1");
+    assert_eq!(describe_ratings(mixed, set_quoting(false)), "a/\"Hey, Jude\"=5 b/\"Heroes\"=3 c/Low=1");
+
+    // Alone, the test file looks as if a program had quoted its whole column.
+    let (training, test) = (b"1\t\"Heroes\"\t5\n1\tHeroes\t3\n2\tLow\t1\n", Some("2\t\"Heroes\"\t4\n"));
+    let error = read_dataset(training, test, ReadOptions::default()).err().unwrap().to_string();
+    assert!(error.contains("test.csv") && error.contains("--quotes"), "{error}");
+    assert_eq!(read_dataset(training, test, set_quoting(false)).unwrap().0.track_ids.len(), 3);
+}
+
+#[test]
+fn a_column_that_a_program_has_quoted_loses_its_quotes() {
+    let text = "user\ttrack\trating\tgenre\n\"a\"\t\"Heroes\"\t5\t\"rock\"\n\"b\"\t\"Hey, Jude\"\t3\tNA\n";
+    assert_eq!(describe_ratings(text, ReadOptions::default()), "a/Heroes=5 b/Hey, Jude=3");
 }

@@ -34,6 +34,9 @@ pub struct PlanArguments {
     /// Whether a line that starts with # or % and has the fields of a rating is a comment [default: it is refused]
     #[arg(long, value_name = "BOOL", requires = "ratings")]
     comments: Option<bool>,
+    /// Whether quotes enclose fields as in CSV, or else are part of the IDs [default: true; with a tab or `::` the file decides]
+    #[arg(long, value_name = "BOOL", requires = "ratings")]
+    quotes: Option<bool>,
     /// `point` or `comma`. The other one then separates thousands [default: either, with no thousands separator]
     #[arg(long, value_name = "NAME", requires = "ratings")]
     decimal_separator: Option<DecimalSeparator>,
@@ -61,6 +64,7 @@ impl PlanArguments {
             has_header: self.header,
             separator: self.separator,
             has_comments: self.comments,
+            has_quoting: self.quotes,
             decimal_separator: self.decimal_separator,
             log_transform: self.log_transform,
         };
