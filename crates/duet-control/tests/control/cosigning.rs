@@ -60,7 +60,7 @@ fn the_helper_reports_the_leaders_stall_and_round_size() {
     let (pair, now) = (LedgerPair::with_initial_version(4), TIMING.peer_outage_delay);
     let (mut leader, status) = create_leader(&pair);
     leader.set_block_pending(START, true);
-    let scheduler = Scheduler::new(Party::Leader, pair.policy.clone(), START);
+    let scheduler = Scheduler::new(Party::Leader, pair.policy.clone(), crate::scheduler::MULTISET_KEY, START);
     let status = leader.create_status(now, &scheduler, &pair.leader, status.sealing_key);
     let mut helper = Cosigner::new(Party::Helper, &duet_ledger::Policy::new(3));
     helper.handle_cosigned_block();

@@ -57,7 +57,7 @@ impl PrimaryState {
     async fn update_missing_versions(&self) -> Result<()> {
         let candidates = self.coordinator.read_chain(AbsentVersions::list_candidates);
         let unconfirmed_end = candidates.get_list_end();
-        let Some(mut absent) = self.find_missing_versions(candidates) else { return Ok(()) };
+        let Some(absent) = self.find_missing_versions(candidates) else { return Ok(()) };
         if absent.get_list_end() < unconfirmed_end {
             self.commit_command(Command::ConfirmLists(absent.get_list_end())).await?;
         }
