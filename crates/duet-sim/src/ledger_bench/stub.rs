@@ -160,6 +160,7 @@ impl StubWorker {
                     | WorkerCommand::SetPlan(_)
                     | WorkerCommand::SetPasses(_)
                     | WorkerCommand::RecordRelease(_)
+                    | WorkerCommand::SetCordonPeriod(_)
                     | WorkerCommand::Aggregate(_) => {}
                 }
             }
