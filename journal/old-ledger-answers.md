@@ -18,4 +18,4 @@ answer that a version is absent takes one round of Raft heartbeats.
 
 **Tests.** `a_restored_ledger_makes_no_claim_and_ends_no_drain_until_it_has_caught_up` and
 `a_new_primary_exports_without_the_other_operator_but_seals_nothing` in `crates/duet/tests/cli/old_ledgers.rs`.
-`a_recovered_operator_keeps_its_old_lists_and_copies_their_records` covers the backfill.
+`a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks` and `a_recovered_operator_copies_the_records_that_its_checkpoint_omits` cover the backfill.
