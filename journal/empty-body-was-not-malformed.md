@@ -8,4 +8,4 @@
 
 **Fix.** An empty body goes to the check of the length. It costs nothing.
 
-**Test.** `wrong_length_or_kind_is_refused`, which had required the wrong error for this case.
+**Tests.** `wrong_length_or_kind_is_refused` and `malformed_requests_are_rejected`, which had required the wrong error for this case.

@@ -83,7 +83,7 @@ async fn malformed_requests_are_rejected() {
     for truncated_length in [1, 100, length / 2, length - 1] {
         assert_problem(&post(UPLOAD_PATH, &bytes[..truncated_length]).await, ErrorCode::Malformed, &length.to_string());
     }
-    assert_eq!(post(UPLOAD_PATH, &[]).await.code, ErrorCode::Unauthenticated);
+    assert_eq!(post(UPLOAD_PATH, &[]).await.code, ErrorCode::Malformed);
     assert_problem(&post(UPLOAD_PATH, &[bytes, &[0][..]].concat()).await, ErrorCode::TooLarge, &length.to_string());
     for path in [UPLOAD_PATH, FETCH_PATH] {
         let request = RawRequest::start_post(&cluster, path, &device.token, 1 << 40).await;
