@@ -1,11 +1,25 @@
-# A restore loses the models that only its operator retains
+# A restore lost the models that only its operator retained
 
-This bug is open. A tester, which is a language model, set `retained_models = 50` at the leader and restored its coordinators from a backup.
-Versions 1 to 10 of 12 could no longer be listed or exported.
+**Found by** a tester that is a language model, on real processes.
 
-An adoption takes the manifests of later versions only from the other operator's checkpoint. The shards stay on the workers, and are not repaired.
+**How it showed.** The leader had `retained_models = 50`, and its coordinators were restored from a backup. Versions 1 to 10 of 12 could no longer be listed or exported.
+Their shards stayed on the workers, and were not repaired.
 
-No fix has been tried. The shards' hashes and the signed record would give most of a manifest. `Manifest::matches` also needs the hashes of the serving
-shards, which are deleted after two versions, so checkpoints and exports would have to accept a manifest without them.
+**Cause.** An adoption takes everything after the backup from the other operator's ledger, which had pruned its manifests by its own retention. The records of old lists
+and the hashes of operator updates were lost in the same way, and the parts of those updates became garbage.
 
-`an_adopted_ledger_lists_the_models_that_only_this_operator_retains` shows the cause with a recovered ledger, and is expected to fail.
+**Fix.** Each ledger holds the records, manifests and operator updates that either operator keeps. Only its own retention decides what is listed, required and garbage.
+Every 5 s the primary asks which versions the other operator keeps, and logs a change. That set includes all future versions and only shrinks, so a late report removes
+nothing too early. Until the first report the ledger keeps everything. Once in a term the primary also copies the manifests that it lacks, which covers the models
+of earlier releases. It does not copy the hashes of their operator updates, apart from each model's reversal.
+
+Exchanging the policies instead would have lost the versions that are published between a raised setting and its report. Rebuilding a manifest from the workers' shards
+needs the signed record and the hashes of the deleted serving shards.
+
+**Cost.** At most one more commit in 5 s. A coordinator's memory, snapshots and checkpoints follow the longer of the two retentions: 450 bytes for a record, and 64 bytes
+for each shard of a model. The other operator can therefore make them grow with every round. Ledger format 3 has two more commands and one more field in a snapshot,
+and RPC 3 has two more methods.
+
+**Tests.** `an_adopted_ledger_lists_the_models_that_only_this_operator_retains`, and in `duet-ledger` `a_checkpoint_has_the_versions_that_only_its_adopter_retains`,
+`versions_that_only_the_other_operator_retains_are_garbage` and `a_backfill_brings_only_signed_manifests_of_the_other_operators_models`.
+`a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks` relied on the bug to lose its records. It now removes them from a checkpoint, and makes the same assertions.

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion, Version};
 
-use crate::{Approval, BlockBody, Checkpoint, MissingVersions, RetentionPolicy, RoundAge, Settings, TermId};
+use crate::{
+    Approval, BlockBody, Checkpoint, KeptVersions, MissingVersions, RetentionPolicy, RoundAge, Settings, SignedModel,
+    TermId,
+};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -34,6 +37,10 @@ pub enum Command {
     SetRoundAge(RoundAge),
     /// Records that this operator stores the retained lists from this version on. Only the logged policy deletes them.
     ConfirmLists(Version),
+    /// Records the versions that the other operator keeps, whose records and manifests this ledger holds for it.
+    SetPeerKeptVersions(KeptVersions),
+    /// Adds models from the other operator's ledger. Formats 1 and 2 held none that only the other operator retained.
+    BackfillModels(Vec<SignedModel>),
 }
 
 /// A block that the leader has committed and signed.

@@ -27,6 +27,8 @@ pub enum LedgerError {
     HeaderMismatch { expected: u64, actual: u64 },
     #[error("the checkpoint's {0} is not what the operators signed")]
     Checkpoint(&'static str),
+    #[error("the manifest of version {0} does not match its record")]
+    ManifestMismatch(Version),
     #[error("version {0} is not published")]
     UnknownVersion(Version),
     #[error("round {round} is not open yet; the open round is {open_round}")]

@@ -112,9 +112,12 @@ impl Ledger {
             Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
             Command::Configure(_) | Command::ChangeSetting(..) | Command::MergeSettings(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
-            Command::SetRetention(_) | Command::SetMissing(_) | Command::ConfirmLists(_) | Command::SetRoundAge(_) => {
-                Ok(())
-            }
+            Command::BackfillModels(models) => self.chain.check_models(models),
+            Command::SetRetention(_)
+            | Command::SetMissing(_)
+            | Command::ConfirmLists(_)
+            | Command::SetRoundAge(_)
+            | Command::SetPeerKeptVersions(_) => Ok(()),
         }
     }
 
@@ -198,9 +201,14 @@ impl Ledger {
                 self.chain.check_records(&versions)?;
                 self.chain.add_records(versions);
             }
+            Command::BackfillModels(models) => {
+                self.chain.check_models(&models)?;
+                self.chain.add_models(models);
+            }
             Command::SetRoundAge(age) => self.round_age = self.round_age.max(age),
             Command::SetRetention(policy) => self.chain.set_retention_policy(policy),
             Command::ConfirmLists(start) => self.chain.confirm_lists(start),
+            Command::SetPeerKeptVersions(kept) => self.chain.set_peer_kept_versions(kept),
             Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! Only a primary executes a [`PrimaryMethod`]. Other coordinators answer `None`.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,8 +16,8 @@ use duet_control::{
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
-    BlobId, Change, CheckShare, Checkpoint, CosignReply, Manifest, Proposal, Receipt, RetainedModel, SegmentId,
-    Submission, SubmissionResult,
+    BlobId, Change, CheckShare, Checkpoint, CosignReply, KeptVersions, Proposal, Receipt, RetainedModel, SegmentId,
+    SignedModel, Submission, SubmissionResult,
 };
 use duet_protocol::{
     Day, Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret,
@@ -116,6 +117,11 @@ define_methods! {
     Primary PutCheckpoint { checkpoint: Checkpoint, pending: Option<Proposal> } -> (), callers: [PEER_COORDINATOR], bulk: true;
     /// Returns some of the latest records in `versions`, newest first.
     Primary GetRecords { versions: Range<Version> } -> Vec<Arc<SignedVersion>>, callers: [PEER_COORDINATOR];
+    /// Returns some of the latest models before `end` that are not in `known_versions`, newest first.
+    Primary GetModels { end: Version, known_versions: BTreeSet<Version> } -> Vec<SignedModel>,
+        callers: [PEER_COORDINATOR], bulk: true;
+    /// Returns the versions that this operator keeps. An answer that is out of date names more.
+    Primary GetKeptVersions {} -> KeptVersions, callers: [PEER_COORDINATOR];
     /// Returns the part of `candidates` that this operator does not store, if it can tell. Its lists begin at `first_list`.
     Primary FindMissingVersions { candidates: AbsentVersions } -> Option<AbsentVersions>,
         callers: [PEER_COORDINATOR];
@@ -125,7 +131,7 @@ define_methods! {
     /// Returns the latest published version, confirmed by a quorum during the call.
     Primary GetHead {} -> Option<SignedVersion>, callers: [ADMIN];
     /// Returns the record and the manifest of a retained model.
-    Primary GetManifest { version: Version } -> Option<(Arc<SignedVersion>, Arc<Manifest>)>, callers: [ADMIN];
+    Primary GetManifest { version: Version } -> Option<SignedModel>, callers: [ADMIN];
     /// Returns the retained models, oldest first.
     Primary ListModels {} -> Vec<RetainedModel>, callers: [ADMIN];
     /// Returns the state of the rounds and of the workers.

@@ -109,11 +109,6 @@ impl Chain {
         Some(first.record.version)
     }
 
-    /// Returns the operator updates that produced the published `version`, if it has any and they are retained.
-    pub fn get_operator_updates(&self, version: Version) -> Option<&Arc<Vec<OperatorUpdate>>> {
-        self.state.operator_updates.get(&version)
-    }
-
     /// Returns the operator updates of the next version, in the order in which they are applied. They are final once its
     /// round is sealed.
     pub fn list_next_updates(&self) -> Vec<OperatorUpdate> {
@@ -187,7 +182,8 @@ impl Chain {
                 _ => None,
             },
         };
-        let mut applied = self.state.operator_updates.values().rev().flat_map(|updates| updates.iter());
+        let kept_updates = self.state.operator_updates.range(self.find_first_updated_version()..);
+        let mut applied = kept_updates.rev().flat_map(|(_, updates)| updates.iter());
         let parts = pending_parts.or_else(|| Some(&applied.find(|update| update.origin == origin)?.parts));
         parts.is_none_or(|parts| parts.get(&index) != Some(&hash))
     }

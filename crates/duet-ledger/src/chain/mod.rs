@@ -19,7 +19,7 @@ use duet_protocol::{
 pub(crate) use execution::Delta;
 use retention::Retention;
 pub(crate) use retention::RetentionRecord;
-pub use retention::{MissingVersions, RetainedModel};
+pub use retention::{KeptVersions, MissingVersions, RetainedModel, SignedModel};
 pub use round_size::compute_min_round_size;
 pub(crate) use summary::Counters;
 
@@ -145,14 +145,9 @@ impl Chain {
         self.state.history.values().next_back()
     }
 
-    /// Returns a published version whose record is retained.
+    /// Returns a published version whose record either operator retains.
     pub fn get_version(&self, version: Version) -> Option<&Arc<SignedVersion>> {
         self.state.history.get(&version)
-    }
-
-    /// Returns the manifest of a published version whose model is retained.
-    pub fn get_manifest(&self, version: Version) -> Option<&Arc<Manifest>> {
-        self.state.manifests.get(&version)
     }
 
     /// Returns a round that is sealed and not published.

@@ -5,23 +5,28 @@
 //!
 //! The primary logs its policy, so every replica and every replay deletes the same versions. A later policy applies only
 //! to what the earlier ones have kept.
+//!
+//! The state also holds the records, manifests and operator updates that only the other operator keeps, because that
+//! operator's ledger is replaced with this one after a restore or a recovery. Their blobs are garbage here.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Digest, Round, SignedVersion, Version};
+use duet_protocol::{Digest, OperatorUpdate, Round, SignedVersion, Version};
 
 use super::{Chain, Checkpoint};
 use crate::time::HOURS_PER_DAY;
-use crate::{BlobId, LedgerError, RetentionPolicy};
+use crate::{BlobId, LedgerError, Manifest, RetentionPolicy};
 
 /// Phones fetch the latest version and the one before it.
 const SERVED_VERSION_COUNT: u64 = 2;
 /// The latest records in an exported checkpoint, and the records in a backfill. They take about 25 ms to verify, and are
 /// more than the largest `max_staleness`.
 const RECORDS_PER_MESSAGE: usize = 256;
+/// The models in a backfill. A manifest has 64 bytes for each shard, or 125 KB for 2,000,000 rows.
+const MODELS_PER_MESSAGE: usize = 16;
 /// The number of latest rounds with operator updates whose parts are kept. Hostile phones can cause a part for each shard
 /// in every round, which would be too many files to keep for as long as the lists.
 const RETAINED_UPDATE_ROUND_COUNT: usize = 64;
@@ -34,6 +39,9 @@ pub struct RetainedModel {
     /// The hours of the ledger's time that have begun since its publication, unless that was under the first rules.
     pub age_hours: Option<u64>,
 }
+
+/// The record and the manifest of a published version.
+pub type SignedModel = (Arc<SignedVersion>, Arc<Manifest>);
 
 /// Retained versions that neither operator stores, because they were lost, or deleted under a policy that was not logged.
 /// They are neither listed nor repaired. They are not garbage either, so a copy that returns makes them count again.
@@ -56,11 +64,14 @@ pub(crate) struct RetentionRecord {
     /// What the logged policies have kept. It only shrinks.
     kept: KeptVersions,
     missing: MissingVersions,
+    /// The other operator's last report, or all versions before its first.
+    peer_kept: KeptVersions,
 }
 
-/// The versions whose blobs are not garbage, which include all future ones.
+/// The versions whose blobs are not garbage at one operator, which include all future ones. The set only shrinks, so an
+/// earlier value covers every later one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-struct KeptVersions {
+pub struct KeptVersions {
     /// The oldest version whose list is kept.
     first_listed_version: Version,
     /// The oldest of the `retained_models` latest versions.
@@ -72,6 +83,12 @@ struct KeptVersions {
 impl KeptVersions {
     fn keeps_model(&self, version: Version) -> bool {
         version >= self.first_recent_version || self.periodic_versions.contains(&version)
+    }
+
+    /// Returns the oldest version whose operator updates in `state` are kept.
+    fn find_first_updated_version(&self, state: &Checkpoint) -> Version {
+        let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);
+        self.first_listed_version.max(oldest_updated.copied().unwrap_or_default()).min(self.first_recent_version)
     }
 
     fn intersect_with(&self, other: &Self) -> Self {
@@ -107,17 +124,19 @@ impl Retention {
         Self { record, ..Self::new(self.initial_policy, self.max_staleness) }
     }
 
-    /// Selects what to keep of `state`, and removes the other records and manifests. Its cost does not grow with the
-    /// number of records that stay.
+    /// Selects what to keep of `state`, and removes what neither operator keeps. Its cost does not grow with the number
+    /// of records that stay.
     pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
         self.kept = self.select_versions(state).intersect_with(&self.record.kept);
-        let kept = &self.kept;
-        state.manifests.retain(|version, _| kept.keeps_model(*version));
-        let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);
-        let first_updated_version = kept.first_listed_version.max(oldest_updated.copied().unwrap_or_default());
-        state.operator_updates.retain(|version, _| *version >= first_updated_version.min(kept.first_recent_version));
-        let has_no_model = |version: &Version, _: &mut _| !state.manifests.contains_key(version);
-        state.history.extract_if(..kept.first_listed_version, has_no_model).for_each(drop);
+        let (kept, peer_kept) = (&self.kept, &self.record.peer_kept);
+        state.manifests.retain(|version, _| kept.keeps_model(*version) || peer_kept.keeps_model(*version));
+        let first_updated = kept.find_first_updated_version(state).min(peer_kept.find_first_updated_version(state));
+        state.operator_updates.retain(|version, _| *version >= first_updated);
+        let is_unreferenced = |version: &Version, _: &mut _| {
+            !state.manifests.contains_key(version) && !state.operator_updates.contains_key(version)
+        };
+        let first_listed = kept.first_listed_version.min(peer_kept.first_listed_version);
+        state.history.extract_if(..first_listed, is_unreferenced).for_each(drop);
     }
 
     /// Returns what the policy alone keeps of `state`.
@@ -155,6 +174,26 @@ impl Chain {
         self.retention.record.policy
     }
 
+    /// Returns the versions that this operator keeps.
+    pub fn get_kept_versions(&self) -> &KeptVersions {
+        &self.retention.kept
+    }
+
+    /// Returns the versions that were last logged as kept by the other operator.
+    pub fn get_peer_kept_versions(&self) -> &KeptVersions {
+        &self.retention.record.peer_kept
+    }
+
+    /// Returns the manifest of a published version whose model is retained.
+    pub fn get_manifest(&self, version: Version) -> Option<&Arc<Manifest>> {
+        self.state.manifests.get(&version).filter(|_| self.retention.kept.keeps_model(version))
+    }
+
+    /// Returns the operator updates that produced the published `version`, if it has any and they are retained.
+    pub fn get_operator_updates(&self, version: Version) -> Option<&Arc<Vec<OperatorUpdate>>> {
+        self.state.operator_updates.get(&version).filter(|_| version >= self.find_first_updated_version())
+    }
+
     /// Returns the versions that were last logged as missing.
     pub fn get_missing_versions(&self) -> &MissingVersions {
         &self.retention.record.missing
@@ -165,14 +204,15 @@ impl Chain {
     pub fn list_missing_candidates(&self) -> (Range<Version>, impl Iterator<Item = Version>) {
         let Retention { record, kept, max_staleness, .. } = &self.retention;
         let first_needed = Version(self.get_next_version().0.saturating_sub(u64::from(*max_staleness) + 1));
-        let models = self.state.manifests.range(..self.get_first_served_version()).map(|(version, _)| *version);
+        let models = self.list_manifests(Version(0)..self.get_first_served_version()).map(|(version, _)| version);
         (kept.first_listed_version..record.unconfirmed_list_end.min(first_needed), models)
     }
 
     /// Returns the published versions whose models are retained, oldest first.
     pub fn list_retained_models(&self) -> impl Iterator<Item = RetainedModel> {
         let (marks, hour) = (&self.state.hour_marks, self.state.summary.counters.get_hour());
-        self.state.manifests.keys().filter(|version| !self.is_model_missing(**version)).map(move |&version| {
+        let versions = self.list_manifests(Version(0)..self.get_next_version()).map(|(version, _)| version);
+        versions.filter(|version| !self.is_model_missing(*version)).map(move |version| {
             let mark = marks[..marks.partition_point(|mark| mark.version <= version)].last();
             RetainedModel { version, age_hours: mark.map(|mark| hour - mark.hour) }
         })
@@ -205,16 +245,17 @@ impl Chain {
     /// are no longer served. Those of all versions can be hundreds of thousands.
     pub fn list_archived_blobs(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
         let first_listed_version = self.get_listed_versions().start;
+        let first_updated_version = self.find_first_updated_version();
         let updates = (self.state.operator_updates.range(versions.clone()))
-            .filter(|(version, _)| !self.are_updates_missing(**version))
+            .filter(move |(version, _)| **version >= first_updated_version && !self.are_updates_missing(**version))
             .flat_map(|(_, updates)| updates.iter());
         // A model that is restored or exported needs its reversal. Those of the latest rounds are listed with their updates.
         let is_reversal_listed = |version: Version| {
             let successor = Version(version.0 + 1);
-            successor == self.get_next_version() || self.state.operator_updates.contains_key(&successor)
+            successor == self.get_next_version() || self.get_operator_updates(successor).is_some()
         };
-        let reversal_parts = (self.state.manifests.range(versions.clone()))
-            .filter_map(move |(&version, manifest)| {
+        let reversal_parts = (self.list_manifests(versions.clone()))
+            .filter_map(move |(version, manifest)| {
                 manifest
                     .get_reversal(version)
                     .filter(|_| !is_reversal_listed(version) && !self.is_model_missing(version))
@@ -274,9 +315,10 @@ impl Chain {
         }
     }
 
-    /// Returns the latest run of versions before `end` whose records the policy keeps and the chain lacks.
+    /// Returns the latest run of versions before `end` whose records either operator keeps and the chain lacks.
     pub fn find_missing_records(&self, end: Version) -> Option<Range<Version>> {
-        let versions = self.get_listed_versions();
+        let mut versions = self.get_listed_versions();
+        versions.start = versions.start.min(self.get_peer_kept_versions().first_listed_version);
         let mut end = end.clamp(versions.start, versions.end);
         for (&version, _) in self.state.history.range(versions.start..end).rev() {
             if version.0 + 1 < end.0 {
@@ -287,10 +329,9 @@ impl Chain {
         (versions.start < end).then_some(versions.start..end)
     }
 
-    /// Returns the latest records in `versions` whose lists are kept, newest first, as many as fit in a backfill.
+    /// Returns the latest records in `versions`, newest first, as many as fit in a backfill.
     pub fn list_records(&self, versions: Range<Version>) -> Vec<Arc<SignedVersion>> {
-        let start = versions.start.max(self.get_listed_versions().start).min(versions.end);
-        let records = self.state.history.range(start..versions.end).rev();
+        let records = self.state.history.range(versions.start.min(versions.end)..versions.end).rev();
         records.take(RECORDS_PER_MESSAGE).map(|(_, version)| version.clone()).collect()
     }
 
@@ -309,6 +350,36 @@ impl Chain {
         self.retention.prune_state(&mut self.state);
     }
 
+    /// Returns the versions whose manifests the chain holds, for either operator.
+    pub fn list_manifest_versions(&self) -> BTreeSet<Version> {
+        self.state.manifests.keys().copied().collect()
+    }
+
+    /// Returns the latest models before `end` that are not in `known_versions`, newest first, as many as fit in a backfill.
+    pub fn list_unknown_models(&self, end: Version, known_versions: &BTreeSet<Version>) -> Vec<SignedModel> {
+        let manifests =
+            self.state.manifests.range(..end).rev().filter(|(version, _)| !known_versions.contains(version));
+        let models = manifests.map(|(version, manifest)| (self.state.history[version].clone(), manifest.clone()));
+        models.take(MODELS_PER_MESSAGE).collect()
+    }
+
+    pub(crate) fn check_models(&self, models: &[SignedModel]) -> Result<(), LedgerError> {
+        models.iter().try_for_each(|(signed, manifest)| {
+            self.check_records(std::slice::from_ref(signed))?;
+            // A record that the chain already holds is not replaced.
+            let record = &self.get_version(signed.record.version).unwrap_or(signed).record;
+            manifest.matches(record).then_some(()).ok_or(LedgerError::ManifestMismatch(record.version))
+        })
+    }
+
+    /// Adds models that have passed [`Chain::check_models`].
+    pub(crate) fn add_models(&mut self, models: Vec<SignedModel>) {
+        for (signed, manifest) in &models {
+            self.state.manifests.entry(signed.record.version).or_insert_with(|| manifest.clone());
+        }
+        self.add_records(models.into_iter().map(|(signed, _)| signed).collect());
+    }
+
     /// Applies `policy` from now on, to what has been kept so far.
     pub(crate) fn set_retention_policy(&mut self, policy: RetentionPolicy) {
         if self.retention.record.policy.is_none() {
@@ -316,6 +387,12 @@ impl Chain {
         }
         let Retention { record, kept, .. } = &mut self.retention;
         (record.policy, record.kept) = (Some(policy), kept.clone());
+        self.retention.prune_state(&mut self.state);
+    }
+
+    /// Removes what neither this operator nor `peer_kept` keeps.
+    pub(crate) fn set_peer_kept_versions(&mut self, peer_kept: KeptVersions) {
+        self.retention.record.peer_kept = peer_kept;
         self.retention.prune_state(&mut self.state);
     }
 
@@ -340,6 +417,17 @@ impl Chain {
 
     pub(crate) fn get_retention_record(&self) -> &RetentionRecord {
         &self.retention.record
+    }
+
+    /// Returns the oldest version whose operator updates this operator keeps.
+    pub(super) fn find_first_updated_version(&self) -> Version {
+        self.retention.kept.find_first_updated_version(&self.state)
+    }
+
+    /// Returns the manifests of the models in `versions` that this operator keeps.
+    fn list_manifests(&self, versions: Range<Version>) -> impl Iterator<Item = (Version, &Arc<Manifest>)> {
+        let manifests = self.state.manifests.range(versions).map(|(version, manifest)| (*version, manifest));
+        manifests.filter(|(version, _)| self.retention.kept.keeps_model(*version))
     }
 
     fn is_model_missing(&self, version: Version) -> bool {

@@ -61,7 +61,14 @@ impl LogEntry {
         match &self.0 {
             Stored::Format1(command) => !matches!(command, v1::Command::Propose(_) | v1::Command::Configure(_)),
             Stored::Format2(command) | Stored::Format3(command) => {
-                matches!(command, Command::Append(_) | Command::Commit(_) | Command::Adopt(_) | Command::Backfill(_))
+                matches!(
+                    command,
+                    Command::Append(_)
+                        | Command::Commit(_)
+                        | Command::Adopt(_)
+                        | Command::Backfill(_)
+                        | Command::BackfillModels(_)
+                )
             }
         }
     }

@@ -42,7 +42,7 @@ fn commit_change(pair: &mut LedgerPair, change: CosignedChange) -> bool {
 }
 
 /// Publishes the next version with a reversal, and returns the reversal's only part.
-fn publish_reversal(pair: &mut LedgerPair) -> BlobId {
+pub fn publish_reversal(pair: &mut LedgerPair) -> BlobId {
     let (version, hash) = (pair.get_chain().get_next_version(), create_digest(9));
     let shards = create_manifest(version).shards;
     let manifest = Manifest {

@@ -156,6 +156,15 @@ impl LedgerPair {
         let version = self.get_chain().get_next_version();
         self.commit_block(BlockBody { publication: self.create_publication(), ..self.create_body() });
         assert!(self.get_chain().get_version(version).is_some());
+        self.exchange_kept_versions();
+    }
+
+    /// Logs in each ledger the versions that the other keeps.
+    pub fn exchange_kept_versions(&mut self) {
+        let [leader_kept, helper_kept] =
+            [&self.leader, &self.helper].map(|ledger| ledger.get_chain().get_kept_versions().clone());
+        self.leader.apply(Command::SetPeerKeptVersions(helper_kept)).unwrap();
+        self.helper.apply(Command::SetPeerKeptVersions(leader_kept)).unwrap();
     }
 
     /// Seals and publishes `round_count` rounds.

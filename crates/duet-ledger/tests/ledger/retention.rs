@@ -7,6 +7,7 @@ use duet_protocol::{Day, Party, Version};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
+use crate::changes::publish_reversal;
 use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_manifest, create_upload};
 use crate::time::{EPOCHS_PER_DAY, skip_epochs};
@@ -30,6 +31,11 @@ fn create_minimal_policy() -> Policy {
 
 fn list_models(chain: &Chain) -> Vec<u64> {
     chain.list_retained_models().map(|model| model.version.0).collect()
+}
+
+/// Removes what only the other operator keeps, which a ledger of format 1 or 2 did not hold.
+fn drop_peer_versions(ledger: &mut Ledger) {
+    ledger.apply(Command::SetPeerKeptVersions(ledger.get_chain().get_kept_versions().clone())).unwrap();
 }
 
 /// Returns the number of messages that it takes.
@@ -134,6 +140,7 @@ fn a_checkpoint_that_omits_old_versions_deletes_nothing() {
     pair.complete_rounds(5);
     let (lagging, emptied) = (pair.helper.clone(), pair.keys.create_ledger(Party::Helper, &pair.policy));
     pair.complete_rounds(10);
+    drop_peer_versions(&mut pair.leader);
     let adoption = Command::Adopt(Box::new(pair.leader.get_chain().export_checkpoint()));
     for (mut ledger, expected_models, first_missing) in [(lagging, vec![0, 14, 15], 6), (emptied, vec![14, 15], 0)] {
         ledger.apply(adoption.clone()).unwrap();
@@ -143,6 +150,70 @@ fn a_checkpoint_that_omits_old_versions_deletes_nothing() {
         assert_eq!(list_models(chain), expected_models);
         assert_eq!(chain.find_missing_records(Version(u64::MAX)), Some(Version(first_missing)..Version(13)));
     }
+}
+
+/// Returns ledgers of 41 versions with reversals, of which the leader retains the fewest and the helper the latest 30.
+fn create_unequal_pair() -> LedgerPair {
+    let mut pair = create_pair(Policy { retained_models: 30, retained_hourly_models: 1, ..create_minimal_policy() });
+    pair.leader.apply(Command::SetRetention(create_minimal_policy().get_retention())).unwrap();
+    for _ in 0..40 {
+        pair.fill_round();
+        publish_reversal(&mut pair);
+    }
+    pair
+}
+
+#[test]
+fn a_checkpoint_has_the_versions_that_only_its_adopter_retains() {
+    let mut pair = create_unequal_pair();
+    let expected: Vec<BlobId> = pair.helper.get_chain().list_required_blobs().collect();
+    // The first iteration precedes any report of these versions.
+    for _ in 0..2 {
+        let leader = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+        let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+        adopter.apply(Command::Adopt(Box::new(leader.get_chain().export_checkpoint()))).unwrap();
+        assert_eq!(list_models(adopter.get_chain()), Vec::from_iter([0].into_iter().chain(11..=40)));
+        assert_eq!(Vec::from_iter(adopter.get_chain().list_required_blobs()), expected);
+        pair.exchange_kept_versions();
+    }
+    assert_eq!(pair.get_chain().get_checkpoint(), pair.helper.get_chain().get_checkpoint());
+    assert_eq!(pair.get_chain().list_manifest_versions().len(), 31);
+}
+
+#[test]
+fn versions_that_only_the_other_operator_retains_are_garbage() {
+    let pair = create_unequal_pair();
+    let mut own_ledger = pair.leader.clone();
+    drop_peer_versions(&mut own_ledger);
+    let chain = pair.get_chain();
+    assert_eq!(list_models(chain), [39, 40]);
+    assert!(chain.get_manifest(Version(20)).is_none() && chain.get_operator_updates(Version(20)).is_none());
+    assert_eq!(chain.list_missing_candidates().1.count(), 0);
+    let required: Vec<BlobId> = chain.list_required_blobs().collect();
+    assert_eq!(required, Vec::from_iter(own_ledger.get_chain().list_required_blobs()));
+    assert!(
+        pair.helper.get_chain().list_required_blobs().all(|blob| chain.is_garbage(&blob) != required.contains(&blob))
+    );
+}
+
+#[test]
+fn a_backfill_brings_only_signed_manifests_of_the_other_operators_models() {
+    let mut pair = create_unequal_pair();
+    drop_peer_versions(&mut pair.leader);
+    pair.exchange_kept_versions();
+    let (source, ledger) = (pair.helper.get_chain(), &mut pair.leader);
+    let record = source.get_version(Version(20)).unwrap().clone();
+    apply_invalid_command(ledger, Command::BackfillModels(vec![(record, create_manifest(Version(21)).into())]));
+    let known_versions = ledger.get_chain().list_manifest_versions();
+    for (end, expected_count) in [(41, 16), (23, 13), (0, 0)] {
+        let models = source.list_unknown_models(Version(end), &known_versions);
+        assert_eq!(models.len(), expected_count);
+        ledger.apply(Command::BackfillModels(models)).unwrap();
+    }
+    assert_eq!(list_models(ledger.get_chain()), [39, 40]);
+    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    adopter.apply(Command::Adopt(Box::new(ledger.get_chain().export_checkpoint()))).unwrap();
+    assert_eq!(list_models(adopter.get_chain()), list_models(source));
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! Compares the old versions with the other operator's, in the background: copies the records that an adopted checkpoint
-//! omitted, and logs the versions whose files neither operator has.
+//! Compares the old versions with the other operator's, in the background: copies the records and manifests that this ledger
+//! lacks, and logs the versions that the other operator keeps and those whose files neither operator has.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_control::AbsentVersions;
-use duet_ledger::{Command, MissingVersions};
+use duet_ledger::{Command, KeptVersions, MissingVersions, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
 use super::term::PrimaryState;
-use crate::api::{FindMissingVersions, GetRecords};
+use crate::api::{FindMissingVersions, GetKeptVersions, GetModels, GetRecords};
 
 /// The time between two searches for missing records, each of which visits all records.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
@@ -19,6 +19,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl PrimaryState {
     pub(super) async fn run_backfill(&self) {
+        let mut has_backfilled_models = false;
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
             let is_synchronized = self.is_synchronized();
@@ -28,17 +29,39 @@ impl PrimaryState {
                     tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator")
                 }
             }
-            if is_synchronized && let Err(error) = self.update_missing_versions().await {
+            if !is_synchronized {
+                continue;
+            }
+            if let Err(error) = self.update_missing_versions().await {
                 tracing::warn!(
                     error = format!("{error:#}"),
                     "cannot tell whether the other operator stores old versions"
                 );
             }
+            if let Err(error) = self.update_peer_kept_versions().await {
+                tracing::warn!(error = format!("{error:#}"), "cannot tell which versions the other operator keeps");
+            }
+            if !has_backfilled_models {
+                match self.backfill_models().await {
+                    Ok(()) => has_backfilled_models = true,
+                    Err(error) => {
+                        tracing::warn!(error = format!("{error:#}"), "cannot copy manifests from the other operator")
+                    }
+                }
+            }
         }
+    }
+
+    pub(super) async fn handle_get_models(self: Arc<Self>, request: GetModels) -> Result<Vec<SignedModel>> {
+        Ok(self.coordinator.read_chain(|chain| chain.list_unknown_models(request.end, &request.known_versions)))
     }
 
     pub(super) async fn handle_get_records(self: Arc<Self>, request: GetRecords) -> Result<Vec<Arc<SignedVersion>>> {
         Ok(self.coordinator.read_chain(|chain| chain.list_records(request.versions)))
+    }
+
+    pub(super) async fn handle_get_kept_versions(self: Arc<Self>, _: GetKeptVersions) -> Result<KeptVersions> {
+        Ok(self.coordinator.read_chain(|chain| chain.get_kept_versions().clone()))
     }
 
     pub(super) async fn handle_find_missing_versions(
@@ -51,6 +74,15 @@ impl PrimaryState {
     fn find_missing_versions(&self, candidates: AbsentVersions) -> Option<AbsentVersions> {
         let (scheduler, now) = (self.scheduler.lock(), self.get_time());
         self.coordinator.read_chain(|chain| scheduler.find_missing_versions(now, chain, candidates))
+    }
+
+    /// Logs any change in the versions that the other operator keeps.
+    async fn update_peer_kept_versions(&self) -> Result<()> {
+        let kept = self.coordinator.peer.call(GetKeptVersions {}, CALL_TIMEOUT).await?;
+        if self.coordinator.read_chain(|chain| *chain.get_peer_kept_versions() != kept) {
+            self.commit_command(Command::SetPeerKeptVersions(kept)).await?;
+        }
+        Ok(())
     }
 
     /// Logs the unconfirmed lists that this operator stores, and any change in the versions that neither operator stores.
@@ -95,5 +127,20 @@ impl PrimaryState {
             }
         }
         Ok(())
+    }
+
+    /// Copies the manifests that only the other operator's ledger holds. Once in a term suffices, because later ones
+    /// arrive in blocks and checkpoints.
+    async fn backfill_models(&self) -> Result<()> {
+        let (mut end, known_versions) =
+            self.coordinator.read_chain(|chain| (chain.get_next_version(), chain.list_manifest_versions()));
+        loop {
+            let request = GetModels { end, known_versions: known_versions.clone() };
+            let models = self.coordinator.peer.call(request, CALL_TIMEOUT).await?;
+            let Some(oldest) = models.last().map(|(signed, _)| signed.record.version) else { return Ok(()) };
+            ensure!(oldest < end, "it sent the model of version {oldest}, expected one before version {end}");
+            end = oldest;
+            self.commit_command(Command::BackfillModels(models)).await?;
+        }
     }
 }

@@ -142,6 +142,8 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_height))
             .merge(self.route_ungated(PrimaryState::handle_confirm_quorum))
             .merge(self.route_ungated(PrimaryState::handle_get_records))
+            .merge(self.route_ungated(PrimaryState::handle_get_models))
+            .merge(self.route_ungated(PrimaryState::handle_get_kept_versions))
             .merge(self.route_ungated(PrimaryState::handle_get_manifest))
             .merge(self.route_ungated(PrimaryState::handle_list_models))
             .merge(self.route(PrimaryState::handle_find_missing_versions))

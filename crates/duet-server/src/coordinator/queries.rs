@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use duet_control::{PeerStatus, TIMING};
-use duet_ledger::{Change, Manifest, RetainedModel};
+use duet_ledger::{Change, RetainedModel, SignedModel};
 use duet_protocol::{OperatorUpdate, Payload, SignedVersion, encode_list};
 
 use super::refusal::{HiddenState, find_refusal};
@@ -53,7 +53,7 @@ impl PrimaryState {
     pub(super) async fn handle_get_manifest(
         self: Arc<Self>,
         GetManifest { version }: GetManifest,
-    ) -> Result<Option<(Arc<SignedVersion>, Arc<Manifest>)>> {
+    ) -> Result<Option<SignedModel>> {
         let find_model = || {
             self.coordinator
                 .read_chain(|chain| chain.get_version(version).cloned().zip(chain.get_manifest(version).cloned()))

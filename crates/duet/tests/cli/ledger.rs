@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use duet_config::{Operator, PolicySettings, get_party_name};
+use duet_config::get_party_name;
 use duet_consensus::{Replica, StateMachine};
 use duet_ledger::{BlobId, BlockBody, Command, Ledger, LogEntry, Policy, Proposal};
 use duet_local::{LocalCluster, Node, NodeId, NodeRole};
@@ -37,16 +37,6 @@ fn get_coordinator(cluster: &LocalCluster, party: Party) -> &Node {
     cluster.get_node(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap()
 }
 
-fn restart_with_policy(cluster: &LocalCluster, party: Party, change: impl FnOnce(&mut PolicySettings)) {
-    let path = cluster.get_config_path(party);
-    let mut config = Operator::open(&path).unwrap().get_config().clone();
-    change(&mut config.policy);
-    config.save(&path).unwrap();
-    let id = get_coordinator(cluster, party).id;
-    cluster.kill(id).unwrap();
-    cluster.start(id).unwrap();
-}
-
 #[tokio::test]
 async fn a_coordinator_exits_if_a_signed_block_replays_with_another_hash() {
     let (_directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
@@ -75,14 +65,13 @@ async fn a_coordinator_exits_if_a_signed_block_replays_with_another_hash() {
     assert!(last_line.contains("the stored ledger does not reproduce what was signed"), "{log}");
 }
 
-/// Publishes 6 versions after `prepare`, and returns the list of each round.
-async fn publish_rounds(prepare: impl FnOnce(&LocalCluster)) -> (TempDir, LocalCluster, Vec<Vec<UploadId>>) {
+/// Publishes 6 versions, and returns the list of each round.
+async fn publish_rounds() -> (TempDir, LocalCluster, Vec<Vec<UploadId>>) {
     let (directory, cluster) = start_cluster_with(|options| {
         (options.parameters.max_staleness, options.round_size, options.coordinators_per_operator) = (2, 1, 1);
     })
     .await;
     let phones = Phones::open(directory.path());
-    prepare(&cluster);
     let mut upload_ids = Vec::new();
     for version in (1..=6).map(Version) {
         upload_ids.push(phones.upload().await.unwrap().get_ack().proof.uploads.clone());
@@ -104,47 +93,13 @@ pub async fn recover_ledger(directory: &TempDir, cluster: &LocalCluster, party: 
     .await;
 }
 
-#[tokio::test]
-async fn a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks() {
-    let (directory, cluster, upload_ids) = publish_rounds(|cluster| {
-        restart_with_policy(cluster, Party::Leader, |policy| {
-            (policy.retained_lists, policy.retained_list_days) = (3, 0)
-        });
-    })
-    .await;
-
-    // The helper adopts a checkpoint that has only the last 3 records.
-    recover_ledger(&directory, &cluster, Party::Helper).await;
-    // A record is not absent before the other operator has been asked for it, which starts 5 s into a term.
-    let backfill_time = std::time::Instant::now() + std::time::Duration::from_secs(5);
-    cluster.start(get_coordinator(&cluster, Party::Helper).id).unwrap();
-    let helper = cluster.get_admin(Party::Helper).unwrap();
-    wait_until("the helper has caught up", async || helper.get_head().await.is_ok()).await;
-    let error = helper.get_version(Version(1)).await.unwrap_err();
-    assert!(!error.is::<duet_server::MissingVersionError>() || std::time::Instant::now() >= backfill_time, "{error}");
-    let phones = Phones::open(directory.path());
-    phones.upload().await.unwrap();
-    phones.count_updates(Version(7)).await;
-    assert!(helper.download_list(Round(0)).await.is_err());
-
-    let client = cluster.get_rpc_client(Party::Helper, Role::Admin).unwrap();
-    let worker = cluster.get_node(NodeId { party: Party::Helper, role: NodeRole::Worker, index: 0 }).unwrap();
-    let address = worker.rpc.advertised.to_string();
-    for (round, ids) in (0..).map(Round).zip(upload_ids) {
-        let id = BlobId::List { round, hash: hash_bytes(&encode_list(&ids)) };
-        let read_list = || client.call(Side::Own, &address, ReadBlob { id, searches_operator: true }, TEST_TIMEOUT);
-        wait_until("the helper's workers serve the list", async || read_list().await.is_ok()).await;
-    }
-}
-
-#[tokio::test]
-async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
-    let (directory, cluster, upload_ids) = publish_rounds(|_| {}).await;
-    let [leader, node] = [Party::Leader, Party::Helper].map(|party| get_coordinator(&cluster, party));
+/// Recovers the helper from a checkpoint that omits the oldest records, and leaves the leader's coordinator stopped.
+async fn adopt_truncated_checkpoint(directory: &TempDir, cluster: &LocalCluster) {
+    let [leader, node] = [Party::Leader, Party::Helper].map(|party| get_coordinator(cluster, party));
     let (client, address) =
         (cluster.get_rpc_client(Party::Leader, Role::Coordinator).unwrap(), node.rpc.advertised.to_string());
     let checkpoint = client.call(Side::Peer, &address, GetCheckpoint {}, TEST_TIMEOUT).await.unwrap().unwrap();
-    recover_ledger(&directory, &cluster, Party::Helper).await;
+    recover_ledger(directory, cluster, Party::Helper).await;
 
     // This checkpoint has only the last 3 records, as one of a long history has only the last 256.
     let deployment = cluster.get_deployment().clone();
@@ -152,6 +107,7 @@ async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
     let policy = Policy { retained_lists: 3, retained_list_days: 0, ..Policy::new(1) };
     let mut ledger = Ledger::new(deployment.into(), Party::Leader, key, &policy);
     ledger.apply(Command::Adopt(Box::new(checkpoint))).unwrap();
+    ledger.apply(Command::SetPeerKeptVersions(ledger.get_chain().get_kept_versions().clone())).unwrap();
     let request = PutCheckpoint { checkpoint: ledger.get_chain().export_checkpoint(), pending: None };
     cluster.kill(leader.id).unwrap();
     cluster.start(node.id).unwrap();
@@ -161,9 +117,45 @@ async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
         helper.get_ledger_status().await.is_ok_and(|status| status.height > 0)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks() {
+    let (directory, cluster, upload_ids) = publish_rounds().await;
+    adopt_truncated_checkpoint(&directory, &cluster).await;
+
+    // The leader adopts the helper's checkpoint, which has only the last 3 records.
+    recover_ledger(&directory, &cluster, Party::Leader).await;
+    // A record is not absent before the other operator has been asked for it, which starts 5 s into a term.
+    let backfill_time = std::time::Instant::now() + std::time::Duration::from_secs(5);
+    cluster.start(get_coordinator(&cluster, Party::Leader).id).unwrap();
+    let leader = cluster.get_admin(Party::Leader).unwrap();
+    wait_until("the leader has caught up", async || leader.get_head().await.is_ok()).await;
+    let error = leader.get_version(Version(1)).await.unwrap_err();
+    assert!(!error.is::<duet_server::MissingVersionError>() || std::time::Instant::now() >= backfill_time, "{error}");
+    let phones = Phones::open(directory.path());
+    phones.upload().await.unwrap();
+    phones.count_updates(Version(7)).await;
+    assert!(leader.download_list(Round(0)).await.is_err());
+
+    let client = cluster.get_rpc_client(Party::Leader, Role::Admin).unwrap();
+    let worker = cluster.get_node(NodeId { party: Party::Leader, role: NodeRole::Worker, index: 0 }).unwrap();
+    let address = worker.rpc.advertised.to_string();
+    for (round, ids) in (0..).map(Round).zip(upload_ids) {
+        let id = BlobId::List { round, hash: hash_bytes(&encode_list(&ids)) };
+        let read_list = || client.call(Side::Own, &address, ReadBlob { id, searches_operator: true }, TEST_TIMEOUT);
+        wait_until("the leader's workers serve the list", async || read_list().await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
+    let (directory, cluster, upload_ids) = publish_rounds().await;
+    adopt_truncated_checkpoint(&directory, &cluster).await;
+    let helper = cluster.get_admin(Party::Helper).unwrap();
     assert!(helper.download_list(Round(0)).await.is_err());
 
-    cluster.start(leader.id).unwrap();
+    cluster.start(get_coordinator(&cluster, Party::Leader).id).unwrap();
     for (round, expected) in (0..).map(Round).zip(upload_ids) {
         wait_until("the helper serves the list", async || helper.download_list(round).await.is_ok()).await;
         assert_eq!(helper.download_list(round).await.unwrap(), expected);

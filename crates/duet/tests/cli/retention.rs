@@ -1,11 +1,12 @@
-//! What is deleted stays deleted.
+//! What is deleted stays deleted, and what is retained stays listed.
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use duet_config::PARTIES;
 use duet_local::{LocalCluster, NodeId, NodeRole};
-use duet_protocol::{Party, Version};
+use duet_protocol::{Party, Round, Version};
 use tempfile::TempDir;
 
 use crate::ledger::recover_ledger;
@@ -114,27 +115,28 @@ async fn versions_that_neither_operator_stores_are_no_longer_listed() {
     run_duet(directory.path(), "model export model.npy --model-version 2 --config leader/duet.toml").await;
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test]
+async fn an_adopted_ledger_lists_the_models_that_only_this_operator_retains() {
+    let (directory, cluster) = publish_versions(100).await;
+    let helper_config = fs::read(cluster.get_config_path(Party::Helper)).unwrap();
+    cluster.stop_all().unwrap();
+    set_retention(&cluster, 100, 3);
+    fs::write(cluster.get_config_path(Party::Helper), helper_config).unwrap();
+    cluster.start_all().unwrap();
+    let count_models = async |party| list_models(&cluster, party).await.map_or(0, |models| models.len());
+    wait_until("the leader retains 3 models", async || count_models(Party::Leader).await == 3).await;
+    wait_until("the helper retains 7 models", async || count_models(Party::Helper).await == 7).await;
+    let helper = cluster.get_admin(Party::Helper).unwrap();
+    let expected_list = helper.download_list(Round(0)).await.unwrap();
+    // The leader learns every 5 s what the helper keeps, and then removes the rest.
+    tokio::time::sleep(Duration::from_secs(7)).await;
 
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the helper does not list its retained models")]
-    async fn an_adopted_ledger_lists_the_models_that_only_this_operator_retains() {
-        let (directory, cluster) = publish_versions(100).await;
-        let helper_config = fs::read(cluster.get_config_path(Party::Helper)).unwrap();
-        cluster.stop_all().unwrap();
-        set_retention(&cluster, 100, 3);
-        fs::write(cluster.get_config_path(Party::Helper), helper_config).unwrap();
-        cluster.start_all().unwrap();
-        let count_models = async |party| list_models(&cluster, party).await.map_or(0, |models| models.len());
-        wait_until("the leader retains 3 models", async || count_models(Party::Leader).await == 3).await;
-        wait_until("the helper retains 7 models", async || count_models(Party::Helper).await == 7).await;
-        recover_ledger(&directory, &cluster, Party::Helper).await;
-        cluster.start(NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 }).unwrap();
-        wait_until("the ledger is adopted", async || count_models(Party::Helper).await > 0).await;
-        // The backfill runs every 5 s.
-        tokio::time::sleep(std::time::Duration::from_secs(12)).await;
-        assert_eq!(count_models(Party::Helper).await, 7, "the helper does not list its retained models");
-    }
+    recover_ledger(&directory, &cluster, Party::Helper).await;
+    cluster.start(NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 }).unwrap();
+    wait_until("the ledger is adopted", async || count_models(Party::Helper).await > 0).await;
+    assert_eq!(count_models(Party::Helper).await, 7, "the helper does not list its retained models");
+    assert_eq!(count_models(Party::Leader).await, 3);
+    wait_until("the helper serves the list", async || helper.download_list(Round(0)).await.is_ok()).await;
+    assert_eq!(helper.download_list(Round(0)).await.unwrap(), expected_list);
+    run_duet(directory.path(), "model export model.npy --model-version 1 --config helper/duet.toml").await;
 }
