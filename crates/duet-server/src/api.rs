@@ -82,7 +82,7 @@ define_methods! {
     Coordinator GetFitness {} -> (Fitness, u64), callers: [COORDINATOR];
 
     /// Starts a worker's session. It is bulk because a worker can store hundreds of thousands of lists.
-    Primary Register { registration: Registration, record: LedgerRecord }
+    Primary Register { registration: Registration, record: Box<LedgerRecord> }
         -> Result<(Admission, WorkerSecrets), AddressInUse>, callers: [WORKER], bulk: true;
     /// Sends a worker's events, and shows that it is alive.
     Primary Report { session: Session, load: WorkerLoad, events: Vec<Event> } -> (), callers: [WORKER];

@@ -159,8 +159,10 @@ impl PrimarySession {
             blobs: self.storage.store.list_blobs(),
             accumulators: self.aggregator.first_pass.take_reports(),
         };
-        let (admission, secrets) =
-            self.uplink.call(Register { registration, record }, TIMING.session_call_timeout).await??;
+        let (admission, secrets) = self
+            .uplink
+            .call(Register { registration, record: Box::new(record) }, TIMING.session_call_timeout)
+            .await??;
         self.keyring.set_secrets(secrets);
         for round in admission.discarded_rounds {
             tracing::info!(%round, "discarding an accumulator whose batches were reassigned");
