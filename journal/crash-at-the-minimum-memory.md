@@ -11,6 +11,7 @@ count every thread's stack. And the minimum assumed rows of 8 bits in every mode
 **Cost.** Such workers need more memory to start. Under these limits small allocations lose mimalloc's speed, which was not measured.
 
 **Open.** With the built-in rule, the minimum has no room reserved for a further pass over the whole catalog at 32 bits.
+`the_minimum_memory_covers_a_further_pass_over_the_whole_catalog` shows that by arithmetic; no such crash was reproduced.
 
 **Tests.** `a_worker_runs_within_its_minimum_memory` and `a_worker_runs_within_its_minimum_address_space` take the limit from the worker's own refusal.
 `wide_rows_raise_the_minimum` covers the modes.

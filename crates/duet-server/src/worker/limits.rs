@@ -107,6 +107,29 @@ mod tests {
         assert!(message.contains("at least 4263 MiB"), "{message}");
     }
 
+    mod known_issues {
+        use duet_dpf::Width;
+
+        use super::*;
+
+        /// The sum leaves out the layouts, the totals and everything that does not depend on the catalog.
+        #[test]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "less than its tables and accumulators")]
+        fn the_minimum_memory_covers_a_further_pass_over_the_whole_catalog() {
+            const SERVING_ROW_BYTES: usize = 117;
+            let parameters = Parameters { catalog_rows: 20_000_000, ..create_parameters() };
+            let row_bytes =
+                2 * SERVING_ROW_BYTES + 2 * Width::Bits8.get_total_bytes() + Width::Bits32.get_total_bytes();
+            let memory_bytes = row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
+            let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters);
+            assert!(
+                result.is_err(),
+                "a worker accepts memory_bytes={memory_bytes}, less than its tables and accumulators"
+            );
+        }
+    }
+
     #[test]
     fn the_limits_follow_the_scarcer_resource() {
         assert_eq!(derive_limits(u64::MAX, u64::MAX).unwrap(), Limits::MAX);

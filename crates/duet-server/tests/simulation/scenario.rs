@@ -5,9 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_control::Fault;
 use duet_ledger::Policy;
-use duet_model::Rule;
-use duet_protocol::{Deployment, Parameters, Party, Profile};
+use duet_model::{NoiseSettings, Rule};
+use duet_protocol::{Deployment, Parameters, Party, Profile, Round};
+use duet_server::MemoryFault;
 use duet_transport::{Client, EncodedCall, Role};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -56,12 +58,23 @@ pub struct Options {
     pub catalog_rows: u32,
     pub round_deadline: Duration,
     pub update_kind: UpdateKind,
+    pub round_size: u32,
+    pub pass_duration: Duration,
+    pub has_noise: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        let (round_deadline, update_kind) = (Duration::from_secs(4), UpdateKind::Small);
-        Self { worker_count: 4, phone_count: 6, catalog_rows: 2048, round_deadline, update_kind }
+        Self {
+            worker_count: 4,
+            phone_count: 6,
+            catalog_rows: 2048,
+            round_deadline: Duration::from_secs(4),
+            update_kind: UpdateKind::Small,
+            round_size: 1000,
+            pass_duration: Duration::from_millis(40),
+            has_noise: false,
+        }
     }
 }
 
@@ -108,7 +121,10 @@ impl Scenario {
 
     /// Runs under every checker but that of progress, in whose place the test has its own limit.
     pub fn run_for(&mut self, seconds: u64) {
-        let end_time = get_time() + Duration::from_secs(seconds);
+        self.run_until(get_time() + Duration::from_secs(seconds));
+    }
+
+    pub fn run_until(&mut self, end_time: Duration) {
         self.world.checkers.lock().cordons.has_fault = true;
         while get_time() < end_time {
             self.world.checkers.lock().progress.disturbance_time = get_time();
@@ -123,6 +139,24 @@ impl Scenario {
                 self.max_publication_delay = self.max_publication_delay.max(get_time() - seal_time);
             }
         }
+    }
+
+    /// Returns the fault for which `worker` is cordoned in its operator's latest status.
+    pub fn get_cordon(&self, worker: NodeId) -> Option<Fault> {
+        let checkers = self.world.checkers.lock();
+        let workers = &checkers.statuses[worker.get_party() as usize].as_ref()?.workers;
+        workers.iter().find(|status| status.info.address == worker.get_address())?.state.get_fault()
+    }
+
+    /// Returns the number of uploads in all rounds.
+    pub fn count_uploads(&self) -> u64 {
+        let chain = &self.world.checkers.lock().chain;
+        (0..=chain.open_round.0).map(|round| u64::from(chain.count_uploads(Round(round)))).sum()
+    }
+
+    pub fn set_memory_fault(&self, worker: NodeId, fault: Option<MemoryFault>) {
+        self.world.checkers.lock().cordons.faulty_workers.insert(worker);
+        self.world.nodes[&worker].memory_faults.set_fault(fault);
     }
 
     pub fn list_workers(&self, party: Party) -> Vec<NodeId> {
@@ -194,6 +228,10 @@ fn create_topology(options: &Options) -> Topology {
     let drawn = Topology::draw();
     let mut parameters = Parameters::new(options.catalog_rows, 1, 1000);
     parameters.learning.rule = Rule::AppSupplied;
+    if options.has_noise {
+        parameters.learning.noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 100 });
+        parameters.learning.unit = 64;
+    }
     let [leader, helper] = PARTIES.map(|party| {
         let profile = drawn.deployment.get_profile(party).clone();
         Profile {
@@ -208,12 +246,12 @@ fn create_topology(options: &Options) -> Topology {
     };
     Topology {
         deployment: Deployment::new(leader, helper).unwrap(),
-        policy: Policy { copy_count: 2, round_deadline: options.round_deadline, ..Policy::new(1000) },
+        policy: Policy { copy_count: 2, round_deadline: options.round_deadline, ..Policy::new(options.round_size) },
         changes: Vec::new(),
         nodes: PARTIES.into_iter().flat_map(create_nodes).collect(),
         coordinator_count: COORDINATOR_COUNT,
         phone_count: 0,
-        pass_duration: Duration::from_millis(40),
+        pass_duration: options.pass_duration,
         zone_count: 0,
         ..drawn
     }

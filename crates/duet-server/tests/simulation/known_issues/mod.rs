@@ -1,5 +1,7 @@
 //! Open bugs, whose tests are expected to fail. Each also has a control run without the trigger, which must pass.
 
+mod outages;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,56 @@
+//! Workers that are wrong or slow are cordoned.
+
+use std::time::Duration;
+
+use duet_control::Fault;
+use duet_protocol::Party;
+use duet_server::{MemoryFault, MemoryRegion};
+use duet_transport::Role;
+
+use crate::scenario::{Options, Scenario, assert_within_limit};
+use crate::system::get_time;
+use crate::topology::{NodeId, PARTIES};
+
+/// Every worker owns one of the four shards, and so samples noise. In the control only the leader's worker is wrong.
+#[test]
+fn a_worker_of_each_operator_with_wrong_noise_is_cordoned() {
+    assert_within_limit("rounds until the last cordon", 5, |directory, has_trigger| {
+        let mut scenario =
+            Scenario::start(directory, Options { catalog_rows: 4096, has_noise: true, ..Options::default() });
+        scenario.run_for(10);
+        let workers = [NodeId::new(Party::Leader, Role::Worker, 3), NodeId::new(Party::Helper, Role::Worker, 0)];
+        let workers = &workers[..if has_trigger { 2 } else { 1 }];
+        for (worker, bit_index) in workers.iter().zip([2, 9]) {
+            let fault = MemoryFault { region: MemoryRegion::Noise, bit_index, is_persistent: true };
+            scenario.set_memory_fault(*worker, Some(fault));
+        }
+        let get_version = |scenario: &Scenario| scenario.world.checkers.lock().models.get_next_version().0;
+        let first_version = get_version(&scenario);
+        while workers.iter().any(|worker| scenario.get_cordon(*worker) != Some(Fault::WrongResult)) {
+            scenario.run_for(1);
+            assert!(get_time().as_secs() < 90, "a worker with wrong noise is not cordoned after 80 s");
+        }
+        get_version(&scenario) - first_version
+    });
+}
+
+/// One worker of each operator runs for 1% of the time. In the control only the leader's does.
+#[test]
+fn a_worker_that_hardly_runs_is_cordoned_as_stalled() {
+    assert_within_limit("seconds until the last cordon", 6, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { phone_count: 20, ..Options::default() });
+        scenario.run_for(10);
+        let workers = PARTIES.map(|party| NodeId::new(party, Role::Worker, 0));
+        let workers = &workers[..if has_trigger { 2 } else { 1 }];
+        let run_period = |_: &u64| {
+            for (is_paused, duration_ms) in [(true, 495), (false, 5), (true, 495), (false, 5)] {
+                workers
+                    .iter()
+                    .for_each(|id| scenario.world.nodes.get_mut(id).unwrap().conditions.is_paused = is_paused);
+                scenario.run_until(get_time() + Duration::from_millis(duration_ms));
+            }
+            workers.iter().any(|worker| scenario.get_cordon(*worker) != Some(Fault::Stalled))
+        };
+        1 + (0..60).take_while(run_period).count() as u64
+    });
+}
