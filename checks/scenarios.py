@@ -103,6 +103,18 @@ def create_flip_scenarios() -> dict[str, Table]:
         scenarios[f"flip-{memory}-persistent"] = persistent_workload.get(memory, workload) | {
             "faults": persistent_flips
         }
+    # Both operators assign shards alike, so these workers build the same ones, and their wrong hashes would agree.
+    same_flip = create_fault(
+        0.1,
+        "flip_bit",
+        "leader.worker.0",
+        None,
+        memory="shard",
+        bit=77,
+        persistent=True,
+        other_targets=["helper.worker.0"],
+    )
+    scenarios["flip-shard-at-both-builders"] = GAUSSIAN | {"catalog_rows": 20000, "faults": [same_flip]}
     return scenarios
 
 

@@ -14,4 +14,4 @@ build without copies, and the publication names the builder. Failing the task wo
 
 **Cost.** Three multiplications a lane in each build. The time was not measured.
 
-**Test.** `the_same_flipped_bit_in_both_operators_shards_is_not_published`, on a real cluster.
+**Test.** `the_same_flipped_bit_in_both_operators_shards_is_not_published`, on a real cluster. The campaign's `flip-shard-at-both-builders` makes the flip persistent, and passed 2 of 2 runs.

@@ -1,0 +1,24 @@
+# Fault tests had been weakened after they failed
+
+**Found by** a language model that read the project's history.
+
+**How it showed.** Several tests had lost a requirement or a part of their load, each time after a failure.
+
+| What was lost | Now | Evidence |
+|---|---|---|
+| The Poisson arrivals of `failing-disks`, `hung-disks` and `slow-workers` | Restored. | Each passed 9 or more runs on a busy machine, 3 or more of them with two clusters on two cores. |
+| The cordon in `slow-workers` | `a_worker_that_hardly_runs_is_cordoned_as_stalled` requires it under virtual time. | In 1 of 6 real runs a slow worker timed out instead, which the promises allow. |
+| Goodput under overload | `goodput_holds_with_five_times_as_many_phones` requires it under virtual time, where slow passes are the bottleneck and cores are not. | In 6 seeds, 100 uploads took 38 to 48 s with 30 phones, and 38 to 44 s with 150. |
+| The same flip at both builders | [In the campaign again](same-flip-in-both-builders.md). | It passed 2 of 2 runs. |
+
+**Not reproduced.** One run had cordoned only one of two workers with wrong noise. In `a_worker_of_each_operator_with_wrong_noise_is_cordoned` both are cordoned within
+2 rounds, in each of 6 seeds. The cause in that run is unknown.
+
+**Still open.** No fix was tried for these two.
+
+- The progress checker counts a worker that is cordoned for wrong results as faulty for the rest of the run. `uploads_are_acked_if_copy_count_needs_a_worker_that_was_wrong` is
+  the case that needs this: a cordon that outlasts its error, and a full disk, refuse all uploads of three workers.
+- A phone asks another worker about its own only after a late ping. `a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_pings` shows it waiting for
+  `response_timeout`. Whether that caused the [fetch of 12.4 s](failure-detector.md#left) is unknown.
+
+**Cost.** A fixed arrival rate can overload a machine that is much slower than those runs had.
