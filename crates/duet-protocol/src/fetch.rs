@@ -69,7 +69,7 @@ pub struct MaskedAnswer {
 /// The body of a successful fetch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FetchResponse {
-    /// The version that both operators answered from. The hashes that a phone does not need are folded into `model_hash`.
+    /// The version that both operators answered from. Its record shows `change_count` and the parameters in force.
     pub version: SignedVersion,
     /// The XOR of both operators' answers.
     pub answer: MaskedAnswer,
@@ -79,7 +79,7 @@ impl FetchResponse {
     /// Combines both operators' answers from `version`.
     pub fn new(mut version: SignedVersion, mut leader_answer: Vec<u8>, helper_answer: &MaskedAnswer) -> Self {
         duet_dpf::add_answer(&mut leader_answer, &helper_answer.bytes);
-        version.record = version.record.fold_hashes();
+        version.record = version.record.fold_for_fetch();
         Self { version, answer: MaskedAnswer { nonce: helper_answer.nonce, bytes: leader_answer.into() } }
     }
 

@@ -192,10 +192,19 @@ impl VersionRecord {
         record
     }
 
-    /// Returns the shortest record with the same hash that still shows the parameters in force.
-    pub(crate) fn fold_hashes(&self) -> Self {
+    /// Returns the shortest record with the same hash that still shows `change_count` and the parameters in force.
+    pub(crate) fn fold_for_fetch(&self) -> Self {
+        if self.changes.change_count == 0 { self.fold_hashes() } else { self.fold_serving_hash() }
+    }
+
+    fn fold_serving_hash(&self) -> Self {
         let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
-        let mut model_hash = self.serving_hash.map_or(self.model_hash, fold);
+        Self { model_hash: self.serving_hash.map_or(self.model_hash, fold), serving_hash: None, ..self.clone() }
+    }
+
+    /// Returns the shortest record with the same hash that still shows the parameters in force.
+    fn fold_hashes(&self) -> Self {
+        let mut model_hash = self.fold_serving_hash().model_hash;
         let folded_changes = OperatorChanges { parameters: None, ..self.changes };
         if !folded_changes.is_empty() {
             model_hash = hash_value(Domain::ChangedModel, &(model_hash, folded_changes));

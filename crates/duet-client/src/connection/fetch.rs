@@ -1,7 +1,7 @@
 //! One attempt of a fetch.
 
 use duet_dpf::FetchDecoder;
-use duet_protocol::{FetchResponse, MaskSecret, MutableParameters, Request, Version};
+use duet_protocol::{FetchResponse, MaskSecret, MutableParameters, OperatorChanges, Request, Version};
 
 use super::{AttemptOptions, Connection, Worker};
 use crate::{Error, Row};
@@ -21,6 +21,8 @@ pub struct SealedFetch {
 pub struct FetchedRows {
     /// The version that all rows come from.
     pub version: Version,
+    /// The number of restores and parameter changes up to that version. A leader of 0.3.0 always reports 0.
+    pub change_count: u64,
     /// The parameters in force at that version, if the operators have changed them.
     pub changed_parameters: Option<MutableParameters>,
     /// The rows in the order requested. A row is `None` if it had no slot in the key, about once in 2^39 fetches.
@@ -37,11 +39,12 @@ impl Connection {
             let response: FetchResponse = duet_protocol::decode(body)?;
             let rows = response.open(self.get_deployment(), mask_secret, decoder, request.get_header().version)?;
             let version = response.version.record.version;
-            let changed_parameters = response.version.record.changes.parameters;
+            let OperatorChanges { change_count, parameters: changed_parameters, .. } = response.version.record.changes;
             self.record_version(version);
             Ok((
                 FetchedRows {
                     version,
+                    change_count,
                     changed_parameters,
                     rows: rows.iter().map(|row| row.map(|row| row.decode())).collect(),
                 },

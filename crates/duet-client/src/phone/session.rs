@@ -1,6 +1,7 @@
 //! Training sessions and recommendations.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
+use std::iter;
 use std::time::Duration;
 
 use duet_model::{Listener, SessionInput, select_cover_rows, select_ratings, train};
@@ -11,7 +12,7 @@ use rand::rngs::ChaCha12Rng;
 use super::outbox::Draft;
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::retry::Backoff;
-use crate::{Error, PacingLimits, Rating, Row, VerifiedAck};
+use crate::{Error, FetchedRows, PacingLimits, Rating, Row, VerifiedAck};
 
 /// The most candidates in one call of [`Phone::recommend`]: 100 fetches, or about 15 MB of traffic.
 pub const MAX_CANDIDATE_COUNT: usize = 100 * duet_dpf::MAX_ROWS;
@@ -208,6 +209,7 @@ impl Phone {
     /// Returns the best `count` of the `candidates` that are not in `ratings`, best first, with predicted ratings.
     ///
     /// It makes one fetch for the ratings and one for each 300 candidates. Each is like a training session's fetch.
+    /// If the operators restore rows or change parameters during the call, it repeats the fetches that preceded that.
     /// On one version, the same set of ratings and the same candidates give the same result.
     pub async fn recommend(
         &mut self,
@@ -225,18 +227,38 @@ impl Phone {
         sorted_ratings.sort_unstable_by_key(|rating| rating.row);
         // The sample needs no secret seed, because no update is computed from it.
         let selected_ratings = select_ratings(&sorted_ratings, &mut ChaCha12Rng::seed_from_u64(0));
-        self.connection.reset_sent_bytes();
-        let input = self.fetch_selected_rows(selected_ratings, Vec::new()).await?;
+        let rated_indices = Vec::from_iter(selected_ratings.iter().map(|rating| rating.row));
         // Candidates are filtered only after the last fetch, so that no fetch depends on the ratings.
-        let mut rows = Vec::with_capacity(candidates.len());
-        for row_indices in candidates.chunks(duet_dpf::MAX_ROWS) {
-            rows.extend(self.fetch_rows(row_indices).await?.rows);
-        }
-        let settings =
-            &self.connection.get_deployment().get_parameters().apply_changes(input.changed_parameters).learning;
-        let fetched = candidates.iter().zip(&rows).filter_map(|(&index, row)| Some((index, row.as_ref()?)));
+        let batches = Vec::from_iter(iter::once(&rated_indices[..]).chain(candidates.chunks(duet_dpf::MAX_ROWS)));
+        let fetches = self.fetch_batches(&batches).await?;
+        let parameters = self.connection.get_deployment().get_parameters().apply_changes(fetches[0].changed_parameters);
+        let mut rows = fetches.iter().flat_map(|fetched| &fetched.rows);
+        let (ratings, rated_rows): (Vec<_>, Vec<_>) =
+            selected_ratings.into_iter().filter_map(|rating| Some((rating, (*rows.next()?)?))).unzip();
+        let fetched = candidates.iter().zip(rows).filter_map(|(&index, row)| Some((index, row.as_ref()?)));
         let unrated = fetched.filter(|(index, _)| excluded_rows.insert(*index));
-        Ok(Listener::fit(settings, &input.ratings, &input.rows).rank(unrated, count))
+        Ok(Listener::fit(&parameters.learning, &ratings, &rated_rows).rank(unrated, count))
+    }
+
+    /// Returns one fetch for each of `batches`, none of them from before the highest `change_count` seen.
+    ///
+    /// A change repeats every earlier fetch, whichever rows it has affected. No fetch accepts a lower version than the
+    /// preceding one, and each further pass needs a higher count that both operators have signed.
+    async fn fetch_batches(&mut self, batches: &[&[u32]]) -> Result<Vec<FetchedRows>, Error> {
+        let mut fetches = VecDeque::<FetchedRows>::with_capacity(batches.len());
+        let (mut next_index, mut change_count) = (0, 0);
+        while fetches.len() < batches.len() {
+            let fetched = self.fetch_rows(batches[next_index]).await?;
+            if fetched.change_count > change_count {
+                change_count = fetched.change_count;
+                fetches.clear();
+            }
+            fetches.push_back(fetched);
+            next_index = (next_index + 1) % batches.len();
+        }
+        // The oldest remaining fetch is that of `batches[next_index]`.
+        fetches.rotate_right(next_index);
+        Ok(fetches.into())
     }
 
     async fn fetch_selected_rows(

@@ -200,6 +200,28 @@ async fn recommend_ranks_unrated_candidates_with_ordinary_fetches() {
 }
 
 #[tokio::test]
+async fn recommend_combines_no_rows_from_before_and_after_a_restore() {
+    let candidates = Vec::from_iter(0..700);
+    let cases: [(&[usize], usize); 5] = [(&[1], 5), (&[2], 6), (&[3], 7), (&[1, 4], 8), (&[2, 3], 7)];
+    for (restore_points, expected_fetch_count) in cases {
+        for ratings in [create_ratings(0), create_ratings(100)] {
+            let cluster = MockCluster::start(1);
+            for &fetch_count in restore_points {
+                let mut rows = cluster.lock().get_latest_rows().to_vec();
+                rows.rotate_left(fetch_count);
+                cluster.lock().scheduled_restores.push_back((fetch_count, rows));
+            }
+            let (mut phone, log) = cluster.create_phone();
+            let actual = phone.recommend(&ratings, &candidates, 700).await.unwrap();
+            let fetch_count = log.list_attempts(RequestKind::Fetch).len();
+            let expected = phone.recommend(&ratings, &candidates, 700).await.unwrap();
+            assert!(actual == expected, "restores after the fetches {restore_points:?} give a mixed answer");
+            assert_eq!(fetch_count, expected_fetch_count, "restores after the fetches {restore_points:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn recommendations_depend_only_on_the_set_of_ratings() {
     let cluster = MockCluster::start(1);
     let (mut phone, mut ratings) = (cluster.create_phone().0, create_ratings(500));

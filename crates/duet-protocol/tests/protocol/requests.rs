@@ -123,7 +123,7 @@ fn fetch_response_is_bound_to_its_request_and_version() {
 }
 
 #[test]
-fn a_fetch_response_omits_the_hashes_of_operator_updates_and_cannot_omit_changed_parameters() {
+fn a_fetch_response_shows_the_change_count_and_cannot_omit_changed_parameters() {
     let fixture = Fixture::new();
     let (request, secret, decoder) = fixture.seal_fetch(1);
     let parameters = Some(MutableParameters { rounds_per_epoch: 400, ..fixture.deployment.get_parameters().into() });
@@ -134,7 +134,8 @@ fn a_fetch_response_omits_the_hashes_of_operator_updates_and_cannot_omit_changed
     let header = fixture.sign_header(Digest::default(), record.compute_hash());
     let mut response = fixture.answer_fetch(&request, SignedVersion { record, header });
     let open = |response: &FetchResponse| response.open(&fixture.deployment, &secret, &decoder, Version(0)).map(drop);
-    assert_eq!(response.version.record.changes, OperatorChanges { parameters, ..Default::default() });
+    let record = &response.version.record;
+    assert_eq!((record.changes.change_count, record.changes.parameters, record.serving_hash), (1, parameters, None));
     open(&response).unwrap();
     response.version.record = response.version.record.fold_optional_fields();
     assert!(matches!(open(&response), Err(Error::Answer(duet_dpf::Error::InvalidAnswer))));
@@ -155,8 +156,13 @@ fn longest_fetch_response_is_within_its_bound() {
     let fixture = Fixture::new();
     let mut response = fixture.answer_fetch(&fixture.seal_fetch(1).0, fixture.sign_version(Round(0), &[]));
     response.version.record.noise_contributions = Some(Default::default());
-    response.version.record.changes.parameters = Some(fixture.deployment.get_parameters().into());
-    assert!(encode(&response).len() <= FetchResponse::get_max_length(fixture.deployment.get_catalog()));
+    let (parameters, hash) = (Some(fixture.deployment.get_parameters().into()), Some(Digest::default()));
+    // The round of a restore has no uploads, so the guard finds nothing to reverse in it.
+    for (restore, next_reversal) in [(hash, None), (None, hash)] {
+        response.version.record.changes =
+            OperatorChanges { change_count: 1, parameters, reversal: hash, restore, next_reversal };
+        assert!(encode(&response).len() <= FetchResponse::get_max_length(fixture.deployment.get_catalog()));
+    }
 }
 
 #[test]

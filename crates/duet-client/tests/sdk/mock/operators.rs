@@ -63,6 +63,9 @@ pub struct Operators {
     /// The list of each round, the open one last.
     pub lists: Vec<Vec<UploadId>>,
     pub versions: Vec<(SignedVersion, Vec<Row>)>,
+    /// For each future restore, the total number of fetches that precede it, and its rows.
+    pub scheduled_restores: VecDeque<(usize, Vec<Row>)>,
+    change_count: u64,
     next_rows: Vec<Row>,
     secrets: [OperatorSecret; 2],
     evaluator: Evaluator,
@@ -103,6 +106,8 @@ impl Operators {
             requests,
             lists,
             versions,
+            scheduled_restores: VecDeque::new(),
+            change_count: 0,
             next_rows,
             secrets,
             evaluator,
@@ -137,7 +142,11 @@ impl Operators {
             list: list.unwrap_or_default(),
             noise_contributions: None,
             model_hash: hash_bytes(&encode_rows(&self.next_rows)),
-            changes: OperatorChanges { parameters: self.changed_parameters, ..Default::default() },
+            changes: OperatorChanges {
+                change_count: self.change_count,
+                parameters: self.changed_parameters,
+                ..Default::default()
+            },
             serving_hash: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());
@@ -170,7 +179,19 @@ impl Operators {
             }
             (_, RequestKind::Upload) => Ok(self.answer_upload(&request, fault).encode()),
             _ if request.get_header().version.0 >= self.versions.len() as u64 => Err(ErrorCode::UnknownVersion),
-            _ => Ok(encode(&self.answer_fetch(&request, fault))),
+            _ => {
+                let response = self.answer_fetch(&request, fault);
+                self.apply_due_restore();
+                Ok(encode(&response))
+            }
+        }
+    }
+
+    fn apply_due_restore(&mut self) {
+        let fetch_count = self.list_requests(RequestKind::Fetch).len();
+        if let Some((_, rows)) = self.scheduled_restores.pop_front_if(|(due_count, _)| *due_count == fetch_count) {
+            (self.next_rows, self.change_count) = (rows, self.change_count + 1);
+            self.publish_version();
         }
     }
 
