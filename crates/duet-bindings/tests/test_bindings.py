@@ -129,8 +129,10 @@ def test_cancellation_ends_a_call_without_its_event_loop(cluster: Cluster, tmp_p
 def test_number_outside_its_type_is_an_invalid_argument(
     cluster: Cluster, tmp_path: Path, row: int, value: float
 ) -> None:
+    phone = open_phone(cluster, tmp_path)
     with pytest.raises(InvalidArgumentError):
-        asyncio.run(open_phone(cluster, tmp_path).run_session([Rating(row=row, value=value)]))
+        asyncio.run(phone.run_session([Rating(row=row, value=value)]))
+    assert 60_000 <= phone.get_next_session_delay_ms() <= 960_000
 
 
 def test_closing_a_phone_ends_its_calls_and_unlocks_its_directory(cluster: Cluster, tmp_path: Path) -> None:

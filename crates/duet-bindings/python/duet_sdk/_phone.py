@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import atexit
+import math
 import os
 import threading
 import time
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
 
 EXIT_TIMEOUT_SECONDS = 5
 EXIT_POLL_INTERVAL_SECONDS = 0.005
+MAX_UINT32 = 2**32 - 1
+MAX_FLOAT32 = (2 - 2**-23) * 2**127
 
 Result = TypeVar("Result")
 
@@ -52,7 +55,7 @@ class Phone(generated.Phone):
         self, ratings: list[Rating], cancellation: Cancellation | None = None
     ) -> SessionReport:
         """Fetches, trains and uploads, or delivers the upload of an interrupted session, and returns the ack."""
-        return await self._run_call(super().run_session, ratings, cancellation)
+        return await self._run_call(self._run_limited_session, ratings, cancellation)
 
     async def flush_outbox(self, cancellation: Cancellation | None = None) -> Ack | None:  # type: ignore[override]
         """Delivers the upload of an interrupted session, if there is one."""
@@ -63,6 +66,14 @@ class Phone(generated.Phone):
     ) -> list[Rating]:
         """Returns the best `count` of the `candidates` that are not in `ratings`, best first."""
         return await self._run_call(super().recommend, ratings, candidates, count, cancellation)
+
+    async def _run_limited_session(self, ratings: list[Rating], cancellation: Cancellation | None) -> SessionReport:
+        """Lets the SDK refuse a number that UniFFI cannot convert, because only the SDK sets the delay."""
+        try:
+            return await super().run_session(ratings, cancellation)
+        except (ValueError, OverflowError):
+            ratings = [_limit_rating(rating) for rating in ratings]
+        return await super().run_session(ratings, cancellation)
 
     async def _run_call(self, method: Callable[..., Awaitable[Result]], *arguments: object) -> Result:
         key, loop = object(), asyncio.get_running_loop()
@@ -79,6 +90,12 @@ class Phone(generated.Phone):
             if _exit_event.is_set() and threading.current_thread().daemon:
                 _blocked_loops.add(loop)
                 threading.Event().wait()
+
+
+def _limit_rating(rating: Rating) -> Rating:
+    """Replaces a number that UniFFI cannot convert by one that the SDK refuses."""
+    row = rating.row if 0 <= rating.row <= MAX_UINT32 else MAX_UINT32
+    return Rating(row=row, value=rating.value if abs(rating.value) <= MAX_FLOAT32 else math.inf)
 
 
 @contextmanager
