@@ -14,8 +14,18 @@ have registered and the registration period has passed after that. It signs the 
 
 **Cost.** Such a block holds up the ledger until the helper has `copy_count` workers. A seal that the helper had released takes effect in spite of a later pause.
 
-**Still open.** If `copy_count` workers that were down during the release start first, and all that recorded it start later, the block is still voided. A restored ledger does not know which
-workers exist, so it cannot wait for all of them, and a helper that never voided a seal after a restart would seal rounds during a pause.
+## Workers without the record
 
-**Tests.** `a_pause_voids_no_released_seal_if_the_helpers_coordinators_start_first` and `a_pause_voids_no_released_seal_if_the_helpers_workers_start_first`.
-`a_pause_voids_no_released_seal_if_workers_without_its_record_start_first` is expected to fail.
+The block was still voided if `copy_count` workers that were down during the release started first, and all that recorded it started later. A restored ledger does not know which
+workers exist, so it cannot wait for all of them.
+
+**Cause.** The helper released a list as soon as it had signed the seal, while the leader could still void that block.
+
+**Fix.** The leader's status names its open round, and the helper plans the sum of a round only once that is a later one. The leader never voids a block that it has committed, so
+a pending seal has no release. The wait for the workers remains for the releases of version 0.3.0, and for a leader whose ledger is restored too.
+
+**Cost.** The helper's sum starts after the leader's commit and one status exchange, which the commit triggers. The evaluation of uploads does not wait. `PeerStatus` has one more field.
+
+**Tests.** `a_pause_voids_no_released_seal_if_workers_without_its_record_start_first` accepts a voided seal only if no worker has a release, and requires that the round is then published.
+`a_pause_voids_no_released_seal_if_the_helpers_coordinators_start_first` and `a_pause_voids_no_released_seal_if_the_helpers_workers_start_first` now write the release records by hand,
+because the workers no longer do so at that point.

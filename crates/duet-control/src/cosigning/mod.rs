@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use changes::{ApprovalSummary, ChangeStatus};
 use duet_ledger::{Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
-use duet_protocol::{Digest, Party, SealingKey, SealingKeys, Signed, encode, hash_bytes};
+use duet_protocol::{Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 pub use pending::{Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs};
 pub use review::Decision;
@@ -176,6 +176,8 @@ impl Cosigner {
             is_synchronized: self.is_synchronized,
             ledger_record: Arc::default(),
             unavailability: self.describe_pause(settings).or(outage),
+            first_voidable_round: (self.party == Party::Helper)
+                .then(|| last_status.map_or(Round(0), |status| status.open_round)),
             sealing_keys: last_status.map(get_keys),
             key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),
@@ -205,6 +207,7 @@ impl Cosigner {
         PeerStatus {
             is_synchronized: self.is_synchronized,
             acked_block: None,
+            open_round: ledger.get_chain().get_open_round(),
             is_paused: ledger.get_settings().is_paused,
             is_catching_up: scheduler.is_catching_up(),
             is_cut_off: scheduler.is_cut_off(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{AckedBlock, Attestation, Endorsement};
-use duet_protocol::{Digest, SealingKey, Signed, Version};
+use duet_protocol::{Digest, Round, SealingKey, Signed, Version};
 use serde::Serialize;
 
 use crate::{ApprovalSummary, ShardBuild, WorkerDirectory, WorkerStatus};
@@ -16,6 +16,8 @@ pub struct PeerStatus {
     pub is_synchronized: bool,
     /// The block that the sender's workers record. The receiver's do so too, so that either operator's reveal its loss.
     pub acked_block: Option<AckedBlock>,
+    /// The open round of the sender's chain. It has committed the seals of all earlier rounds.
+    pub open_round: Round,
     /// Whether the administrator has paused the rounds.
     pub is_paused: bool,
     /// See [`Scheduler::is_catching_up`](crate::Scheduler::is_catching_up).

@@ -116,19 +116,22 @@ impl Aggregation {
         self.passes.remove_worker(worker);
     }
 
-    /// Assigns batches, advances the passes of the next version's round if that is sealed, and starts the builds of that
-    /// version once they can get their totals.
+    /// Assigns batches, advances the passes of the next version's round if that is sealed and precedes
+    /// `first_voidable_round`, and starts the builds of that version once they can get their totals.
     pub(super) fn step(
         &mut self,
         now: Duration,
         (chain, storage): (&Chain, &Storage),
         membership: &mut Membership,
         copy_count: usize,
+        first_voidable_round: Option<Round>,
     ) {
         self.evaluation.assign_batches(now, chain, &mut self.claims, storage, membership);
         let is_imported = chain.get_deployment().get_parameters().initial_model_hash.is_some();
         let round = self.build.get_version().get_source_round();
-        if round.map_or(is_imported, |round| chain.get_sealed_round(round).is_none()) {
+        let is_final =
+            |round| chain.get_sealed_round(round).is_some() && first_voidable_round.is_none_or(|first| round < first);
+        if round.map_or(is_imported, |round| !is_final(round)) {
             return;
         }
         let unbuilt_shards = self.build.list_unbuilt_shards(chain, storage);

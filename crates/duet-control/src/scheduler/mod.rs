@@ -59,6 +59,9 @@ pub struct Conditions {
     pub ledger_record: Arc<crate::LedgerRecord>,
     /// Why uploads must be refused, if they must.
     pub unavailability: Option<&'static str>,
+    /// Helper: the first round whose seal the leader has not reported as committed. The leader could still void that seal
+    /// if this ledger were lost, so no total of this round or a later one is released.
+    pub first_voidable_round: Option<Round>,
     /// Both operators' current sealing keys, once the other operator has been reached.
     pub sealing_keys: Option<SealingKeys>,
     /// Which of this operator's HPKE keys are in use.
@@ -249,7 +252,13 @@ impl Scheduler {
                 for id in self.aggregation.evaluation.enforce_deadline(now, chain, &mut self.membership) {
                     self.record_missed_deadline(now, chain, id);
                 }
-                self.aggregation.step(now, (chain, &self.storage), &mut self.membership, self.policy.copy_count);
+                self.aggregation.step(
+                    now,
+                    (chain, &self.storage),
+                    &mut self.membership,
+                    self.policy.copy_count,
+                    conditions.first_voidable_round,
+                );
             }
         }
         std::mem::take(&mut self.notices)

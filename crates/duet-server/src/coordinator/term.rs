@@ -120,6 +120,7 @@ impl PrimaryState {
         let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
         let command = duet_consensus::spawn_blocking(validate).await??;
         self.check_command(&command)?;
+        let open_round = self.coordinator.read_chain(Chain::get_open_round);
         // A command whose caller has gone is still committed, so the lock must outlast this future.
         let replica = self.coordinator.replica.clone();
         let commit = tokio::spawn(async move {
@@ -127,6 +128,10 @@ impl PrimaryState {
             replica.propose(command.into()).await
         });
         commit.await???;
+        // The helper sums a round only once the leader's status shows its seal.
+        if self.coordinator.read_chain(Chain::get_open_round) != open_round {
+            self.exchange_signal.notify_one();
+        }
         self.scheduler_signal.notify_one();
         Ok(())
     }

@@ -10,7 +10,7 @@ use duet_client::{VerifiedAck, Version};
 use duet_config::get_party_name;
 use duet_control::LedgerRecord;
 use duet_local::{LocalCluster, Node, NodeRole};
-use duet_protocol::{Party, Round};
+use duet_protocol::{Party, Round, encode_list, hash_bytes};
 use duet_server::api::LedgerStatus;
 use duet_server::embedded::{LEDGER_RECORD_FILE, RELEASE_FILE_PREFIX};
 use duet_server::{Change, MissingVersionError};
@@ -395,37 +395,40 @@ async fn a_command_before_the_workers_register_keeps_the_settings_that_they_stor
     assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
 }
 
-/// Has the helper sign the seal of round 0 and `workers` record its release. Then stops those, restores the helper's stopped
-/// coordinator to a time before the seal, and pauses the leader, whose pending block still holds the seal.
-async fn pause_with_released_seal(directory: &Path, cluster: &LocalCluster, workers: &[&Node]) {
+/// Has the helper sign the seal of round 0, and gives `workers` the time to sum it. Then stops those, restores the helper's
+/// stopped coordinator to a time before the seal, and pauses the leader, whose pending block still holds the seal.
+/// Returns the ack of the round's only upload.
+async fn pause_with_signed_seal(directory: &Path, cluster: &LocalCluster, workers: &[&Node]) -> VerifiedAck {
     /// The time for the leader to write its proposal to the connection, which is below the timeout of that call.
     const PROPOSAL_DELAY: Duration = Duration::from_millis(700);
     let [leader, helper] = PARTIES.map(|party| list_nodes(cluster, &[party], NodeRole::Coordinator));
-    Phones::open(directory).upload().await.unwrap();
+    let ack = Phones::open(directory).upload().await.unwrap();
     cluster.pause(helper[0].id).unwrap();
     cluster.get_admin(Party::Leader).unwrap().seal_round(Round(0)).await.unwrap();
     tokio::time::sleep(PROPOSAL_DELAY).await;
     cluster.pause(leader[0].id).unwrap();
     back_up_nodes(&helper, "old");
     cluster.resume(helper[0].id).unwrap();
-    let has_release = |worker: &&Node| {
-        let directories = fs::read_dir(&worker.data_directory).unwrap();
-        let mut files = directories.flat_map(|entry| fs::read_dir(entry.unwrap().path())).flatten();
-        files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with(RELEASE_FILE_PREFIX))
-    };
-    wait_until("the helper's workers record the release", async || workers.iter().all(has_release)).await;
-    tokio::time::sleep(PROPOSAL_DELAY).await;
+    wait_for_status(cluster, Party::Helper, "the helper signs the seal", |status| status.open_round == Round(1)).await;
+    tokio::time::sleep(RECORD_DELAY).await;
     kill_nodes(cluster, &[&leader, &helper, workers].concat());
     restore_nodes(&helper, "old");
     start_nodes(cluster, &leader);
     wait_for_status(cluster, Party::Leader, "the leader has a primary", |_| true).await;
     run_duet(directory, "pause --config leader/duet.toml").await;
+    ack
 }
 
+/// The release records are written by hand, as version 0.3.0 wrote them before the leader had committed the seal.
 async fn assert_released_seal_is_signed_again(start_order: [NodeRole; 2]) {
     let (directory, cluster) = start_cluster(1, 2).await;
     let workers = list_nodes(&cluster, &[Party::Helper], NodeRole::Worker);
-    pause_with_released_seal(directory.path(), &cluster, &workers).await;
+    let ack = pause_with_signed_seal(directory.path(), &cluster, &workers).await;
+    let name = format!("{RELEASE_FILE_PREFIX}0-{}", hash_bytes(&encode_list(&ack.get_ack().proof.uploads)));
+    let entries = workers.iter().flat_map(|worker| fs::read_dir(&worker.data_directory).unwrap());
+    for entry in entries.map(Result::unwrap).filter(|entry| entry.file_name().to_string_lossy().starts_with("blobs-")) {
+        fs::write(entry.path().join(&name), []).unwrap();
+    }
     let [first_nodes, last_nodes] = start_order.map(|role| list_nodes(&cluster, &[Party::Helper], role));
     start_nodes(&cluster, &first_nodes);
     tokio::time::sleep(Duration::from_secs(8)).await;
@@ -446,6 +449,36 @@ async fn a_pause_voids_no_released_seal_if_the_helpers_coordinators_start_first(
 #[tokio::test]
 async fn a_pause_voids_no_released_seal_if_the_helpers_workers_start_first() {
     assert_released_seal_is_signed_again([NodeRole::Worker, NodeRole::Coordinator]).await;
+}
+
+#[tokio::test]
+async fn a_pause_voids_no_released_seal_if_workers_without_its_record_start_first() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 4, 2);
+        options.round_deadline = 10 * TEST_TIMEOUT;
+    })
+    .await;
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    let (witnesses, stale) = workers.split_at(2);
+    kill_nodes(&cluster, stale);
+    wait_for_status(&cluster, Party::Helper, "two workers have left", |status| status.workers.len() == 2).await;
+    let first_ack = pause_with_signed_seal(directory.path(), &cluster, witnesses).await;
+    start_nodes(&cluster, &[&coordinators, stale].concat());
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    start_nodes(&cluster, witnesses);
+    wait_for_status(&cluster, Party::Leader, "the ledgers synchronize", |status| status.is_synchronized).await;
+    let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+    let directories = witnesses.iter().flat_map(|worker| fs::read_dir(&worker.data_directory).unwrap());
+    let mut files = directories.flat_map(|entry| fs::read_dir(entry.unwrap().path())).flatten();
+    let is_released = files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with(RELEASE_FILE_PREFIX));
+    assert!(status.open_round == Round(1) || !is_released, "the released seal is voided");
+
+    wait_for_status(&cluster, Party::Helper, "all workers register", |status| status.workers.len() == 4).await;
+    run_duet(directory.path(), "resume --config leader/duet.toml").await;
+    let phones = Phones::open(directory.path());
+    let second_ack = phones.upload().await.unwrap();
+    assert_applied_once(directory.path(), &phones, &[first_ack, second_ack]).await;
 }
 
 /// Has half of the workers of `parties` miss an ack, and then restores all coordinators to a time before it. Returns the
@@ -536,29 +569,6 @@ mod known_issues {
         restore_both_ledgers(&cluster, &Phones::open(directory.path())).await;
         let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
         assert!(status.open_upload_count == 1, "the acked upload is in no round");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the released seal is voided")]
-    async fn a_pause_voids_no_released_seal_if_workers_without_its_record_start_first() {
-        let (directory, cluster) = start_cluster_with(|options| {
-            (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 4, 2);
-            options.round_deadline = 10 * TEST_TIMEOUT;
-        })
-        .await;
-        let [coordinators, workers] =
-            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
-        let (witnesses, stale) = workers.split_at(2);
-        kill_nodes(&cluster, stale);
-        wait_for_status(&cluster, Party::Helper, "two workers have left", |status| status.workers.len() == 2).await;
-        pause_with_released_seal(directory.path(), &cluster, witnesses).await;
-        start_nodes(&cluster, &[&coordinators, stale].concat());
-        tokio::time::sleep(Duration::from_secs(15)).await;
-        start_nodes(&cluster, witnesses);
-        wait_for_status(&cluster, Party::Leader, "the ledgers synchronize", |status| status.is_synchronized).await;
-        let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
-        assert_eq!(status.open_round, Round(1), "the released seal is voided");
     }
 
     #[tokio::test]

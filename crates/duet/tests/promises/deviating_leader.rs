@@ -1,16 +1,17 @@
 //! The test stops the leader's nodes and takes their role, with all of the leader's keys, against the real helper.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use duet_control::aggregation::{PassKind, RowWidths, Source, TotalQuery};
-use duet_control::{Objection, WorkerInfo};
+use duet_control::{Cosigner, Objection, PeerStatus, Scheduler, WorkerInfo};
 use duet_dpf::{RowTotal, Width};
 use duet_ledger::{BlockBody, Command, CosignReply, Ledger, Policy, Proposal, Submission, Verdict};
 use duet_local::NodeRole;
-use duet_protocol::{Party, Request, Round, Signed};
+use duet_protocol::{Party, Request, Round, Secret, Signed};
 use duet_server::api::{
-    ComputeTotal, Cosign, FinishRelay, GetCheckpoint, GetOpeningSeed, GetTotal, PrimaryMethod, PutCheckpoint,
-    ReadAccumulators, RelaySegment, SumAccumulators, SumError, Total,
+    ComputeTotal, Cosign, ExchangeStatus, FinishRelay, GetCheckpoint, GetOpeningSeed, GetTotal, PrimaryMethod,
+    PutCheckpoint, ReadAccumulators, RelaySegment, SumAccumulators, SumError, Total,
 };
 use duet_server::{MemoryFault, MemoryRegion, PrimaryClient, Segment};
 use duet_transport::{Client, Role, RpcError, Side};
@@ -130,12 +131,22 @@ impl DeviatingLeader {
         TotalQuery { round: Round(round), shard_index: 0, kind, widths: RowWidths::new(&vec![Some(width); row_count]) }
     }
 
+    /// Tells the helper that this leader has committed the seal of every round, signed or not.
+    async fn report_all_seals(&self) -> Result<PeerStatus, RpcError> {
+        let (deployment, policy) = (self.cluster.nodes.get_deployment(), Policy::new(0));
+        let key = self.cluster.load_secret(Party::Leader).sign_sealing_key(deployment, Default::default()).unwrap();
+        let scheduler = Scheduler::new(Party::Leader, policy.clone(), Secret([0; 32]), Duration::ZERO);
+        let status = Cosigner::new(Party::Leader, &policy).create_status(Duration::ZERO, &scheduler, &self.ledger, key);
+        self.call_primary(ExchangeStatus { status: PeerStatus { open_round: Round(u64::MAX), ..status } }).await
+    }
+
     /// Asks each of the helper's workers for the first shard of the total of `round` in `pass`.
     async fn request_totals(
         &self,
         round: u64,
         pass: (PassKind, Width),
     ) -> Result<Vec<Result<Total, SumError>>, RpcError> {
+        self.report_all_seals().await?;
         let query = self.create_query(round, pass);
         let request_total =
             |address| self.worker_client.call(Side::Peer, address, GetTotal { query: query.clone() }, TIMEOUT);
