@@ -6,6 +6,8 @@
 
 **Cause.** Members that start together follow the greatest group ID, even if only a minority has it (`get_current_group`). The other two set their stores aside.
 
-**Not fixed.** No fix has been tried. Following the majority would discard the newer ledger, so the remaining member would have to start a recovery by itself.
+**Not fixed.** Two designs were examined, and neither was implemented. Following the majority would discard the newer ledger. A member that sets its store aside could instead request
+a recovery by itself, which the group drops if it has a quorum. But a wrong clock can give an old copy the greater group ID, and the reports do not tell that case from this one. The operator
+would then continue from the old copy unnoticed, where it now stops with both newer stores set aside. Most disks of the newer group are lost here, which always takes `duet recover`.
 
 **Test.** `coordinators_that_are_restored_from_before_and_after_a_recovery_elect_a_primary` is expected to fail.
