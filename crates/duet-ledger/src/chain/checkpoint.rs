@@ -10,7 +10,7 @@ use duet_protocol::{
 };
 
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
-use crate::{Batch, LedgerError, Manifest};
+use crate::{AckedBlocks, Batch, LedgerError, Manifest};
 
 /// The state of a chain after a co-signed block. Cloning it copies pointers, not lists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,11 @@ impl Checkpoint {
     /// Returns the height of the last block.
     pub fn get_height(&self) -> u64 {
         self.head.as_ref().map_or(0, |head| head.header.height)
+    }
+
+    /// Returns the acked blocks of its chain.
+    pub fn get_acked_blocks(&self) -> &AckedBlocks {
+        &self.summary.extension_v3.acked_blocks
     }
 
     /// Checks that both operators signed exactly this state, so that adopting it takes nothing on trust.

@@ -85,6 +85,16 @@ fn recorded_logs_replay_with_the_same_hashes_and_continue_under_the_latest_rules
 }
 
 #[test]
+fn the_first_block_after_an_upgrade_is_acked_for_the_earlier_uploads() {
+    for rules in [Rules::V1, Rules::V2] {
+        let mut pair = replay_recording(&read_recording(rules));
+        let height = pair.commit_block(pair.create_body()).header.height;
+        pair.commit_block(pair.create_body());
+        assert_eq!(pair.get_chain().get_acked_blocks().get_latest().map(|block| block.height), Some(height));
+    }
+}
+
+#[test]
 fn recorded_snapshots_lead_to_the_same_state_as_the_logs() {
     let pair = create_empty_pair();
     for (party, log) in list_recordings().flat_map(|recording| PARTIES.into_iter().zip(recording.logs)) {

@@ -83,3 +83,19 @@ fn ended_drains_take_bounded_space_and_do_not_return() {
     assert!(ledger.get_settings().draining_addresses.is_empty());
     assert!(borsh::object_length(ledger.get_settings()).unwrap() < 1000);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the restore undoes the change")]
+    fn a_setting_that_an_earlier_release_has_reset_outlasts_a_restore() {
+        let mut backup = LedgerPair::with_initial_version(2).leader;
+        backup.apply(Command::Configure(Change::SetPaused(true))).unwrap();
+        let mut ledger = backup.clone();
+        ledger.apply(Command::Configure(Change::SetPaused(false))).unwrap();
+        merge_settings(&mut backup, ledger.get_settings());
+        assert!(get_values(&backup) == get_values(&ledger), "the restore undoes the change");
+    }
+}

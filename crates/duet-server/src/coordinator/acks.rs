@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use duet_control::{Scheduler, TIMING};
-use duet_ledger::{AckedBlock, AckedBlocks, Chain};
+use duet_ledger::{AckedBlock, AckedBlocks, Chain, Checkpoint};
 use duet_protocol::{Party, Version};
 use tokio::time::sleep;
 
@@ -103,6 +103,21 @@ impl PrimaryState {
         self.coordinator.read_chain(|chain| {
             Some(MissingAcks { height: chain.get_height(), acked_height: records.find_missing_block(chain)?.height })
         })
+    }
+
+    /// Fails if `checkpoint` lacks an acked block of this ledger, as a longer branch from a backup can.
+    pub(super) fn check_adoption(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let records = self.ack_records.lock();
+        let lost_block = self.coordinator.read_chain(|chain| {
+            let own_blocks = chain.get_acked_blocks();
+            // The helper's own last block can still be voided.
+            let is_final =
+                |block: &AckedBlock| self.coordinator.party == Party::Leader || block.height < chain.get_height();
+            let blocks = own_blocks.iter().filter(is_final).chain(records.known_blocks.iter());
+            blocks.filter(|block| own_blocks.covers(*block) && !checkpoint.get_acked_blocks().covers(*block)).max()
+        });
+        let Some(AckedBlock { height, .. }) = lost_block else { return Ok(()) };
+        bail!("the other operator's ledger has continued an old copy, and lacks the acked block {height}")
     }
 
     /// Leader: has blocks co-signed for as long as the ledger holds every acked one.

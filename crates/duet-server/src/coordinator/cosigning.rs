@@ -109,6 +109,7 @@ impl PrimaryState {
     /// empty block of the same height. The helper commits one block for each height, and this ledger then follows it.
     async fn request_signature(&self, proposal: &Proposal) -> Result<CosignReply> {
         let coordinator = &self.coordinator;
+        self.wait_for_settings(&proposal.body).await?;
         // Earlier releases accepted the withdrawal of a change that was in the pending block.
         // A pause can begin while the helper is unreachable, so the search for it precedes the test.
         let search = timeout(TIMING.cosign_timeout, coordinator.peer.find_primary());
@@ -180,8 +181,9 @@ impl PrimaryState {
             height = checkpoint.get_height(),
             "this ledger is behind; adopting the other operator's checkpoint"
         );
-        let adoption = Command::Adopt(Box::new(checkpoint));
         self.wait_for_releases().await;
+        self.check_adoption(&checkpoint)?;
+        let adoption = Command::Adopt(Box::new(checkpoint));
         let append = pending.map(|proposal| Command::Append(Box::new(proposal)));
         self.check_releases([adoption.clone()].into_iter().chain(append).collect()).await?;
         self.commit_command(adoption).await

@@ -1,4 +1,5 @@
-//! Keeps the helper from signing a block whose files its workers lack, or before they have brought their records.
+//! Keeps an operator from signing a block before its workers have brought their records, and the helper from signing one
+//! whose files they lack.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -16,7 +17,8 @@ const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl PrimaryState {
     /// Returns once the settings that could forbid `body` are known. A restored ledger can lack a withdrawal or a pause.
-    /// Submissions need no case here, because [`Self::wait_for_blobs`] waits for a worker with their segments.
+    /// Submissions need no case here, because they come from the leader's workers, and
+    /// [`Self::wait_for_blobs`] waits for one of the helper's.
     pub(super) async fn wait_for_settings(&self, body: &BlockBody) -> Result<()> {
         if body.agreement.is_some() {
             self.wait_for_worker_records().await?;
@@ -63,7 +65,7 @@ impl PrimaryState {
 async fn wait_for_workers(have_registered: impl Fn() -> bool) -> Result<()> {
     let deadline = Instant::now() + DECISION_TIMEOUT;
     while !have_registered() {
-        ensure!(Instant::now() < deadline, "the helper decides on this block once its workers have registered");
+        ensure!(Instant::now() < deadline, "an operator decides on this block once its workers have registered");
         sleep(POLL_INTERVAL).await;
     }
     Ok(())

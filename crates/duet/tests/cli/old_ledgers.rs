@@ -558,6 +558,77 @@ async fn copy_count_workers_record_an_ack_before_it_is_sent_and_a_new_primary_te
     wait_until("every worker has the record", async || workers.iter().all(has_record)).await;
 }
 
+#[tokio::test]
+async fn a_restored_leader_seals_no_round_before_its_workers_show_the_pause() {
+    const ROUND_DEADLINE: Duration = Duration::from_secs(15);
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.round_size, options.round_deadline) = (1, 2, ROUND_DEADLINE);
+    })
+    .await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Leader], role));
+    Phones::open(directory.path()).upload().await.unwrap();
+    cluster.pause(coordinators[0].id).unwrap();
+    back_up_nodes(&coordinators, "old");
+    cluster.resume(coordinators[0].id).unwrap();
+    run_duet(directory.path(), "pause --config leader/duet.toml").await;
+
+    kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    tokio::time::sleep(ROUND_DEADLINE + RECORD_DELAY).await;
+    start_nodes(&cluster, &workers);
+    let is_paused = |status: &LedgerStatus| status.is_synchronized && status.is_paused;
+    wait_for_status(&cluster, Party::Leader, "the pause is restored", is_paused).await;
+    assert_eq!(admin.get_ledger_status().await.unwrap().open_round, Round(0));
+}
+
+/// Restores the helper to a branch that both operators had left, and that is longer than the one with the returned ack.
+async fn restore_helper_to_longer_branch(cluster: &LocalCluster, phones: &Phones) -> VerifiedAck {
+    let coordinators = list_nodes(cluster, &PARTIES, NodeRole::Coordinator);
+    let [leader, helper] = PARTIES.map(|party| list_nodes(cluster, &[party], NodeRole::Coordinator));
+    kill_nodes(cluster, &coordinators);
+    back_up_nodes(&coordinators, "early");
+    // Each new primary of the leader has a block signed.
+    start_nodes(cluster, &helper);
+    for _ in 0..8 {
+        start_nodes(cluster, &leader);
+        wait_for_status(cluster, Party::Leader, "a block is signed", |status| status.is_synchronized).await;
+        kill_nodes(cluster, &leader);
+    }
+    kill_nodes(cluster, &helper);
+    back_up_nodes(&helper, "late");
+    restore_nodes(&coordinators, "early");
+    start_nodes(cluster, &coordinators);
+    let ack = phones.upload().await.unwrap();
+
+    kill_nodes(cluster, &coordinators);
+    restore_nodes(&helper, "late");
+    start_nodes(cluster, &coordinators);
+    wait_for_status(cluster, Party::Helper, "the lost ack is reported", reports_missing_acks).await;
+    ack
+}
+
+#[tokio::test]
+async fn a_ledger_with_an_ack_does_not_adopt_a_longer_branch_without_it() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let mut acks = vec![restore_helper_to_longer_branch(&cluster, &phones).await];
+    let leader_log = &list_nodes(&cluster, &[Party::Leader], NodeRole::Coordinator)[0].log_file;
+    wait_until("the leader refuses the helper's ledger", async || {
+        fs::read_to_string(leader_log).unwrap().contains("lacks the acked block")
+    })
+    .await;
+
+    let helper = list_nodes(&cluster, &[Party::Helper], NodeRole::Coordinator);
+    wipe_nodes(&cluster, &helper);
+    run_duet(directory, &format_recovery(helper[0])).await;
+    start_nodes(&cluster, &helper);
+    acks.push(phones.upload().await.unwrap());
+    assert_applied_once(directory, &phones, &acks).await;
+}
+
 mod known_issues {
     use super::*;
 
