@@ -121,7 +121,9 @@ impl Disk for WorkerDisk {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = self.files.lock();
         files.unsynced.clear();
-        files.contents.keys().for_each(|name| self.checkers.lock().storage.observe_copy(self.node, name));
+        let storage = &mut self.checkers.lock().storage;
+        files.contents.keys().for_each(|name| storage.observe_copy(self.node, name));
+        storage.observe_losses(self.node, &files);
         Ok(files.contents.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
     }
 

@@ -77,6 +77,7 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("fault during further", 400),
     ("fault during subtraction", 400),
     ("round with a memory error", 400),
+    ("memory errors at both operators", 400),
     ("WrongResult cordon", 400),
     ("SlowDisk cordon", 400),
     ("DiskFailed cordon", 400),

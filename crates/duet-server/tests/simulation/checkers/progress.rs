@@ -10,9 +10,10 @@ use crate::system::get_time;
 /// The limits count from the start of the wait, or from the last start or end of a fault if that is later.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const PHONE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Each limit grows by the time of this many passes: one in progress, an addition, a subtraction, a widened pass, and a
-/// replicated one with its tie-break.
+/// If passes are longer than [`MAX_SHORT_PASS_DURATION`], each limit grows by the time of this many: one in progress, an
+/// addition, a subtraction, a widened pass, and a replicated one with its tie-break.
 const MAX_PASS_COUNT: u32 = 6;
+const MAX_SHORT_PASS_DURATION: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {
@@ -46,7 +47,8 @@ impl ProgressChecker {
     pub fn check_deadlines(&self, pass_duration: Duration) {
         for (wait, start_time) in &self.start_times {
             let timeout = if let Wait::Publication(_) = wait { PUBLICATION_TIMEOUT } else { PHONE_TIMEOUT };
-            let timeout = timeout + MAX_PASS_COUNT * pass_duration;
+            let pass_count = if pass_duration > MAX_SHORT_PASS_DURATION { MAX_PASS_COUNT } else { 0 };
+            let timeout = timeout + pass_count * pass_duration;
             let is_on_time = get_time() < self.disturbance_time.max(*start_time) + timeout;
             assert!(is_on_time, "progress: {wait:?} has waited for {timeout:?} with enough healthy nodes");
         }

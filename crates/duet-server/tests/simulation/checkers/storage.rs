@@ -5,8 +5,12 @@ use std::sync::Arc;
 
 use duet_ledger::{BlobId, Manifest};
 use duet_protocol::{Digest, Round, Version, VersionRecord};
+use duet_server::api::VerifyCopy;
 use duet_server::embedded::format_blob_name;
+use duet_transport::Method;
 
+use crate::disk::Files;
+use crate::endpoint::Message;
 use crate::topology::{NodeId, PARTIES, Topology};
 
 /// The number of latest versions whose shards stay on disk.
@@ -20,6 +24,10 @@ pub struct StorageChecker {
     needed_files: BTreeMap<String, Version>,
     /// The workers that have stored each file durably, and have not deleted it since.
     writers: BTreeMap<String, BTreeSet<NodeId>>,
+    /// The copies of `writers` that a fault has destroyed.
+    lost_copies: BTreeSet<(NodeId, String)>,
+    /// The copies that were intact when their worker was asked to verify them. A deletion may rest on that answer.
+    verified_copies: BTreeSet<(NodeId, String)>,
     /// The files of which a deletion has left an operator fewer than `copy_count` copies.
     deleted_files: BTreeSet<String>,
     /// The parts of the operator updates of the latest rounds that had any.
@@ -32,6 +40,8 @@ impl StorageChecker {
             topology,
             needed_files: BTreeMap::new(),
             writers: BTreeMap::new(),
+            lost_copies: BTreeSet::new(),
+            verified_copies: BTreeSet::new(),
             deleted_files: BTreeSet::new(),
             applied_parts: VecDeque::new(),
         }
@@ -48,12 +58,35 @@ impl StorageChecker {
 
     pub fn observe_copy(&mut self, worker: NodeId, name: &str) {
         self.writers.entry(name.to_owned()).or_default().insert(worker);
+        self.lost_copies.remove(&(worker, name.to_owned()));
+    }
+
+    /// Records which copies of `worker` are no longer intact in its `files`.
+    pub fn observe_losses(&mut self, worker: NodeId, files: &Files) {
+        let losses =
+            self.writers.iter().filter(|(name, writers)| writers.contains(&worker) && !files.has_intact_copy(name));
+        self.lost_copies.extend(losses.map(|(name, _)| (worker, name.clone())));
+    }
+
+    /// Call this when `request` arrives at `server`.
+    pub fn observe_request(&mut self, server: NodeId, request: &Message) {
+        let Message::Rpc(call) = request else { return };
+        if call.method_name == VerifyCopy::NAME {
+            let VerifyCopy { id } = borsh::from_slice(&call.request).unwrap();
+            let copy = (server, format_blob_name(id));
+            if !self.lost_copies.contains(&copy) {
+                self.verified_copies.insert(copy);
+            }
+        }
     }
 
     pub fn observe_deletion(&mut self, worker: NodeId, name: &str) {
         let writers = self.writers.entry(name.to_owned()).or_default();
         writers.remove(&worker);
-        let copy_count = writers.iter().filter(|other| other.get_party() == worker.get_party()).count();
+        let copies = writers.iter().filter(|other| other.get_party() == worker.get_party());
+        let copies = copies.map(|other| (*other, name.to_owned()));
+        let copy_count =
+            copies.filter(|copy| !self.lost_copies.contains(copy) || self.verified_copies.contains(copy)).count();
         if copy_count < self.topology.policy.copy_count {
             assert!(
                 !self.is_needed(name),
@@ -107,4 +140,16 @@ impl StorageChecker {
         assert!(!self.deleted_files.contains(&name), "P1: a block needs {name}, which a worker has deleted");
         self.needed_files.insert(name, end_version);
     }
+}
+
+#[test]
+#[should_panic(expected = "which is needed and has 1 other copies")]
+fn a_lost_copy_does_not_justify_a_deletion() {
+    let topology = Topology { policy: duet_ledger::Policy::new(1), ..Topology::draw() };
+    let mut checker = StorageChecker::new(Arc::new(topology));
+    let workers = [0, 1, 2].map(|index| NodeId::new(PARTIES[0], duet_transport::Role::Worker, index));
+    workers.iter().for_each(|worker| checker.observe_copy(*worker, "segment"));
+    checker.needed_files.insert("segment".to_owned(), Version(1));
+    checker.observe_losses(workers[0], &Files::default());
+    checker.observe_deletion(workers[1], "segment");
 }

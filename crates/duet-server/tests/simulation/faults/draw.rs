@@ -13,6 +13,7 @@ use super::effects::Effect;
 use crate::disk::DiskMode;
 use crate::system::{get_time, skip_days};
 use crate::topology::{NodeId, choose, draw_duration, get_other_party};
+use crate::trace::count_occurrence;
 use crate::world::World;
 
 /// No message is in flight for longer: its delay, and the time for which a cut link holds it.
@@ -163,8 +164,10 @@ impl World {
     }
 
     /// The promises cover the errors of any one worker, so each run has one that may get them in each operator.
+    /// Both may have one at the same time.
     fn draw_memory_fault(&mut self, target: NodeId, is_persistent: bool) -> Option<Effect> {
-        let has_fault = self.faults.active.iter().any(|(effect, _)| matches!(effect, Effect::MemoryFault(..)));
+        let is_at_target = |effect: &Effect| matches!(effect, Effect::MemoryFault(node, _) if *node == target);
+        let has_fault = self.faults.active.iter().any(|(effect, _)| is_at_target(effect));
         let faulty_workers = &mut self.checkers.lock().cordons.faulty_workers;
         let is_second_worker =
             faulty_workers.iter().any(|node| node.get_party() == target.get_party() && *node != target);
@@ -172,6 +175,9 @@ impl World {
             return None;
         }
         faulty_workers.insert(target);
+        if self.faults.active.iter().any(|(effect, _)| matches!(effect, Effect::MemoryFault(..))) {
+            count_occurrence("memory errors at both operators");
+        }
         use MemoryRegion::*;
         let has_noise = self.topology.deployment.get_parameters().learning.noise.is_some();
         let regions = [Key, Accumulator, PartialSum, Shard, ServingTable, Noise, Noise];
@@ -198,6 +204,7 @@ impl World {
             let image_index = (kind == FaultKind::RestoreDisk).then(|| self.images.choose_image());
             self.replace_disks(nodes.clone(), image_index)
         };
+        nodes.iter().for_each(|id| self.checkers.lock().storage.observe_losses(*id, &self.nodes[id].files.lock()));
         let is_worker = nodes[0].get_role() == Role::Worker;
         for name in self.checkers.lock().storage.list_needed_files().filter(|_| is_worker) {
             let has_copy = self.nodes.values().any(|node| node.files.lock().has_intact_copy(name));
@@ -210,7 +217,11 @@ impl World {
         let name = self.checkers.lock().storage.list_needed_files().choose(&mut rand::rng())?.clone();
         // In a list of a few bytes, several copies could get the same error.
         (!name.starts_with("list")).then_some(())?;
-        self.nodes.values().for_each(|node| node.files.lock().corrupt_file(&name));
+        for node in self.nodes.values() {
+            let files = &mut node.files.lock();
+            files.corrupt_file(&name);
+            self.checkers.lock().storage.observe_losses(node.id, files);
+        }
         self.faults.disk_budget = DiskBudget::Disks(0);
         Some(Effect::None)
     }
