@@ -245,11 +245,14 @@ impl Chain {
 
     /// Continues from a later, verified `checkpoint`, and keeps the history that it lacks.
     pub(crate) fn adopt_checkpoint(&mut self, mut checkpoint: Checkpoint) {
+        // The leader adopts a single block after each `ReplaceBlock`, without having lost any part of its log.
+        let skips_publications = checkpoint.get_height() > self.get_height() + 1
+            && checkpoint.summary.counters.next_version > self.get_next_version();
         checkpoint.history.append(&mut self.state.history);
         checkpoint.manifests.append(&mut self.state.manifests);
         checkpoint.operator_updates.append(&mut self.state.operator_updates);
         *self = self.restore_checkpoint(checkpoint, self.get_retention_record().clone());
-        if self.get_retention_policy().is_some() {
+        if skips_publications && self.get_retention_policy().is_some() {
             self.reset_list_confirmation();
         }
     }

@@ -330,6 +330,25 @@ fn the_lists_that_an_empty_ledger_adopts_can_be_missing() {
 }
 
 #[test]
+fn the_adoption_after_a_replaced_block_lets_no_list_be_missing() {
+    // The helper signs the replacement, or the original with its publication.
+    for is_voided in [true, false] {
+        let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
+        pair.leader.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
+        pair.publish_version();
+        pair.complete_rounds(10);
+        pair.fill_round();
+        let original = BlockBody { publication: pair.create_publication(), ..pair.create_body() };
+        let mut leader = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+        leader.apply(Command::Propose(original.clone())).unwrap();
+        pair.commit_block(if is_voided { pair.create_body() } else { original });
+        leader.apply(Command::Adopt(Box::new(pair.helper.get_chain().export_checkpoint()))).unwrap();
+        leader.apply(Command::SetMissing(MissingVersions { list_end: Version(5), ..Default::default() })).unwrap();
+        assert_eq!(leader.get_chain().get_listed_versions().start, Version(0), "is_voided={is_voided}");
+    }
+}
+
+#[test]
 fn a_change_of_policy_lets_no_list_be_missing() {
     let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
     pair.leader.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
