@@ -118,13 +118,15 @@ impl ArchiveSweep {
         Version(window * WINDOW_VERSION_COUNT)..chain.get_next_version()
     }
 
-    /// Returns the older versions that this scan examines, which may be none.
-    pub(super) fn select_versions(&mut self, chain: &Chain) -> Range<Version> {
+    /// Returns the older versions that this scan examines, which may be none. `oldest_stored` is the oldest version of
+    /// which a worker has a file, and may be a missing one.
+    pub(super) fn select_versions(&mut self, chain: &Chain, oldest_stored: Option<Version>) -> Range<Version> {
         let oldest = chain
             .list_retained_models()
             .next()
             .map_or(Version(0), |model| model.version)
-            .min(chain.get_listed_versions().start);
+            .min(chain.get_listed_versions().start)
+            .min(oldest_stored.unwrap_or(chain.get_next_version()));
         self.windows = oldest.0 / WINDOW_VERSION_COUNT..Self::get_recent_versions(chain).start.0 / WINDOW_VERSION_COUNT;
         self.underreplicated_counts.retain(|window, _| self.windows.contains(window));
         self.verified_windows.retain(|window| self.windows.contains(window));

@@ -97,6 +97,8 @@ impl Scheduler {
             let is_draining = conditions.draining_addresses.contains(&worker.info.address);
             if std::mem::replace(&mut worker.is_draining, is_draining) != is_draining {
                 self.last_scan = None;
+                // A worker that registers while it is being drained can bring files that no visit has examined.
+                self.storage.invalidate_archive();
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Where each blob is stored, the repair of missing copies, and garbage collection.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain};
@@ -91,7 +91,7 @@ impl Storage {
         self.get_holders(blob).iter().filter(|holder| membership.is_active(**holder)).count()
     }
 
-    /// Returns the number of required blobs that lacked copies when they were last examined.
+    /// Returns the number of required or stored blobs that lacked copies when they were last examined.
     pub(super) fn count_underreplicated(&self) -> usize {
         self.recent_underreplicated_count + self.sweep.count_underreplicated()
     }
@@ -109,6 +109,11 @@ impl Storage {
     /// Returns whether the copies of every old version have been counted since they last changed.
     pub(super) fn is_archive_verified(&self) -> bool {
         self.sweep.count_unverified_windows() == 0
+    }
+
+    /// Makes [`Self::is_archive_verified`] false until every old version has been examined again.
+    pub(super) fn invalidate_archive(&mut self) {
+        self.sweep.invalidate_windows();
     }
 
     /// Starts a catch-up if no shard of the latest version is stored, as after a wipe or a restore of every disk.
@@ -140,6 +145,21 @@ impl Storage {
             BlobId::List { round, .. } => Some(round),
             _ => None,
         }
+    }
+
+    /// Returns the oldest version of which a shard or the list has a copy, which may be damaged.
+    fn find_oldest_version(&self) -> Option<Version> {
+        let list_version = self.find_first_list(Round(0)).map(|round| round.get_output_version());
+        match self.find_first_blob(BlobId::Shard { version: Version(0), index: 0, hash: Digest::default() }) {
+            Some(BlobId::Shard { version, .. }) => list_version.into_iter().chain([version]).min(),
+            _ => list_version,
+        }
+    }
+
+    /// Returns the blobs in `range` that have a copy, which may be damaged. A blob can be repeated.
+    fn list_stored_blobs(&self, range: Range<BlobId>) -> impl Iterator<Item = BlobId> {
+        let damaged = self.damaged_copies.range((range.start, WorkerId(0))..(range.end, WorkerId(0)));
+        self.holders.range(range).map(|(blob, _)| *blob).chain(damaged.map(|(blob, _)| *blob))
     }
 
     fn find_first_blob(&self, start: BlobId) -> Option<BlobId> {
@@ -203,7 +223,8 @@ impl Storage {
         if !std::mem::replace(&mut self.active_workers, active_workers).is_subset(&self.active_workers) {
             self.sweep.invalidate_windows();
         }
-        let (older_versions, mut previous) = (self.sweep.select_versions(chain), std::mem::take(&mut self.repairs));
+        let older_versions = self.sweep.select_versions(chain, self.find_oldest_version());
+        let mut previous = std::mem::take(&mut self.repairs);
         let placement = Placement::new(membership, copy_count);
         let delay = TIMING.repair_delay + 2 * membership.get_batch_interval();
         let (mut is_repair_expected, mut examined) = (false, BTreeSet::new());
@@ -223,10 +244,10 @@ impl Storage {
             Some((blob, repair))
         };
         let mut repairs = Vec::from_iter(self.list_active_blobs(chain).filter_map(|blob| find_repair(blob, true)));
-        let recent_blobs = chain.list_archived_blobs(ArchiveSweep::get_recent_versions(chain));
-        repairs.extend(recent_blobs.filter_map(|blob| find_repair(blob, false)));
+        let recent_blobs = self.list_archived_blobs(chain, ArchiveSweep::get_recent_versions(chain));
+        repairs.extend(recent_blobs.chain(self.list_applied_parts(chain)).filter_map(|blob| find_repair(blob, false)));
         let recent_count = repairs.len();
-        repairs.extend(chain.list_archived_blobs(older_versions).filter_map(|blob| find_repair(blob, false)));
+        repairs.extend(self.list_archived_blobs(chain, older_versions).filter_map(|blob| find_repair(blob, false)));
 
         let next_version = chain.get_next_version();
         let planner =
@@ -245,6 +266,29 @@ impl Storage {
             .list_active_blobs()
             .chain(self.list_version_blobs(chain.get_next_version()))
             .chain(self.proposed.approved.iter().copied())
+    }
+
+    /// Returns the archived blobs of `versions`, and then their stored lists and shards that are not garbage. The chain
+    /// does not list those of a version that is logged as missing, or whose record awaits the backfill.
+    fn list_archived_blobs(&self, chain: &Chain, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
+        let get_first_list =
+            |version: Version| BlobId::List { round: Round(version.0.saturating_sub(1)), hash: Digest::default() };
+        let get_first_shard = |version| BlobId::Shard { version, index: 0, hash: Digest::default() };
+        let lists = self.list_stored_blobs(get_first_list(versions.start)..get_first_list(versions.end));
+        let shards = self.list_stored_blobs(get_first_shard(versions.start)..get_first_shard(versions.end));
+        chain.list_archived_blobs(versions).chain(lists.chain(shards).filter(|blob| !chain.is_garbage(blob)))
+    }
+
+    /// Returns the stored parts of published reversals and of agreed restores that are not garbage.
+    fn list_applied_parts(&self, chain: &Chain) -> impl Iterator<Item = BlobId> {
+        let get_first_part = |origin| BlobId::UpdatePart { origin, index: 0, hash: Digest::default() };
+        let origins = [
+            UpdateOrigin::Reversal(Version(0))..UpdateOrigin::Reversal(chain.get_next_version()),
+            UpdateOrigin::Restore(0)..UpdateOrigin::Restore(chain.get_change_count()),
+        ];
+        (origins.into_iter())
+            .flat_map(move |origins| self.list_stored_blobs(get_first_part(origins.start)..get_first_part(origins.end)))
+            .filter(|blob| !chain.is_garbage(blob))
     }
 
     fn record_progress(&mut self, now: Duration, recent: &[(BlobId, Repair)], older: &[(BlobId, Repair)]) {

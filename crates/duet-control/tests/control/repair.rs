@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use duet_control::{Event, Registration, Release, Task, WorkerCommand, WorkerShortage};
-use duet_ledger::{BlobId, BlockBody, Manifest, Policy, SegmentId};
-use duet_protocol::{Parameters, Round, Version};
+use duet_ledger::{BlobId, BlockBody, Command, Manifest, MissingVersions, Policy, SegmentId};
+use duet_protocol::{Parameters, Party, Round, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, create_registration, list_builds, list_restores};
@@ -105,6 +105,54 @@ fn a_drain_waits_for_the_worker_in_the_unused_zone() {
     let restored = BTreeSet::from_iter(run_restores(&mut harness, 4 * SETTLING_MS, |_, _| true));
     assert_eq!(restored, blobs.iter().map(|blob| (3, *blob)).collect());
     assert!(is_drained(&harness));
+}
+
+/// Drains a returning worker that has the only copies of `returned`, and asserts that the drain ends once all have moved.
+fn assert_drain_moves_blobs(mut harness: Harness, returned: &[BlobId], duration_ms: u64) {
+    let required = Vec::from_iter(harness.pair.get_chain().list_required_blobs());
+    assert!(!returned.is_empty() && returned.iter().all(|blob| !required.contains(blob)));
+    (0..2).for_each(|number| add_worker(&mut harness, number, "", &required));
+    harness.conditions.draining_addresses.insert("worker-2".into());
+    harness.run_for(4 * SETTLING_MS);
+    add_worker(&mut harness, 2, "", returned);
+    let mut restored = BTreeSet::new();
+    for _ in 0..duration_ms / STEP_MS {
+        let is_complete = restored.len() == 2 * returned.len();
+        assert!(is_complete || !is_drained(&harness), "the drain ends after {} copies", restored.len());
+        restored.extend(run_restores(&mut harness, STEP_MS, |_, _| true));
+    }
+    assert_eq!(restored, returned.iter().flat_map(|blob| [(0, *blob), (1, *blob)]).collect());
+    assert!(is_drained(&harness));
+}
+
+#[test]
+fn a_drain_moves_the_files_of_missing_versions() {
+    // In the second history those versions lie in an older window of the archive.
+    for version_count in [20, 4200] {
+        let (mut harness, blobs) = create_history(version_count);
+        let chain = harness.pair.get_chain();
+        let missing = MissingVersions { list_end: Version(3), models: chain.list_missing_candidates().1.collect() };
+        for command in [Command::SetRetention(harness.pair.policy.get_retention()), Command::SetMissing(missing)] {
+            harness.pair.leader.apply(command).unwrap();
+        }
+        let required = BTreeSet::from_iter(harness.pair.get_chain().list_required_blobs());
+        let returned = Vec::from_iter(blobs.into_iter().filter(|blob| !required.contains(blob)));
+        assert!(returned.iter().any(|blob| matches!(blob, BlobId::Shard { .. })));
+        assert!(returned.iter().any(|blob| matches!(blob, BlobId::List { .. })));
+        assert_drain_moves_blobs(harness, &returned, 20_000);
+    }
+}
+
+#[test]
+fn a_drain_moves_a_list_whose_record_awaits_the_backfill() {
+    let (mut harness, blobs) = create_history(300);
+    harness.pair.exchange_kept_versions();
+    let checkpoint = harness.pair.get_chain().export_checkpoint();
+    harness.pair.leader = harness.pair.keys.create_ledger(Party::Leader, &harness.pair.policy);
+    harness.pair.leader.apply(Command::Adopt(Box::new(checkpoint))).unwrap();
+    let required = BTreeSet::from_iter(harness.pair.get_chain().list_required_blobs());
+    let list = blobs.into_iter().find(|blob| !required.contains(blob)).unwrap();
+    assert_drain_moves_blobs(harness, &[list], 10_000);
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct RetainedModel {
 pub type SignedModel = (Arc<SignedVersion>, Arc<Manifest>);
 
 /// Retained versions that neither operator stores, because they were lost, or deleted under a policy that was not logged.
-/// They are neither listed nor repaired. They are not garbage either, so a copy that returns makes them count again.
+/// They are neither listed nor required. They are not garbage either, so a copy that returns makes them count again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct MissingVersions {
     /// The lists of the versions before this one are missing.
