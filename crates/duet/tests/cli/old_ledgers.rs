@@ -644,6 +644,35 @@ mod known_issues {
 
     #[tokio::test]
     #[ignore = "known issue"]
+    #[should_panic(expected = "the latest model cannot be exported")]
+    async fn the_latest_model_can_be_exported_after_both_ledgers_are_restored() {
+        let (directory, cluster) = start_cluster(1, 2).await;
+        let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+        let coordinators = list_nodes(&cluster, &PARTIES, NodeRole::Coordinator);
+        kill_nodes(&cluster, &coordinators);
+        back_up_nodes(&coordinators, "old");
+        start_nodes(&cluster, &coordinators);
+        for _ in 0..2 {
+            phones.upload().await.unwrap();
+        }
+        phones.count_updates(Version(1)).await;
+        let export = "model export latest.npy --model-version 1 --config leader/duet.toml";
+        run_duet(directory, export).await;
+        fs::remove_file(directory.join("latest.npy")).unwrap();
+
+        kill_nodes(&cluster, &coordinators);
+        restore_nodes(&coordinators, "old");
+        start_nodes(&cluster, &coordinators);
+        let worker_count = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker).len();
+        let has_workers = |status: &LedgerStatus| status.workers.len() == worker_count;
+        wait_for_status(&cluster, Party::Leader, "the workers register", has_workers).await;
+        let output = collect_output(directory, export).await;
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "the latest model cannot be exported: {message}");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
     #[should_panic(expected = "the restored coordinators have no primary")]
     async fn coordinators_that_are_restored_from_before_and_after_a_recovery_elect_a_primary() {
         let (directory, cluster) = start_cluster(3, 2).await;
