@@ -14,7 +14,8 @@ ledger, and the workers' copy of the settings brings it back after a recovery. A
 
 ## Costs
 
-- After a deletion under fast clocks, phones get the first undeleted key until the true date reaches it, and an outbox under a deleted key ends with `key_expired`.
+- After a deletion under fast clocks, the first undeleted key is advertised until the true date reaches it, and an outbox under a deleted key ends with `key_expired`.
+  That [stopped every phone](key-deletion-stopped-every-phone.md), and now takes fast clocks at both operators.
 - Ledger format 3 has one more setting.
 - A key that an earlier release has deleted in this way cannot be brought back. Only an old `root.key` publishes such a round.
 

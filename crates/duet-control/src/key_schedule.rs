@@ -38,6 +38,11 @@ impl KeyWindow {
     }
 }
 
+/// Returns the first expiry that has not passed on the clock of the operator that advertises the key `id`.
+pub(crate) fn derive_first_valid_expiry(id: SealingKeyId) -> Option<Day> {
+    id.get_expiry().map(|expiry| Day(expiry.0.saturating_sub(VALIDITY_DAYS - 1)))
+}
+
 /// Moves the [`KeyWindow`] during one primary's term.
 #[derive(Default)]
 pub struct KeySchedule {

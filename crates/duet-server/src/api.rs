@@ -291,7 +291,8 @@ pub struct LedgerStatus {
     pub refusal: Option<String>,
     /// The HPKE key that phones seal to.
     pub sealing_key_id: SealingKeyId,
-    /// See [`KeyWindow::first_needed`](duet_control::KeyWindow::first_needed).
+    /// The earlier HPKE keys can be deleted: no round [needs](duet_control::KeyWindow::first_needed) them, and they have
+    /// expired on the other operator's clock too. It is `None` while either is unknown.
     pub first_needed_key_expiry: Option<Day>,
     /// The outstanding work.
     #[serde(flatten)]

@@ -15,13 +15,14 @@ use std::time::Duration;
 
 pub use changes::{ApprovalSummary, ChangeStatus};
 use duet_ledger::{Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
-use duet_protocol::{Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
+use duet_protocol::{Day, Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 pub use pending::{Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs};
 pub use review::Decision;
 use review::ReviewState;
 pub use status::{PeerStatus, WorkerShortage};
 
+use crate::key_schedule::derive_first_valid_expiry;
 use crate::{Conditions, KeyWindow, Scheduler, TIMING, WorkerDirectory};
 
 /// One primary's side of the cooperation with the other, for one term.
@@ -97,6 +98,12 @@ impl Cosigner {
     /// Returns the other primary's status unless it is out of date.
     pub fn get_peer_status(&self, now: Duration) -> Option<&PeerStatus> {
         self.peer_status.as_ref().filter(|(time, _)| now < *time + TIMING.peer_outage_delay).map(|(_, status)| status)
+    }
+
+    /// Returns the first expiry of an HPKE key that has not passed on the other operator's clock, unless that operator is
+    /// unreachable. A deletion is irreversible, so this operator's clock alone must not decide it.
+    pub fn find_peer_valid_expiry(&self, now: Duration) -> Option<Day> {
+        derive_first_valid_expiry(self.get_peer_status(now)?.sealing_key.value.id)
     }
 
     /// Returns whether either operator's administrator has paused the rounds. An outage does not end a pause.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use duet_control::{Cosigner, PeerStatus, Scheduler, TIMING};
-use duet_protocol::{OperatorSecret, Party, Secret};
+use duet_control::{Cosigner, KeySchedule, PeerStatus, Scheduler, TIMING};
+use duet_protocol::{Day, OperatorSecret, Party, SealingKeyId, Secret};
 
 use crate::fixture::{LedgerPair, create_digest};
 
@@ -89,4 +89,15 @@ fn a_version_is_published_only_while_both_attest_to_it_and_it_is_next() {
     assert_eq!(leader.find_publication(TIMING.peer_outage_delay, pair.get_chain()), None);
     pair.publish_version();
     assert_eq!(leader.find_publication(START, pair.get_chain()), None);
+}
+
+#[test]
+fn the_other_operators_key_shows_which_keys_it_still_accepts() {
+    let (mut leader, mut status) = create_leader(&LedgerPair::with_initial_version(4));
+    assert_eq!(leader.find_peer_valid_expiry(START), None);
+    let window = KeySchedule::default().advance_window(Day(100), Day(0), None);
+    status.sealing_key.value.id = SealingKeyId::new(window.advertised, [0; 10]);
+    leader.handle_peer_status(START, status);
+    assert_eq!(leader.find_peer_valid_expiry(START), Some(window.first_accepted));
+    assert_eq!(leader.find_peer_valid_expiry(TIMING.peer_outage_delay), None);
 }

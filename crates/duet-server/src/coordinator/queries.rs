@@ -136,7 +136,7 @@ impl PrimaryState {
                 is_paused: settings.is_paused,
                 refusal: None,
                 sealing_key_id: sealing_key.value.id,
-                first_needed_key_expiry: key_window.first_needed,
+                first_needed_key_expiry: key_window.first_needed.min(cosigner.find_peer_valid_expiry(now)),
                 progress: scheduler.get_progress(chain),
                 workers: scheduler.list_workers(),
                 draining_addresses: settings.draining_addresses.iter().cloned().collect(),

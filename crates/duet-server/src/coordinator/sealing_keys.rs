@@ -36,8 +36,18 @@ impl PrimaryState {
     /// Fails unless the keys that expire before `first_expiry` can be deleted, and from then on accepts none of them.
     pub(super) fn start_key_deletion(&self, first_expiry: Day) -> Result<()> {
         let is_recorded = self.coordinator.read_ledger(|ledger| ledger.get_settings().first_key_expiry >= first_expiry);
+        if is_recorded {
+            return Ok(());
+        }
+        let peer_expiry = self.cosigner.lock().find_peer_valid_expiry(self.get_time());
+        let peer_expiry = peer_expiry.context("no key was deleted, because the other operator is unreachable")?;
         ensure!(
-            is_recorded || self.key_schedule.lock().start_deletion(first_expiry),
+            first_expiry <= peer_expiry,
+            "no key was deleted, because the one that expires on day {} is still valid by the other operator's clock",
+            peer_expiry.0
+        );
+        ensure!(
+            self.key_schedule.lock().start_deletion(first_expiry),
             "no key was deleted, because a round may still need one that expires before day {}",
             first_expiry.0
         );

@@ -47,9 +47,9 @@ pub fn run(Arguments { target, config }: Arguments) -> Result<()> {
             if delete_expired {
                 let first_needed = status.first_needed_key_expiry.context(
                     "no key was deleted, because a round may still need it; try again once the primary has run for a \
-                     minute and has then published the open round",
+                     minute, has then published the open round, and reaches the other operator",
                 )?;
-                // Deleting a valid key would end the outboxes that use it, so both clocks must say that it has expired.
+                // Deleting a valid key would end the outboxes that use it, so this machine's clock must agree as well.
                 let first_expiry = first_needed.min(Day::from_unix_time(SystemTime::UNIX_EPOCH.elapsed()?).add_days(1));
                 // Coordinators with the old root.key still derive these keys, so the ledger must refuse them first.
                 admin.configure(Change::DeleteSealingKeys(first_expiry)).await?;

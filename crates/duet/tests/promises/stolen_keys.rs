@@ -60,21 +60,24 @@ async fn a_key_that_was_deleted_under_fast_clocks_is_refused_with_the_old_root_k
     let fast_time = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_hours(4 * 24);
     assert!(Day::from_unix_time(fast_time) >= first_expiry);
 
-    let address = &cluster.nodes.get_deployment().get_profile(Party::Helper).coordinators[0];
-    let [admin, worker] =
-        [Role::Admin, Role::Worker].map(|role| cluster.nodes.get_rpc_client(Party::Helper, role).unwrap());
-    let delete_keys = async || {
-        let reply =
-            admin.call(Side::Own, address, Configure { change: Change::DeleteSealingKeys(first_expiry) }, TIMEOUT);
+    let deployment = cluster.nodes.get_deployment();
+    let get_address = |party| &deployment.get_profile(party).coordinators[0];
+    let admin = cluster.nodes.get_rpc_client(Party::Helper, Role::Admin).unwrap();
+    let workers = PARTIES.map(|party| (party, cluster.nodes.get_rpc_client(party, Role::Worker).unwrap()));
+    let delete_keys = async |first_expiry| {
+        let request = Configure { change: Change::DeleteSealingKeys(first_expiry) };
+        let reply = admin.call(Side::Own, get_address(Party::Helper), request, TIMEOUT);
         anyhow::Context::context(reply.await?, "there is no primary")
     };
-    assert!(delete_keys().await.is_err(), "the current key was deleted");
-    // These readings are the majority of the helper's clocks.
-    let advance_clocks = async || -> Result<()> {
-        for index in 0..8 {
-            let (name, unix_time_ms) = (format!("fast-{index}"), fast_time.as_millis() as u64);
-            let request = CheckIn { address: name, unix_time_ms, was_answered: false };
-            worker.call(Side::Own, address, request, TIMEOUT).await?;
+    assert!(delete_keys(first_expiry).await.is_err(), "the current key was deleted");
+    // These readings are the majority of an operator's clocks.
+    let advance_clocks = async |parties: &[Party]| -> Result<()> {
+        for (party, worker) in workers.iter().filter(|(party, _)| parties.contains(party)) {
+            for index in 0..8 {
+                let (name, unix_time_ms) = (format!("fast-{index}"), fast_time.as_millis() as u64);
+                let request = CheckIn { address: name, unix_time_ms, was_answered: false };
+                worker.call(Side::Own, get_address(*party), request, TIMEOUT).await?;
+            }
         }
         Ok(())
     };
@@ -82,11 +85,22 @@ async fn a_key_that_was_deleted_under_fast_clocks_is_refused_with_the_old_root_k
     cluster.nodes.stop_all().unwrap();
     let primary = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
     cluster.nodes.start(primary).unwrap();
-    wait_until_ok(advance_clocks).await;
+    wait_until_ok(async || advance_clocks(&[Party::Helper]).await).await;
     for node in cluster.nodes.list_nodes().iter().filter(|node| node.id != primary) {
         cluster.nodes.start(node.id).unwrap();
     }
-    wait_until_ok(async || advance_clocks().await.and(delete_keys().await)).await;
+
+    // While the leader's clocks are correct, only the keys that have really expired can be deleted.
+    let first_needed = wait_until_ok(async || {
+        advance_clocks(&[Party::Helper]).await?;
+        let status = cluster.nodes.get_admin(Party::Helper)?.get_ledger_status().await?;
+        anyhow::Context::context(status.first_needed_key_expiry, "a round may need any key")
+    })
+    .await;
+    assert!(delete_keys(first_expiry).await.is_err(), "one operator's clocks deleted the current key");
+    assert!(first_needed <= Day::from_unix_time(SystemTime::UNIX_EPOCH.elapsed().unwrap()).add_days(1));
+    wait_until_ok(async || advance_clocks(&[Party::Helper]).await.and(delete_keys(first_needed).await)).await;
+    wait_until_ok(async || advance_clocks(&PARTIES).await.and(delete_keys(first_expiry).await)).await;
 
     cluster.nodes.stop_all().unwrap();
     cluster.start_nodes().await;
