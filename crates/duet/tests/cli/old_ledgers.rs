@@ -487,10 +487,12 @@ async fn restore_without_witnesses<'a>(cluster: &'a LocalCluster, phones: &Phone
     let coordinators = list_nodes(cluster, &PARTIES, NodeRole::Coordinator);
     let (witnesses, stale): (Vec<_>, Vec<_>) =
         list_nodes(cluster, parties, NodeRole::Worker).into_iter().partition(|node| node.id.index < 2);
+    // The fetch comes first, because either half can hold every copy of a shard.
+    let mut phone = phones.prepare_upload().await;
     kill_nodes(cluster, &[&coordinators[..], &stale].concat());
     back_up_nodes(&coordinators, "old");
     start_nodes(cluster, &coordinators);
-    phones.upload().await.unwrap();
+    phone.flush_outbox().await.unwrap().unwrap();
     tokio::time::sleep(RECORD_DELAY).await;
     let list_others = |nodes: &[&Node]| {
         Vec::from_iter(cluster.list_nodes().iter().filter(|node| nodes.iter().all(|other| other.id != node.id)))
@@ -517,10 +519,11 @@ fn reports_missing_acks(status: &LedgerStatus) -> bool {
 async fn a_late_worker_stops_a_fork_that_has_passed_the_height_of_its_ack() {
     let (directory, cluster) = start_cluster_with_four_workers().await;
     let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), Phones::open(directory.path()));
+    let later_phones = futures::future::join_all((0..10).map(|_| phones.prepare_upload())).await;
     let witnesses = restore_without_witnesses(&cluster, &phones, &PARTIES).await;
     // Each upload takes a block, and fewer blocks were lost.
-    for _ in 0..10 {
-        phones.upload().await.unwrap();
+    for mut phone in later_phones {
+        phone.flush_outbox().await.unwrap().unwrap();
     }
     start_nodes(&cluster, &witnesses);
     for party in PARTIES {
