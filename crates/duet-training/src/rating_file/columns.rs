@@ -16,6 +16,9 @@ struct Vocabulary {
 
 const ID_SUFFIXES: &[&[&str]] =
     &[&["id", "mbid"], &["msid", "uri", "uuid", "idx", "index", "key", "hash", "sha1"], &[""], &["name", "title"]];
+/// Words that say where an ID comes from, unlike `previous` in `previous_track_id`.
+const SOURCE_PREFIXES: [&str; 9] =
+    ["spotify", "musicbrainz", "mb", "lastfm", "msd", "master", "metadata", "anon", "hashed"];
 const USER: Vocabulary = Vocabulary {
     nouns: &[&["user", "uid"], &["listener", "customer", "reviewer"]],
     suffixes: ID_SUFFIXES,
@@ -110,10 +113,7 @@ impl ColumnNames {
         let Some(missing_role) = named.iter().position(Option::is_none) else {
             return Ok(Columns(named.map(Option::unwrap_or_default)));
         };
-        let is_candidate = |words: &[String]| {
-            !ROW_NUMBER_NAMES.contains(&&*words.concat()) && !words.iter().any(|word| TIME_WORDS.contains(&&**word))
-        };
-        let candidates: Vec<usize> = (0..self.0.len()).filter(|&index| is_candidate(&self.0[index])).collect();
+        let candidates: Vec<usize> = (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect();
         match candidates.first_chunk() {
             Some(columns)
                 if (candidates.len() == 3 || named == [None; 3])
@@ -125,14 +125,33 @@ impl ColumnNames {
         }
     }
 
-    /// Refuses a named track or rating column that can hold something else, if another column can take its role.
-    fn check_alternatives(&self, [_, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
+    fn is_row_number_or_time(&self, column: usize) -> bool {
+        let words = &self.0[column];
+        ROW_NUMBER_NAMES.contains(&&*words.concat()) || words.iter().any(|word| TIME_WORDS.contains(&&**word))
+    }
+
+    /// Refuses a named column that can hold something else, if another column can take its role.
+    fn check_alternatives(&self, [user, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
         let title = self.0.iter().position(|words| words == &["title"] || words == &["name"]);
         // Beside `plays`, `track_rating` can be the track's mean.
         let has_prefix = |column: usize| RATING.rank_name(&self.0[column]).map(|(_, _, has_prefix)| has_prefix);
         let plain_rating = (0..self.0.len()).find(|&column| has_prefix(column) == Some(false));
+        // Beside `listener_id`, `is_premium_user` is an attribute.
+        let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
+            let (words, columns) = (&self.0[column], 0..self.0.len());
+            let source_count = words.iter().take_while(|word| SOURCE_PREFIXES.contains(&&***word)).count();
+            let (_, _, true) = vocabulary.rank_name(&words[source_count..])? else { return None };
+            let mut others = columns.filter(|&other| ![user, track, rating].contains(&Some(other)));
+            let is_id_name = |other: &usize| match vocabulary.rank_name(&self.0[*other]) {
+                Some((_, _, has_prefix)) => !has_prefix,
+                None => !self.is_row_number_or_time(*other) && !vocabulary.has_suffix(words),
+            };
+            Some((column, others.find(is_id_name)?))
+        };
         let conflicts = [
+            ("user", user.and_then(|column| find_id_conflict(&USER, column))),
+            ("track", track.and_then(|column| find_id_conflict(&TRACK, column))),
             ("track", track.filter(is_album_or_artist).zip(title)),
             ("rating", rating.filter(|&column| has_prefix(column) == Some(true)).zip(plain_rating)),
         ];
@@ -160,6 +179,11 @@ impl ColumnNames {
 }
 
 impl Vocabulary {
+    /// Returns whether a suffix such as `id` ends the name.
+    fn has_suffix(&self, words: &[String]) -> bool {
+        self.rank_name(words).is_some_and(|(_, suffix_rank, _)| !self.suffixes[suffix_rank].contains(&""))
+    }
+
     /// Returns the rank of the noun, the rank of the suffix, and whether other words precede them. Lower is better. The
     /// noun and the suffix must end the name, so `user_rating` is a rating and `rating_date` is not.
     fn rank_name(&self, words: &[String]) -> Option<(usize, usize, bool)> {

@@ -66,7 +66,7 @@ impl Layout {
                 Some("") => Err(format!("the {name} in column {column} is empty")),
                 Some(field) if field.contains('\n') => Err(format!("the {name} in column {column} has a line break")),
                 Some(field) if role < 2 && is_rounded_id(field) => {
-                    Err(format!("the {name} {field:?} was rounded by a spreadsheet; export the column as text"))
+                    Err(format!("the {name} {field:?} was rounded when it was saved; export the column as text"))
                 }
                 Some(field) => Ok(field),
             }
@@ -167,9 +167,14 @@ fn resembles_data(row: &Record, sample: &[Record]) -> bool {
         || sample.iter().any(|record| record.has_number() && shares_id(record))
 }
 
-/// Spreadsheets write a number of 12 or more digits as `9.78044E+12`, which merges different IDs.
+/// Spreadsheets write a number of 12 or more digits as `9.78044E+12`, and `%g` one of 7 or more as `1.23456e+07`. Both merge
+/// different IDs. R writes the exact `1e+05`, which has fewer digits than `%g` keeps.
 fn is_rounded_id(field: &str) -> bool {
-    field.contains("E+") && field.replace(',', ".").parse::<f64>().is_ok_and(|number| number >= 1e11)
+    const DEFAULT_PRECISION: usize = 6;
+    let Some((mantissa, _)) = field.split_once("E+").or_else(|| field.split_once("e+")) else { return false };
+    let Ok(number) = field.replace(',', ".").parse::<f64>() else { return false };
+    let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
+    field.contains('E') && number >= 1e11 || digit_count >= DEFAULT_PRECISION && number.log10() >= digit_count as f64
 }
 
 /// Returns the line number of the size line of a Matrix Market file, and the number of entries that it declares.

@@ -276,3 +276,41 @@ fn a_column_that_a_program_has_quoted_loses_its_quotes() {
     let text = "user\ttrack\trating\tgenre\n\"a\"\t\"Heroes\"\t5\t\"rock\"\n\"b\"\t\"Hey, Jude\"\t3\tNA\n";
     assert_eq!(describe_ratings(text, ReadOptions::default()), "a/Heroes=5 b/Hey, Jude=3");
 }
+
+#[test]
+fn an_attribute_is_not_taken_for_the_user_or_the_track() {
+    for (header, expected) in [
+        ("listener_id,track_id,rating,is_premium_user", "the user can be in column 4 or 1"),
+        ("account,track_id,rating,verified_user", "the user can be in column 4 or 1"),
+        ("user_id,track_name,rating,total_tracks", "the track can be in column 4 or 2"),
+        ("user,track,rating,previous_track_id", "the track can be in column 4 or 2"),
+    ] {
+        let text = format!("{header}\na,7,4,1\n");
+        let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().unwrap().to_string();
+        assert!(message.contains(expected), "{header}: {message}");
+    }
+    for header in ["user,spotify_track_id,rating,track_name", "acme_user_id,acme_track_id,rating,country"] {
+        assert_eq!(describe_ratings(format!("{header}\na,7,4,x\n"), ReadOptions::default()), "a/7=4");
+    }
+}
+
+#[test]
+fn an_id_in_exponent_notation_is_refused_only_if_it_is_rounded() {
+    let message = read_dataset(b"a,1.23456e+07,4\n", None, ReadOptions::default()).err().unwrap().to_string();
+    assert!(message.contains("was rounded"), "{message}");
+    for id in ["1e+05", "1.234567800000000000e+07"] {
+        assert_eq!(describe_ratings(format!("a,{id},4\n"), ReadOptions::default()), format!("a/{id}=4"));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the matrix is read as a list")]
+    fn a_matrix_of_users_and_tracks_is_refused() {
+        let result = read_dataset(b"user_id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
+        assert!(result.is_err(), "the matrix is read as a list");
+    }
+}

@@ -1,0 +1,14 @@
+# An attribute was taken for the user or the track
+
+**Found by** a tester that is a language model, with `duet train`.
+
+**How it showed.** With the header `listener_id,track_id,rating,is_premium_user`, MovieLens 100K had 2 users, and the exit status was 0.
+
+**Cause.** Any words could precede `user` or `track`, and such a name won if its noun or suffix ranked higher.
+
+**Fix.** A name with such words is refused if a plain name competes with it, or if it has no suffix such as `id` and another column could hold the IDs.
+The names of services, as in `spotify_track_id`, do not count as such words.
+
+**Cost.** A header such as `user,acme_track_id,track_name,rating` needs `--columns`.
+
+**Test.** `an_attribute_is_not_taken_for_the_user_or_the_track`.
