@@ -6,9 +6,11 @@
 
 **Cause.** Pings are too small to show a lack of bandwidth, and every total waits for every accumulator.
 
-**Fix.** Each worker times a hedged transfer of 32 KiB to a neighbor and back once a second, and the primary judges that time like a disk's. The new reason is `slow_network`.
-A link that is slow but passes this probe can still delay the sums of a large catalog.
+**Tried, and removed.** Each worker timed a hedged transfer of 32 KiB to a neighbor and back once a second, and the primary judged that time like a disk's.
+That passed the test. A tester that is a language model then gave all six workers of an operator the same limit of 20 Mbit/s, on real processes at 200,000 rows.
+In three of four runs, four or five of them were cordoned in turn, and rounds took 26 to 48 s. Version 0.3.0 cordoned none, and took 21 to 28 s.
+The probe waited behind the worker's own sums and shards, so it measured the queue and not the link, and the idle workers set the median.
 
-**Cost.** Each worker sends and receives 64 KiB a second.
+**Still open.** A probe of an idle link would not help, because a worker with a slow link is rarely idle. Comparing the workers' throughput while they have data to send might. It was not tried.
 
-**Test.** `a_worker_with_a_slow_network_card_delays_no_round`.
+**Test.** `a_worker_with_a_slow_network_card_delays_no_round`, which is expected to fail.

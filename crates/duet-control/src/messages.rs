@@ -76,8 +76,6 @@ pub struct WorkerLoad {
     pub disk_time_ms: u32,
     /// The time for which the process was ready to run and did not, during its last 16 sleeps of 20 ms.
     pub stall_ms: u32,
-    /// The duration of the last probe of the bandwidth, or the age of the one in progress if that is longer.
-    pub transfer_time_ms: u32,
     /// The connections that the worker has opened to other nodes.
     pub connection_count: u32,
     /// Whether no route from the worker to any of its neighbors in the other operator works.

@@ -149,8 +149,6 @@ define_methods! {
     Worker Ping {} -> u64, callers: [WORKER, COORDINATOR, PEER_WORKER];
     /// Tests the connection that blobs and sums use.
     Worker BulkPing {} -> (), callers: [WORKER, PEER_WORKER], bulk: true;
-    /// Returns `bytes`, so that the caller can time a transfer in both directions.
-    Worker EchoBytes { bytes: Payload } -> Result<Payload, Failure>, callers: [WORKER], bulk: true;
     /// Sends an encoded request to a worker of this operator or the other, for a caller whose own link to it is broken.
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }

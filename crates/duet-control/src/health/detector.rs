@@ -65,11 +65,7 @@ impl FailureDetector {
     /// Records the times in a report of the worker `id`.
     pub fn record_load(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
         let sample = |duration| Sample { duration, time: Some(now) };
-        for (fault, milliseconds) in [
-            (Fault::SlowDisk, load.disk_time_ms),
-            (Fault::Stalled, load.stall_ms),
-            (Fault::SlowNetwork, load.transfer_time_ms),
-        ] {
+        for (fault, milliseconds) in [(Fault::SlowDisk, load.disk_time_ms), (Fault::Stalled, load.stall_ms)] {
             self.samples.entry(fault).or_default().insert(id, sample(Duration::from_millis(milliseconds.into())));
         }
         // A worker repeats its rate until it has run another pass.
@@ -160,7 +156,6 @@ impl FailureDetector {
         self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);
         self.judge_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);
         self.judge_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
-        self.judge_samples(Fault::SlowNetwork, LATE_FACTOR, TIMING.min_late_transfer_time);
         self.judge_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
         let (unreachable, others): (Vec<_>, Vec<_>) =
             self.list_confirmed(now, workers).into_iter().partition(|accusation| accusation.reporter.is_some());

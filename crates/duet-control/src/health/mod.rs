@@ -28,8 +28,6 @@ pub enum Fault {
     Stalled,
     /// Its disk operations hang, or take far longer than its peers'.
     SlowDisk,
-    /// Its transfers to other workers take far longer than its peers'.
-    SlowNetwork,
     /// It cannot connect to the other operator, and its peers can.
     PeerUnreachable,
     /// Its evaluation passes take far longer than its peers'.
@@ -61,7 +59,6 @@ impl fmt::Display for Fault {
             Self::DiskFailed => "its disk returns errors",
             Self::Unreachable => "other workers cannot connect to it",
             Self::SlowDisk => "its disk is slow or hangs",
-            Self::SlowNetwork => "its network link is slow",
             Self::Stalled => "its process rarely runs",
             Self::PeerUnreachable => "it cannot connect to the other operator",
             Self::SlowEvaluation => "it evaluates slowly",

@@ -291,7 +291,6 @@ impl PrimarySession {
             loaded_version: self.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
             stall_ms: self.stall_monitor.get_stall_ms(),
-            transfer_time_ms: self.network.get_transfer_time().as_millis().try_into().unwrap_or(u32::MAX),
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
         };

@@ -7,16 +7,16 @@ use duet_control::WorkerCommand;
 use duet_control::aggregation::{AggregationCommand, MultisetHash};
 use duet_protocol::{Party, Round};
 use duet_server::api::PollCommands;
-use duet_transport::{Method, Role};
+use duet_transport::Method;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
-use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
+use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
 
-const PUBLICATION_DELAY: &str = "seconds from a seal to its publication";
-const PUBLICATION_TIMEOUT_SECONDS: u64 = 10;
+pub const PUBLICATION_DELAY: &str = "seconds from a seal to its publication";
+pub const PUBLICATION_TIMEOUT_SECONDS: u64 = 10;
 
 /// The holders of one segment lose their links to their operator's other workers. The control splits only the leader.
 #[test]
@@ -104,27 +104,6 @@ fn a_round_is_published_after_a_wrong_assignment() {
         let delay_seconds = scenario.max_publication_delay.as_secs();
         assert_eq!(delay_seconds > PUBLICATION_TIMEOUT_SECONDS, has_trigger, "only the trigger restarts the round");
         delay_seconds
-    });
-}
-
-/// One of the helper's four workers has 0.5 Mbit/s. In the control it has none, because its links are cut.
-#[test]
-fn a_worker_with_a_slow_network_card_delays_no_round() {
-    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        let (link, worker) = (CappedLink::new(62_500), NodeId::new(Party::Helper, Role::Worker, 0));
-        let options = Options { catalog_rows: 20_000, ..Options::default() };
-        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
-            let side_index =
-                [endpoint.source == worker, call.address == worker.get_address()].iter().position(|is_end| *is_end);
-            let is_capped = has_trigger && get_time().as_secs() >= 10 && endpoint.source.get_address() != call.address;
-            link.send_call(endpoint, call, side_index.filter(|_| is_capped))
-        });
-        scenario.run_for(10);
-        if !has_trigger {
-            scenario.cut_links(&[worker], &scenario.world.topology.nodes.clone());
-        }
-        scenario.run_for(60);
-        scenario.max_publication_delay.as_secs()
     });
 }
 

@@ -4,7 +4,6 @@
 //! finds that route, and `probes` tests the links that no call is using.
 
 mod balancing;
-mod bandwidth;
 mod calls;
 mod links;
 mod probes;
@@ -17,7 +16,7 @@ use duet_transport::{Client, Router, Side};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::Instant;
 
-use crate::api::{BulkPing, EchoBytes, Ping};
+use crate::api::{BulkPing, Ping};
 use crate::monitor::WorkerMetrics;
 use crate::worker::events::EventQueue;
 use crate::worker::view::View;
@@ -38,7 +37,6 @@ pub(crate) struct Network {
     metrics: Arc<WorkerMetrics>,
     client: Client,
     start_time: Instant,
-    transfer_timer: parking_lot::Mutex<bandwidth::TransferTimer>,
     /// Each notifies its receivers only when the state of a link changes.
     own_routes: watch::Sender<RouteSelector>,
     peer_routes: watch::Sender<RouteSelector>,
@@ -63,7 +61,6 @@ impl Network {
             metrics,
             client,
             start_time: Instant::now(),
-            transfer_timer: parking_lot::Mutex::default(),
             own_routes: watch::Sender::default(),
             peer_routes: watch::Sender::default(),
             check_sender,
@@ -76,7 +73,6 @@ impl Network {
         route(self, Self::handle_proxy_call)
             .route(move |Ping {}| std::future::ready(Ok(incarnation)))
             .route(|BulkPing {}| std::future::ready(Ok(())))
-            .route(|EchoBytes { bytes }| std::future::ready(Ok(Ok(bytes))))
     }
 
     /// Returns this worker's active neighbors in the operator `side` that satisfy `filter`, best first. Within its own

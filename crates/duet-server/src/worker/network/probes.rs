@@ -28,7 +28,7 @@ impl Network {
                 }
             }
         };
-        tokio::join!(self.run_checks(), request_checks, self.run_bandwidth_probes()).1
+        tokio::join!(self.run_checks(), request_checks).1
     }
 
     /// Refuses a request at once if it could only wait for a connection to the other operator.

@@ -1,0 +1,70 @@
+//! Links that answer pings, and carry large messages slowly or not at all.
+
+use duet_protocol::Party;
+use duet_transport::{Role, RpcError};
+
+use crate::endpoint::Message;
+use crate::publication::{PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS};
+use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
+use crate::system::get_time;
+use crate::topology::NodeId;
+
+/// One of the helper's four workers has 0.5 Mbit/s. In the control it has none, because its links are cut.
+#[test]
+#[ignore = "known issue"]
+#[should_panic(expected = "seconds from a seal to its publication")]
+fn a_worker_with_a_slow_network_card_delays_no_round() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let (link, worker) = (CappedLink::new(62_500), NodeId::new(Party::Helper, Role::Worker, 0));
+        let options = Options { catalog_rows: 20_000, ..Options::default() };
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            let side_index =
+                [endpoint.source == worker, call.address == worker.get_address()].iter().position(|is_end| *is_end);
+            let is_capped = has_trigger && get_time().as_secs() >= 10 && endpoint.source.get_address() != call.address;
+            link.send_call(endpoint, call, side_index.filter(|_| is_capped))
+        });
+        scenario.run_for(10);
+        if !has_trigger {
+            scenario.cut_links(&[worker], &scenario.world.topology.nodes.clone());
+        }
+        scenario.run_for(60);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// An MTU black hole between two of the leader's five workers, in which a call with a large request or response times out.
+/// The control cuts that link.
+#[test]
+#[ignore = "known issue"]
+#[should_panic(expected = "seconds from a seal to its publication")]
+fn a_link_that_drops_large_packets_delays_no_round() {
+    const MAX_PACKET_BYTES: usize = 1400;
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let [first, second] = [0, 1].map(|index| NodeId::new(Party::Leader, Role::Worker, index));
+        let options = Options { worker_count: 5, catalog_rows: 20_000, ..Options::default() };
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            let is_on_link = [(first, second), (second, first)]
+                .iter()
+                .any(|(source, destination)| endpoint.source == *source && call.address == destination.get_address());
+            let is_affected = has_trigger && is_on_link && get_time().as_secs() >= 10;
+            let is_dropped = move |byte_count| is_affected && byte_count > MAX_PACKET_BYTES;
+            Box::pin(async move {
+                let timeout = call.timeout;
+                if !is_dropped(call.request.len()) {
+                    let response = endpoint.send(Message::Rpc(call)).await?;
+                    if !is_dropped(response.len()) {
+                        return Ok(response);
+                    }
+                }
+                tokio::time::sleep(timeout).await;
+                Err(RpcError::NoAnswer("timed out".into()))
+            })
+        });
+        scenario.run_for(10);
+        if !has_trigger {
+            scenario.cut_links(&[first], &[second]);
+        }
+        scenario.run_for(60);
+        scenario.max_publication_delay.as_secs()
+    });
+}
