@@ -80,6 +80,8 @@ pub struct WorkerLoad {
     pub connection_count: u32,
     /// Whether no route from the worker to any of its neighbors in the other operator works.
     pub is_cut_off: bool,
+    /// Whether the worker has less memory than [`Rule::AppSupplied`] requires.
+    pub lacks_memory_for_wide_rows: bool,
 }
 
 /// A change in a worker's state.
@@ -147,6 +149,8 @@ pub struct RoundStatus {
     pub epoch: u64,
     /// The round that takes uploads.
     pub open_round: Round,
+    /// The rule of the open round.
+    pub rule: Rule,
     /// Leader: the round into which new uploads are evaluated on arrival, if their round can be predicted.
     pub arrival_round: Option<Round>,
     /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.

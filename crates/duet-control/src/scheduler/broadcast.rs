@@ -44,6 +44,7 @@ impl Scheduler {
             ledger_record: conditions.ledger_record.clone(),
             epoch: chain.get_epoch(),
             open_round: chain.get_open_round(),
+            rule: chain.get_parameters().learning.rule,
             arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),
             first_unassigned_round: self.aggregation.evaluation.find_first_unassigned_round(chain),
             next_version: chain.get_next_version(),

@@ -5,9 +5,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use duet_control::{LedgerRecord, TIMING};
-use duet_ledger::{Change, Command, Settings};
+use duet_ledger::{Change, Command, CosignedChange, Settings};
+use duet_model::Rule;
 use duet_transport::Side;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -25,6 +26,9 @@ impl PrimaryState {
         // An approval is judged by the settings that the workers bring back, and a drain by those workers.
         let deadline = self.scheduler.lock().get_registration_deadline();
         sleep(deadline.saturating_sub(self.get_time())).await;
+        if let Change::SetApproval(Some(approval)) = &change {
+            self.check_worker_memory(&approval.change)?;
+        }
         self.commit_command(Command::ChangeSetting(change, self.term_id)).await?;
         self.store_settings(self.coordinator.read_ledger(|ledger| ledger.get_settings().clone())).await;
         Ok(())
@@ -47,6 +51,23 @@ impl PrimaryState {
         }
         tracing::warn!("restoring the settings that a worker has recorded");
         self.commit_command(Command::MergeSettings(Box::new(settings.clone()))).await
+    }
+
+    /// Fails if `change` would make a registered worker exit for lack of memory.
+    fn check_worker_memory(&self, change: &CosignedChange) -> Result<()> {
+        if let CosignedChange::SetParameters(parameters) = change
+            && parameters.rule == Rule::AppSupplied
+            && self.coordinator.read_chain(|chain| chain.get_parameters().learning.rule) != parameters.rule
+        {
+            let workers = self.scheduler.lock().list_workers();
+            if let Some(worker) = workers.iter().find(|worker| worker.load.lacks_memory_for_wide_rows) {
+                bail!(
+                    "the worker {} has too little memory for rule=app_supplied; see \"Memory and descriptors\" in docs/operations.md",
+                    worker.info.address
+                );
+            }
+        }
+        Ok(())
     }
 
     async fn store_settings(&self, settings: Settings) {

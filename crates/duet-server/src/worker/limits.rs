@@ -50,24 +50,17 @@ impl Limits {
         relayed_request_count: MAX_RELAYED_REQUESTS as usize,
     };
 
-    /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum.
+    /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum. That is the minimum for wide
+    /// rows if the worker has it, because the rule can change while it runs.
     pub(super) fn derive(resources: &Resources, parameters: &Parameters) -> Result<Self> {
-        let Resources { memory_bytes, overhead_bytes, memory_limit_name, descriptor_count } = *resources;
-        let Parameters { catalog_rows, learning, .. } = parameters;
-        let has_wide_rows = learning.noise.is_some() || learning.rule == Rule::AppSupplied;
-        let row_bytes = if has_wide_rows { MEMORY_BYTES_PER_WIDE_ROW } else { MEMORY_BYTES_PER_ROW };
-        let required_bytes = overhead_bytes + BASE_MEMORY_BYTES + row_bytes * u64::from(*catalog_rows);
-        ensure!(
-            memory_bytes >= required_bytes,
-            "a worker needs at least {} MiB of memory for catalog_rows={catalog_rows}, but {memory_limit_name} is {} MiB",
-            required_bytes.div_ceil(MIB),
-            memory_bytes / MIB
-        );
+        let spare_bytes = compute_spare_bytes(resources, parameters, Rule::AppSupplied)
+            .or_else(|_| compute_spare_bytes(resources, parameters, parameters.learning.rule))?;
+        let descriptor_count = resources.descriptor_count;
         ensure!(
             descriptor_count >= MIN_DESCRIPTORS,
             "a worker needs at least {MIN_DESCRIPTORS} descriptors, but the limit on open files (ulimit -n) is {descriptor_count}"
         );
-        let share_bytes = (memory_bytes - required_bytes) / 4;
+        let share_bytes = spare_bytes / 4;
         let connection_count = (MIN_CONNECTIONS + share_bytes / CONNECTION_BYTES).min(MAX_CONNECTIONS);
         let relayed_request_count = MIN_RELAYED_REQUESTS + share_bytes / 2 / RELAYED_REQUEST_BYTES;
         Ok(Self {
@@ -77,6 +70,22 @@ impl Limits {
             relayed_request_count: relayed_request_count.min(MAX_RELAYED_REQUESTS) as usize,
         })
     }
+}
+
+/// Returns the memory beyond a worker's minimum under `rule`, or an error that names that minimum.
+pub(super) fn compute_spare_bytes(resources: &Resources, parameters: &Parameters, rule: Rule) -> Result<u64> {
+    let Resources { memory_bytes, overhead_bytes, memory_limit_name, .. } = *resources;
+    let Parameters { catalog_rows, learning, .. } = parameters;
+    let has_wide_rows = learning.noise.is_some() || rule == Rule::AppSupplied;
+    let row_bytes = if has_wide_rows { MEMORY_BYTES_PER_WIDE_ROW } else { MEMORY_BYTES_PER_ROW };
+    let required_bytes = overhead_bytes + BASE_MEMORY_BYTES + row_bytes * u64::from(*catalog_rows);
+    ensure!(
+        memory_bytes >= required_bytes,
+        "a worker needs at least {} MiB of memory for catalog_rows={catalog_rows}, but {memory_limit_name} is {} MiB",
+        required_bytes.div_ceil(MIB),
+        memory_bytes / MIB
+    );
+    Ok(memory_bytes - required_bytes)
 }
 
 #[cfg(test)]
@@ -105,6 +114,12 @@ mod tests {
         parameters.learning.rule = Rule::AppSupplied;
         let message = Limits::derive(&create_resources(REQUIRED_BYTES, 1024), &parameters).unwrap_err().to_string();
         assert!(message.contains("at least 4263 MiB"), "{message}");
+    }
+
+    #[test]
+    fn phones_get_no_memory_that_a_change_of_the_rule_would_need() {
+        let wide_bytes = BASE_MEMORY_BYTES + ROWS as u64 * MEMORY_BYTES_PER_WIDE_ROW;
+        assert_eq!(derive_limits(wide_bytes, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
     }
 
     mod known_issues {

@@ -43,9 +43,10 @@ mod voting;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use duet_control::{WorkerId, WorkerInfo};
 use duet_dpf::{Backend, Evaluator, ROW_BYTES, SERVING_ROW_BYTES};
+use duet_model::Rule;
 use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
@@ -60,7 +61,7 @@ use self::https::PhoneApi;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
-use self::limits::Limits;
+use self::limits::{Limits, compute_spare_bytes};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 pub(crate) use self::network::Network;
 use self::pacing::PhonePacer;
@@ -70,7 +71,7 @@ use self::storage::Storage;
 use self::storage::disk::{Disk, FileSystemDisk};
 use self::storage::store::{BlobStore, DiskLimits};
 use self::utilization::{UtilizationMeter, create_meter};
-use self::view::View;
+use self::view::{View, wait_for_value};
 use crate::api::{CountBitFlips, Forward, SetMemoryFault};
 use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
@@ -81,7 +82,7 @@ use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 /// A serving table, an accumulator, and the next of either.
 const CATALOG_BUFFER_COUNT: usize = 3;
 
-/// Runs a worker until a listener fails.
+/// Runs a worker until a listener fails, or the rule in force requires more memory than it has.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
     let phone_limits = Limits::derive(&options.resources, deployment.get_parameters())?;
@@ -97,7 +98,12 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
     let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
-    let identity = Identity { is_url_configured: options.is_url_configured, ..Identity::new(party, info, deployment) };
+    let memory_error = compute_spare_bytes(&options.resources, deployment.get_parameters(), Rule::AppSupplied).err();
+    let identity = Identity {
+        is_url_configured: options.is_url_configured,
+        lacks_memory_for_wide_rows: memory_error.is_some(),
+        ..Identity::new(party, info, deployment)
+    };
     monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
     let meters = (StallMonitor::start()?, create_meter(options.thread_count));
@@ -116,9 +122,21 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         let count_flips = |faults: Arc<MemoryFaults>, CountBitFlips {}| std::future::ready(Ok(faults.count_flips()));
         rpc_router = rpc_router.merge(route(&shared.faults, count_flips));
     }
+    if let Some(error) = memory_error {
+        loops.spawn(fail_on_wide_rows(shared.view.clone(), error));
+    }
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
     loops.spawn(serve_https(https_listener, tls, https_router, connection_count));
     loops.join_next().await.expect("the set has tasks")?
+}
+
+/// Returns `error` once the rule in force is `app_supplied`. The deployment file has only the first rule.
+async fn fail_on_wide_rows(view: Arc<View>, error: anyhow::Error) -> Result<()> {
+    wait_for_value(&view.status, |status| {
+        status.as_ref().is_some_and(|status| status.is_synchronized && status.rule == Rule::AppSupplied).then_some(())
+    })
+    .await;
+    Err(error).context("the operators have set rule=app_supplied")
 }
 
 /// Returns the `IP:port` behind `address`, unless it already is one. If `listen` names no IP address, it is that of the
@@ -145,6 +163,8 @@ pub(crate) struct Identity {
     info: WorkerInfo,
     /// See [`WorkerOptions::is_url_configured`].
     is_url_configured: bool,
+    /// See [`duet_control::WorkerLoad::lacks_memory_for_wide_rows`].
+    lacks_memory_for_wide_rows: bool,
     deployment: Deployment,
 }
 
@@ -182,7 +202,15 @@ pub struct Worker {
 
 impl Identity {
     fn new(party: Party, info: WorkerInfo, deployment: Deployment) -> Self {
-        Self { party, id: info.get_id(), incarnation: rand::random(), info, is_url_configured: true, deployment }
+        Self {
+            party,
+            id: info.get_id(),
+            incarnation: rand::random(),
+            info,
+            is_url_configured: true,
+            lacks_memory_for_wide_rows: false,
+            deployment,
+        }
     }
 }
 

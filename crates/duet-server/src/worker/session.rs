@@ -293,6 +293,7 @@ impl PrimarySession {
             stall_ms: self.stall_monitor.get_stall_ms(),
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
+            lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
         };
         self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
         self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);

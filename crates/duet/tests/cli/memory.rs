@@ -4,19 +4,21 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use duet_local::{LocalCluster, NodeRole};
+use duet_protocol::Party;
 use tempfile::TempDir;
 
 use crate::support::phones::Phones;
-use crate::support::{PROGRAM, start_cluster_with, wait_until};
+use crate::support::{PROGRAM, assert_failure, run_duet, start_cluster_with, wait_until};
 use crate::worker_faults::publish_uploads;
 
-/// Publishes uploads while `ulimit OPTION` of each worker is the minimum that it names when it refuses a lower one.
-async fn publish_at_minimum(option: &str, catalog_rows: u32) {
-    let wrapper_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+/// Starts a cluster in which `ulimit OPTION` of each worker is the minimum that it names when it refuses a lower one.
+/// A worker has no limit if it starts while `wrapper_directory` has the file `duet.unlimited`.
+async fn start_at_minimum(wrapper_directory: &TempDir, option: &str, catalog_rows: u32) -> (TempDir, LocalCluster) {
     let wrapper = wrapper_directory.path().join("duet");
     let script = format!(
         r#"#!/bin/sh
-case " $* " in *" worker "*)
+[ -e "$0.unlimited" ] || case " $* " in *" worker "*)
     minimum_mib=$( (ulimit {option} 262144; exec '{PROGRAM}' "$@") 2>&1 | sed -n 's/.*needs at least \([0-9]*\) MiB.*/\1/p' | tail -n 1)
     ulimit {option} $((${{minimum_mib:?}} * 1024)) || exit 1
 esac
@@ -25,11 +27,16 @@ exec '{PROGRAM}' "$@"
     );
     fs::write(&wrapper, script).unwrap();
     fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
-    let (directory, cluster) = start_cluster_with(|options| {
+    start_cluster_with(|options| {
         (options.program, options.parameters.catalog_rows) = (wrapper, catalog_rows);
         (options.coordinators_per_operator, options.workers_per_operator) = (1, 1);
     })
-    .await;
+    .await
+}
+
+async fn publish_at_minimum(option: &str, catalog_rows: u32) {
+    let wrapper_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (directory, cluster) = start_at_minimum(&wrapper_directory, option, catalog_rows).await;
     let phones = Phones::open(directory.path());
     tokio::select! {
         () = publish_uploads(&phones, 8) => {}
@@ -47,4 +54,31 @@ async fn a_worker_runs_within_its_minimum_memory() {
 #[tokio::test]
 async fn a_worker_runs_within_its_minimum_address_space() {
     publish_at_minimum("-v", 1_000_000).await;
+}
+
+#[tokio::test]
+async fn no_worker_runs_below_the_minimum_memory_of_a_changed_rule() {
+    let wrapper_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (directory, cluster) = start_at_minimum(&wrapper_directory, "-d", 20_000).await;
+    let format_command =
+        |party| format!("parameters --rule app_supplied --config {}", cluster.get_config_path(party).display());
+    assert_failure(directory.path(), &format_command(Party::Leader), "too little memory for rule=app_supplied").await;
+
+    let workers =
+        Vec::from_iter(cluster.list_nodes().iter().map(|node| node.id).filter(|id| id.role == NodeRole::Worker));
+    let restart_worker = |id| cluster.kill(id).and_then(|()| cluster.start(id)).unwrap();
+    let marker_path = wrapper_directory.path().join("duet.unlimited");
+    fs::write(&marker_path, "").unwrap();
+    workers.iter().copied().for_each(restart_worker);
+    cluster.wait_until_ready().await.unwrap();
+    for party in [Party::Leader, Party::Helper] {
+        run_duet(directory.path(), &format_command(party)).await;
+    }
+
+    fs::remove_file(&marker_path).unwrap();
+    restart_worker(workers[0]);
+    wait_until("the worker exits", async || cluster.check_nodes().is_err()).await;
+    let message = cluster.check_nodes().unwrap_err().to_string();
+    cluster.allow_error_exit(workers[0]);
+    assert!(message.contains("rule=app_supplied") && message.contains("a worker needs at least"), "{message}");
 }
