@@ -98,11 +98,7 @@ impl Scenario {
         carrier: impl Fn(Endpoint, EncodedCall) -> BoxFuture<'static, Response> + Clone + Send + Sync + 'static,
     ) -> Self {
         let mut world = World::draw(create_topology(&options), directory);
-        for node in world.nodes.values_mut().filter(|node| node.id.get_role() == Role::Worker) {
-            let (endpoint, carrier) = (world.network.create_endpoint(node.id), carrier.clone());
-            let client = Client::with_carrier(Arc::new(move |call| carrier(endpoint.clone(), call)));
-            node.start_server(world.topology.clone(), client, world.checkers.clone());
-        }
+        start_servers(&mut world, Role::Worker, carrier);
         let id = NodeId::new(Party::Leader, Role::Admin, 0);
         for index in 0..options.phone_count {
             let phone = Phone {
@@ -172,6 +168,19 @@ impl Scenario {
         for &node in nodes {
             self.world.network.links.cuts.extend(other_nodes.iter().flat_map(|&other| [(node, other), (other, node)]));
         }
+    }
+}
+
+/// Starts the nodes with `role`, whose calls `carrier` sends.
+pub fn start_servers(
+    world: &mut World,
+    role: Role,
+    carrier: impl Fn(Endpoint, EncodedCall) -> BoxFuture<'static, Response> + Clone + Send + Sync + 'static,
+) {
+    for node in world.nodes.values_mut().filter(|node| node.id.get_role() == role) {
+        let (endpoint, carrier) = (world.network.create_endpoint(node.id), carrier.clone());
+        let client = Client::with_carrier(Arc::new(move |call| carrier(endpoint.clone(), call)));
+        node.start_server(world.topology.clone(), client, world.checkers.clone());
     }
 }
 

@@ -145,3 +145,27 @@ async fn stalled_handshakes_give_way_to_a_node_and_established_connections_do_no
     assert_eq!(sockets.last().unwrap().try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
     assert_eq!(earlier.count_connections(), 1);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Both connections lose all packets from the same moment, as after a firewall's restart. New ones work.
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the bulk call waits on its lost connection")]
+    async fn connections_that_are_lost_together_are_replaced_together() {
+        let proxy = Proxy::start(None);
+        let connect_bulk = async || {
+            let call = proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
+            let (result, link) = tokio::join!(call, proxy.forward_next());
+            assert_eq!(result, Ok(vec![1]));
+            link
+        };
+        let _sockets = [proxy.connect().await.stall().await, connect_bulk().await.stall().await];
+        assert!(matches!(proxy.call().await, Err(RpcError::NoAnswer(_))));
+        let _control_link = proxy.connect().await;
+        // The control connection has taken 7 s of the 10 s in which a round must be published.
+        let result = tokio::time::timeout(Duration::from_secs(3), connect_bulk()).await;
+        assert!(result.is_ok(), "the bulk call waits on its lost connection");
+    }
+}
