@@ -135,6 +135,11 @@ fn get_runtime() -> Option<&'static Handle> {
     RUNTIME.get().filter(|(process_id, _)| *process_id == process::id()).map(|(_, runtime)| runtime)
 }
 
+/// Returns whether this process was forked after a call.
+pub(crate) fn is_forked() -> bool {
+    RUNTIME.get().is_some() && get_runtime().is_none()
+}
+
 impl Drop for Calls {
     /// The calls go on, because a garbage collector may close a phone whose caller still waits.
     fn drop(&mut self) {

@@ -158,6 +158,10 @@ def test_interpreter_exits_cleanly_during_calls(cluster: Cluster, tmp_path: Path
         subprocess.run([sys.executable, CRATE / "tests/exit_during_calls.py", cluster.deployment, tmp_path], check=True)
 
 
+def test_interpreter_exits_cleanly_during_the_callback_of_an_ended_call(cluster: Cluster, tmp_path: Path) -> None:
+    subprocess.run([sys.executable, CRATE / "tests/exit_during_callback.py", cluster.deployment, tmp_path], check=True)
+
+
 def test_kotlin_reopens_a_phone_right_after_cancelling_and_closing_it(cluster: Cluster, tmp_path: Path) -> None:
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     subprocess.run([*JAVA_COMMAND, "ReopenKt", str(cluster.deployment), str(tmp_path), token], check=True)

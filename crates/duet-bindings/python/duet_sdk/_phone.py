@@ -108,8 +108,19 @@ def _convert_range_errors() -> Iterator[None]:
 
 
 @atexit.register
+def _prepare_exit() -> None:
+    """During finalization CPython terminates a thread that calls back from Rust, and Rust then aborts."""
+    try:
+        _end_calls()
+    finally:
+        # A callback can outlast its call.
+        stop_callbacks = generated._UniffiLib.duet_stop_callbacks
+        stop_callbacks.restype = None
+        stop_callbacks()
+
+
 def _end_calls() -> None:
-    """Ends all calls. During finalization CPython terminates a thread that calls back from Rust, and Rust then aborts."""
+    """Closes the phones that have pending calls, and waits for the event loops that are running."""
     _exit_event.set()
     deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
     while True:
