@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Party, Version};
 
 use super::Phone;
+use super::state::State;
 use crate::Error;
 use crate::connection::read_unix_time;
 
@@ -17,7 +18,7 @@ const MAX_COUNT_AGE: Duration = Duration::from_mins(10);
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The stored form of a [`SendBudget`].
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct SentCount {
     sent_bytes: u64,
     start_unix_seconds: u64,
@@ -25,17 +26,32 @@ pub(super) struct SentCount {
     version: Option<Version>,
 }
 
+impl SentCount {
+    fn write_to_state(self, state: &mut State) -> Result<(), Error> {
+        state.sent_count = Some(self);
+        Ok(())
+    }
+}
+
 /// What the sessions since the last ack have sent in the current round.
 pub(super) struct SendBudget {
     /// The field `sent_bytes` below replaces its own.
     count: SentCount,
     sent_bytes: Arc<AtomicU64>,
+    stored_count: Option<SentCount>,
+    /// A forked child that drops its copy of the phone must not write to the storage.
+    process_id: u32,
 }
 
 impl SendBudget {
-    pub(super) fn new(count: Option<SentCount>) -> Self {
-        let count = count.unwrap_or_default();
-        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()) }
+    pub(super) fn new(stored_count: Option<SentCount>) -> Self {
+        let count = stored_count.unwrap_or_default();
+        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count, process_id: std::process::id() }
+    }
+
+    fn get_unstored_count(&self) -> Option<SentCount> {
+        let count = SentCount { sent_bytes: self.get_sent_bytes(), ..self.count };
+        (count.sent_bytes > 0 && self.stored_count != Some(count)).then_some(count)
     }
 
     fn get_sent_bytes(&self) -> u64 {
@@ -64,13 +80,9 @@ impl Phone {
 
     /// Stores the round's count, so that it outlasts the process.
     pub(super) async fn store_sent_count(&mut self) -> Result<(), Error> {
-        let count = SentCount { sent_bytes: self.budget.get_sent_bytes(), ..self.budget.count };
-        if count.sent_bytes > 0 {
-            let change = self.store.update(move |state| {
-                state.sent_count = Some(count);
-                Ok(())
-            });
-            change.await?;
+        if let Some(count) = self.budget.get_unstored_count() {
+            self.store.update(move |state| count.write_to_state(state)).await?;
+            self.budget.stored_count = Some(count);
         }
         Ok(())
     }
@@ -82,5 +94,14 @@ impl Phone {
         self.draw_resume_time();
         let Ok(Ok(latest)) = result else { return false };
         latest.record.version > *self.budget.count.version.get_or_insert(latest.record.version)
+    }
+}
+
+impl Drop for Phone {
+    /// Stores the bytes of cancelled calls, which do not reach [`Phone::store_sent_count`].
+    fn drop(&mut self) {
+        if let Some(count) = self.budget.get_unstored_count().filter(|_| self.budget.process_id == std::process::id()) {
+            self.store.update_on_drop(move |state| count.write_to_state(state));
+        }
     }
 }

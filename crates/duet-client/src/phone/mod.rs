@@ -48,6 +48,8 @@ impl Default for PhoneOptions {
 }
 
 /// One device. Any of its futures may be dropped, and its process killed, at any time.
+///
+/// After a cancelled call, dropping the phone blocks for one write to its storage.
 pub struct Phone {
     connection: Connection,
     options: PhoneOptions,

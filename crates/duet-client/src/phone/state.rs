@@ -82,12 +82,20 @@ impl StateStore {
         &self,
         change: impl FnOnce(&mut State) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let operation = |storage: &mut dyn Storage, mut state| {
-            let value = change(&mut state)?;
-            store_state(storage, &state).map_err(Error::Storage)?;
-            Ok(value)
+        self.run_operation(|storage, state| apply_change(storage, state, change)).await
+    }
+
+    /// Does the same as [`Self::update`] for a destructor, and ignores errors. It blocks, unless a dropped operation is still
+    /// running. A new thread then waits for that operation.
+    pub(super) fn update_on_drop(&self, change: impl FnOnce(&mut State) -> Result<(), Error> + Send + 'static) {
+        let operation = |storage: &mut dyn Storage| {
+            let _ = load_state(storage).map(|state| apply_change(storage, state, change));
         };
-        self.run_operation(operation).await
+        if let Ok(mut storage) = self.0.try_lock() {
+            return operation(&mut *storage);
+        }
+        let storage = self.0.clone();
+        let _ = std::thread::Builder::new().spawn(move || operation(&mut *storage.blocking_lock()));
     }
 
     async fn run_operation<T: Send + 'static>(
@@ -104,6 +112,16 @@ impl StateStore {
             Err(error) => Err(Error::Storage(error.into())),
         })
     }
+}
+
+fn apply_change<T>(
+    storage: &mut dyn Storage,
+    mut state: State,
+    change: impl FnOnce(&mut State) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let value = change(&mut state)?;
+    store_state(storage, &state).map_err(Error::Storage)?;
+    Ok(value)
 }
 
 fn load_state(storage: &mut dyn Storage) -> io::Result<State> {

@@ -133,6 +133,29 @@ async fn repeated_calls_in_one_round_share_max_sent_bytes() {
 }
 
 #[tokio::test]
+async fn cancelled_calls_of_a_reopened_phone_share_max_sent_bytes() {
+    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    cluster.lock().faults.extend([Fault::NoResponse; 30]);
+    for _ in 0..12 {
+        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
+        let (mut phone, request_count) = (open_phone(connection, storage.clone()), cluster.lock().requests.len());
+        let wait_for_request = async {
+            while cluster.lock().requests.len() == request_count {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            result = phone.flush_outbox() => assert!(matches!(result, Err(Error::SendLimit { .. })), "{result:?}"),
+            () = wait_for_request => {}
+        }
+    }
+    let sent_bytes = link.get_sent_bytes().len();
+    assert!((500_000..1_000_000).contains(&sent_bytes), "{sent_bytes} bytes");
+}
+
+#[tokio::test]
 async fn a_silently_dropped_connection_is_replaced_before_the_response_timeout() {
     let cluster = MockCluster::start(1);
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
