@@ -7,8 +7,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Party, Version};
 
-use super::Phone;
 use super::state::State;
+use super::{Phone, wait_for_deadline};
 use crate::Error;
 use crate::connection::read_unix_time;
 
@@ -22,7 +22,7 @@ const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct SentCount {
     sent_bytes: u64,
     start_unix_seconds: u64,
-    /// The latest version after the first failed call, once the phone has asked for it. A later one ends the count.
+    /// The first version that the phone fetched or asked for during this count. A later one ends the count.
     version: Option<Version>,
 }
 
@@ -49,6 +49,11 @@ impl SendBudget {
         Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count, process_id: std::process::id() }
     }
 
+    /// Assigns the count to the round after `version`, unless it has a round.
+    pub(super) fn record_version(&mut self, version: Option<Version>) {
+        self.count.version = self.count.version.or(version);
+    }
+
     fn get_unstored_count(&self) -> Option<SentCount> {
         let count = SentCount { sent_bytes: self.get_sent_bytes(), ..self.count };
         (count.sent_bytes > 0 && self.stored_count != Some(count)).then_some(count)
@@ -64,10 +69,12 @@ impl Phone {
     pub(super) async fn resume_sent_count(&mut self) -> Result<(), Error> {
         let (unix_seconds, max_sent_bytes) = (read_unix_time().as_secs(), self.options.retry.max_sent_bytes);
         let is_too_old = unix_seconds.abs_diff(self.budget.count.start_unix_seconds) >= MAX_COUNT_AGE.as_secs();
-        let sent_bytes = self.budget.get_sent_bytes();
-        if sent_bytes == 0 || is_too_old || sent_bytes >= max_sent_bytes && self.has_round_ended().await {
+        let latest_version = if is_too_old { None } else { self.read_latest_version().await };
+        let has_round_ended = self.budget.count.version.is_some_and(|version| latest_version > Some(version));
+        if self.budget.get_sent_bytes() == 0 || is_too_old || has_round_ended {
             self.budget = SendBudget::new(Some(SentCount { start_unix_seconds: unix_seconds, ..SentCount::default() }));
         }
+        self.budget.record_version(latest_version);
         self.connection.set_sent_counter(self.budget.sent_bytes.clone());
         // Retries end at `max_sent_bytes`. The rest is for single attempts, after the fault may have ended.
         match self.budget.get_sent_bytes() {
@@ -80,6 +87,10 @@ impl Phone {
 
     /// Stores the round's count, so that it outlasts the process.
     pub(super) async fn store_sent_count(&mut self) -> Result<(), Error> {
+        if self.budget.count.version.is_none() && self.budget.get_unstored_count().is_some() {
+            let latest_version = self.read_latest_version().await;
+            self.budget.record_version(latest_version);
+        }
         if let Some(count) = self.budget.get_unstored_count() {
             self.store.update(move |state| count.write_to_state(state)).await?;
             self.budget.stored_count = Some(count);
@@ -87,13 +98,17 @@ impl Phone {
         Ok(())
     }
 
-    async fn has_round_ended(&mut self) -> bool {
+    /// Returns the latest version, or `None` if no count depends on it or the leader does not answer.
+    async fn read_latest_version(&mut self) -> Option<Version> {
+        if self.budget.get_sent_bytes() == 0 || self.options.retry.max_sent_bytes == u64::MAX {
+            return None;
+        }
+        // Neither the time of this request nor that of the next may show the work that depends on the ratings.
+        wait_for_deadline(self.resume_at).await;
         let read = Box::pin(tokio::time::timeout(VERSION_TIMEOUT, self.connection.get_version(Party::Leader, None)));
         let result = read.await;
-        // The time to the next request must not show the work that depends on the ratings.
         self.draw_resume_time();
-        let Ok(Ok(latest)) = result else { return false };
-        latest.record.version > *self.budget.count.version.get_or_insert(latest.record.version)
+        Some(result.ok()?.ok()?.record.version)
     }
 }
 

@@ -133,6 +133,25 @@ async fn repeated_calls_in_one_round_share_max_sent_bytes() {
 }
 
 #[tokio::test]
+async fn a_new_version_ends_the_count_of_sent_bytes() {
+    for is_prepared in [false, true] {
+        let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+        let mut phone = open_phone(cluster.connect(), storage.clone());
+        if is_prepared {
+            phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+        } else {
+            cluster.lock().faults.push_back(Fault::SlowResponse);
+        }
+        cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 30]);
+        phone.run_session(&create_ratings(5)).await.unwrap_err();
+        drop(phone);
+        cluster.lock().publish_version();
+        cluster.lock().faults.truncate(2);
+        assert!(open_phone(cluster.connect(), storage).run_session(&create_ratings(5)).await.unwrap().is_resumed);
+    }
+}
+
+#[tokio::test]
 async fn cancelled_calls_of_a_reopened_phone_share_max_sent_bytes() {
     let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
