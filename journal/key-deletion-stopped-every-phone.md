@@ -13,6 +13,7 @@ command has the same limit. So the command succeeds under a fast clock, and dele
 
 **Cost.** A deletion fails while the other operator is unreachable, and a slow clock there delays it. An operator that reports a false date can delay the other's deletions,
 as it already could by publishing nothing. If both operators' clocks are fast at the time of the command, phones still stop. No third clock is available to the primary.
+`phones_accept_the_key_after_a_deletion_under_both_operators_fast_clocks` is expected to fail.
 
 **Tests.** `a_key_that_was_deleted_under_fast_clocks_is_refused_with_the_old_root_key` in `crates/duet/tests/promises/stolen_keys.rs` now first asserts that one operator's
 clocks cannot delete a valid key, and then advances both operators' clocks for its earlier assertions. `the_other_operators_key_shows_which_keys_it_still_accepts` is in

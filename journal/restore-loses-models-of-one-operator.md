@@ -11,7 +11,8 @@ and the hashes of operator updates were lost in the same way, and the parts of t
 **Fix.** Each ledger holds the records, manifests and operator updates that either operator keeps. Only its own retention decides what is listed, required and garbage.
 Every 5 s the primary asks which versions the other operator keeps, and logs a change. That set includes all future versions and only shrinks, so a late report removes
 nothing too early. Until the first report the ledger keeps everything. Once in a term the primary also copies the manifests that it lacks, which covers the models
-of earlier releases. It does not copy the hashes of their operator updates, apart from each model's reversal.
+of earlier releases. It does not copy the hashes of their operator updates, apart from each model's reversal, so
+`an_operator_update_from_before_the_upgrade_outlasts_a_recovery` is expected to fail.
 
 Exchanging the policies instead would have lost the versions that are published between a raised setting and its report. Rebuilding a manifest from the workers' shards
 needs the signed record and the hashes of the deleted serving shards.

@@ -67,3 +67,17 @@ fn a_key_is_not_accepted_again_once_its_deletion_has_started() {
     assert!(!window.accepts_key(SealingKeyId::new(fast_day, [0; 10])));
     assert_eq!(window.advertised, first_expiry);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Phones refuse a key that expires more than 5 days ahead.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "phones refuse the advertised key")]
+    fn phones_accept_the_key_after_a_deletion_under_both_operators_fast_clocks() {
+        let (today, first_undeleted) = (Day(100), Day(131));
+        let window = KeySchedule::default().advance_window(today, first_undeleted, None);
+        assert!(window.advertised <= today.add_days(5), "phones refuse the advertised key");
+    }
+}

@@ -372,3 +372,29 @@ fn a_confirmed_list_is_never_missing_again() {
     ledger.apply(set_missing).unwrap();
     assert_eq!(ledger.get_chain().get_listed_versions().start, Version(3));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the operator update is lost")]
+    fn an_operator_update_from_before_the_upgrade_outlasts_a_recovery() {
+        let mut pair = create_pair(Policy { retained_lists: 30, ..create_minimal_policy() });
+        pair.leader.apply(Command::SetRetention(create_minimal_policy().get_retention())).unwrap();
+        for _ in 0..40 {
+            pair.fill_round();
+            publish_reversal(&mut pair);
+        }
+        let has_update = |ledger: &Ledger| ledger.get_chain().get_operator_updates(Version(20)).is_some();
+        assert!(has_update(&pair.helper));
+        drop_peer_versions(&mut pair.leader);
+        pair.exchange_kept_versions();
+        let known_versions = pair.get_chain().list_manifest_versions();
+        let models = pair.helper.get_chain().list_unknown_models(Version(41), &known_versions);
+        pair.leader.apply(Command::BackfillModels(models)).unwrap();
+        let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+        adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+        assert!(has_update(&adopter), "the operator update is lost");
+    }
+}
