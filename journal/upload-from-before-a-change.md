@@ -17,7 +17,7 @@ Ordinary staleness does not name a device in this way, by the formulas and not b
 and each step's noise is far larger.
 
 **Cost.** Rules 3 and ledger format 3. Every session that fetches before the change's version is served, and uploads after its round is sealed, is rejected. The phone
-keeps its record of participation, because a rejection is unsigned, so its first contributions of that session are lost unless it [counts itself again](raters-that-are-not-counted-again.md), and in the
+keeps its record of participation, because a rejection is unsigned, so its first contributions of that session are lost, and in the
 differential-privacy mode the session counts.
 
 **Tests.** `an_upload_from_before_a_change_expires_unless_it_is_listed` and `a_change_under_the_second_rules_expires_earlier_uploads_after_the_upgrade` in

@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
 use crate::mark::awaits_reversal;
-use crate::participation::{CountRecord, CountStatus, Role, RowHistory};
+use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT, count_local_raters};
 use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings};
 
@@ -103,7 +103,7 @@ pub(crate) fn choose_disclosures(
                 None
             }
             None => {
-                let disclosure = policy.disclose_rated_row(row, previous, &mut history.role, repeat_count);
+                let disclosure = policy.disclose_if_frequent(row, previous, repeat_count);
                 // Anyone can cause a reversal, so one must not make a phone send a rare row twice while the lists vary.
                 let is_unsent =
                     history.role == Role::Uncounted || history.role == Role::Reversed && policy.absence == 0.0;
@@ -145,10 +145,6 @@ fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row],
     indices.into_iter().take_while(is_within_budget).collect()
 }
 
-fn get_rater_count(row: &Row) -> u32 {
-    row[COUNT_LANE].max(0).cast_unsigned()
-}
-
 /// Returns the operators' rate of a row whose lanes are unreliable.
 fn get_confirmed_rate(row: &Row) -> Option<ConfirmedRate> {
     Mark::from_fetched_row(row)?.get_rate()
@@ -173,64 +169,15 @@ impl Policy {
         Self { version, rounds_per_epoch, absence: 1.0 - 1.0 / rounds_per_epoch }
     }
 
-    /// Returns the disclosure for a row if it is frequent, and changes `role` if the rater count has lost the phone.
-    fn disclose_rated_row(
-        &self,
-        row: &Row,
-        previous: Option<&RowHistory>,
-        role: &mut Role,
-        repeat_count: u32,
-    ) -> Option<Disclosure> {
-        let at_rate = self.disclose_at_rate(row, previous, repeat_count);
-        let disclosure = at_rate.filter(|_| self.has_enough_raters(get_rater_count(row), row[ACTIVITY_LANE]));
-        if awaits_reversal(row) {
-            return disclosure;
-        }
-        // The lanes of a restored row lack the raters who return to it, so the operators' rate decides alone.
-        let restored_disclosure = at_rate.filter(|_| get_confirmed_rate(row).is_some_and(|rate| rate.is_restored));
-        if previous.and_then(|previous| previous.role.get_count_status()) == Some(CountStatus::Removed) {
-            return disclosure.or(restored_disclosure);
-        }
-        let Role::Counted(record) = role else { return disclosure };
-        let was_frequent = std::mem::replace(&mut record.was_frequent, disclosure.is_some());
-        let lacks_raters = |disclosure: &Disclosure| self.lacks_raters(row, disclosure.rate);
-        match record.status {
-            // A rejection is unsigned, so it changes only the count lane of a contribution that the phone makes anyway.
-            CountStatus::Unacked if disclosure.as_ref().is_some_and(lacks_raters) => {
-                record.status = CountStatus::Missing;
-            }
-            // Every version that includes the phone has a higher count.
-            CountStatus::Acked if get_rater_count(row) <= record.prior_count => {
-                if self.absence == 0.0 {
-                    *role = Role::Reversed;
-                } else if let Some(disclosure) = restored_disclosure.filter(lacks_raters).filter(|_| was_frequent) {
-                    // The other raters must see the same count in their own rounds, so this session leaves it unchanged.
-                    // Its contribution has no step, and only sustains the rate.
-                    record.status = CountStatus::Removed;
-                    return Some(Disclosure { rate: 0.0, ..disclosure });
-                }
-            }
-            _ => {}
-        }
-        disclosure
-    }
-
-    /// Returns whether the contributors at `rate` whom the count of `row` lacks would make a row frequent by themselves.
-    /// Fewer do not count themselves again, because the count lane would tie them to their rounds twice.
-    fn lacks_raters(&self, row: &Row, rate: f32) -> bool {
-        limit_rate(row, rate) - get_rater_count(row) as f32 / self.rounds_per_epoch >= self.compute_min_rate(1.0, 0.0)
-    }
-
-    /// Returns the disclosure for a row if both its mark and the phone's own measurement allow a repeat. The row is
-    /// frequent if it also [has enough raters](Self::has_enough_raters).
-    fn disclose_at_rate(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
+    /// Returns the disclosure for a row if both its lanes and the phone's own measurement show that it is frequent.
+    fn disclose_if_frequent(&self, row: &Row, previous: Option<&RowHistory>, repeat_count: u32) -> Option<Disclosure> {
         let (rate, round_count) = self.measure_rate(row, previous)?;
         // With one round an epoch, only the repeats of a row's new raters can confirm their number.
         let is_new = previous.is_none_or(|previous| !previous.is_established(self.version, repeat_count));
         let min_rate = if self.absence == 0.0 && is_new { rate.min(BASE_RATE) } else { 0.0 };
         // A mean over more than an epoch is weak evidence that the other raters are still contributing.
         let assured_rate = limit_rate(row, rate).max(min_rate) * (self.rounds_per_epoch / round_count).min(1.0);
-        let is_frequent = self.is_open_by_mark(row, repeat_count)
+        let is_frequent = self.is_open(row, repeat_count)
             && assured_rate >= self.compute_min_rate(MEASURED_RATE_SHARE, repeat_count as f32);
         let signal_share = assured_rate / (NOISELESS_RATE + self.absence * VARIATION_NOISELESS_RATE);
         is_frequent.then_some(Disclosure {
@@ -271,18 +218,20 @@ impl Policy {
         ))
     }
 
-    /// Returns whether the row's mark allows repeats. If the lanes are unreliable, the row must allow the phone's own
+    /// Returns whether the row's lanes and mark allow repeats. All raters read the same ones, so they stop at the same
+    /// version and none is left to contribute alone. If the lanes are unreliable, the row must also allow the phone's own
     /// `repeat_count` at its confirmed rate.
-    fn is_open_by_mark(&self, row: &Row, repeat_count: u32) -> bool {
+    fn is_open(&self, row: &Row, repeat_count: u32) -> bool {
         let is_limiting = |limit: ConfirmedRate| {
             let is_too_low = self.absence > 0.0 && limit.rate < self.compute_min_rate(1.0, repeat_count as f32);
             limit.is_closed || !limit.is_restored && is_too_low
         };
         !get_confirmed_rate(row).is_some_and(is_limiting)
+            && self.has_enough_raters(row[COUNT_LANE].max(0).cast_unsigned(), row[ACTIVITY_LANE])
     }
 
     /// Returns whether `rater_count` raters are enough for the repeats that they have made on average, if `activity` is the
-    /// row's activity lane. All raters read the same lanes, so they stop at the same version and none is left alone.
+    /// row's activity lane.
     pub fn has_enough_raters(&self, rater_count: u32, activity: i32) -> bool {
         let rater_count = rater_count.max(1) as f32;
         let mean_repeat_count = (activity.cast_unsigned() as f32 / rater_count - 1.0).max(0.0);
@@ -312,25 +261,14 @@ impl Policy {
 impl RowHistory {
     /// Returns whether the phone's next contribution adds it to the rater count of `row`.
     pub fn is_countable(&self, row: &Row) -> bool {
-        let is_missing = self.role.get_count_status() == Some(CountStatus::Missing);
-        (is_missing || matches!(self.role, Role::Uncounted | Role::Reversed))
-            && row[COUNT_LANE] < MAX_RATER_COUNT as i32
+        matches!(self.role, Role::Uncounted | Role::Reversed) && row[COUNT_LANE] < MAX_RATER_COUNT as i32
     }
 
     /// Returns the phone's role in `row` of `version`, whose mark may say that the count no longer includes the phone.
     fn get_role(&self, row: &Row, version: u64) -> Role {
-        let reversal = self.role.get_count_round().zip(Mark::from_fetched_row(row));
-        if reversal.is_some_and(|(round, mark)| mark.reverses_round(round, version)) {
-            return Role::Reversed;
-        }
-        let Role::Counted(record) = self.role else { return self.role };
-        match record.status {
-            // A session starts only after the preceding upload has ended.
-            CountStatus::Sealed => Role::Counted(CountRecord { status: CountStatus::Unacked, ..record }),
-            // Otherwise an operator could have the phone counted any number of times.
-            CountStatus::Resealed => Role::Rater,
-            CountStatus::Removed => Role::Reversed,
-            CountStatus::Acked | CountStatus::Unacked | CountStatus::Missing => self.role,
+        match (self.role, Mark::from_fetched_row(row)) {
+            (Role::RaterSince(round), Some(mark)) if mark.reverses_round(round, version) => Role::Reversed,
+            (role, _) => role,
         }
     }
 
@@ -340,7 +278,7 @@ impl RowHistory {
             Role::Uncounted | Role::Reversed => false,
             Role::Rater => true,
             Role::Cover => repeat_count > 0,
-            Role::RaterSince(round) | Role::Counted(CountRecord { round, .. }) => round.saturating_add(1) < version,
+            Role::RaterSince(round) => round.saturating_add(1) < version,
         }
     }
 

@@ -43,57 +43,10 @@ pub(crate) enum Role {
     Rater,
     /// The phone has contributed noise, and has not rated the row.
     Cover,
-    /// An SDK of 0.3.0 has counted the phone in this round. Until the ack, it is the version that the phone trained on.
+    /// The phone has counted itself in this round. Until the ack, it is the version that the phone trained on.
     RaterSince(u64),
-    /// The phone has contributed a rating, and a reversal or a restore has removed it from the count.
+    /// The phone has contributed a rating, and the guard has reversed that round's change to the row.
     Reversed,
-    /// The phone has counted itself.
-    Counted(CountRecord),
-}
-
-/// What a phone needs to tell whether a row's rater count still includes it.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CountRecord {
-    /// The round of the ack. Without an ack, it is the version that the phone trained on.
-    pub round: u64,
-    /// The row's rater count in the version that the phone trained on.
-    pub prior_count: u32,
-    /// Whether the row was frequent in the phone's last session with it.
-    pub was_frequent: bool,
-    pub status: CountStatus,
-}
-
-/// The state of the contribution that counts a phone in a row.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum CountStatus {
-    /// It is in the phone's latest upload with the row.
-    Sealed,
-    /// The same, and it replaces a contribution that had no ack.
-    Resealed,
-    Acked,
-    /// Its upload has ended without an ack, and may have been applied all the same.
-    Unacked,
-    /// It had no ack, and the row lacks raters. The phone's next contribution replaces it.
-    Missing,
-    /// A restore has removed it. The phone counts itself again from its next session on.
-    Removed,
-}
-
-impl Role {
-    /// Returns the round in which the phone has counted itself, if that is recorded.
-    pub fn get_count_round(self) -> Option<u64> {
-        match self {
-            Self::RaterSince(round) | Self::Counted(CountRecord { round, .. }) => Some(round),
-            _ => None,
-        }
-    }
-
-    pub fn get_count_status(self) -> Option<CountStatus> {
-        match self {
-            Self::Counted(record) => Some(record.status),
-            _ => None,
-        }
-    }
 }
 
 impl RowHistory {
@@ -119,15 +72,10 @@ impl Participation {
     pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
         self.record_update(pending);
         for (row_index, history) in &pending.histories {
-            let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role) else {
-                continue;
-            };
-            match &mut current.role {
-                Role::RaterSince(version) if *version == history.version => *version = round,
-                Role::Counted(record @ CountRecord { status: CountStatus::Sealed | CountStatus::Resealed, .. }) => {
-                    (record.round, record.status) = (round, CountStatus::Acked);
-                }
-                _ => {}
+            if history.role == Role::RaterSince(history.version)
+                && let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role)
+            {
+                current.role = Role::RaterSince(round);
             }
         }
         self.min_version = self.min_version.max(round.saturating_add(1));

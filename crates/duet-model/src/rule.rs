@@ -11,7 +11,7 @@ use rand_distr::StandardNormal;
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
-use crate::participation::{CountRecord, CountStatus, Role};
+use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
@@ -123,15 +123,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             let mut contribution = Contribution { embedding, bias, is_first };
             contribution.convert_to_step(settings, row, disclosure, &regression.vector, rng);
             history.role = match (is_rated, contribution.is_first, history.role) {
-                (true, true, role) => Role::Counted(CountRecord {
-                    round: input.version,
-                    prior_count: row[COUNT_LANE].max(0).cast_unsigned(),
-                    was_frequent: disclosure.rate > 0.0,
-                    status: match role.get_count_status() {
-                        Some(CountStatus::Missing) => CountStatus::Resealed,
-                        _ => CountStatus::Sealed,
-                    },
-                }),
+                (true, true, _) => Role::RaterSince(input.version),
                 (false, true, _) => Role::Cover,
                 (true, false, Role::Cover) => Role::Rater,
                 // The row's count is at its cap, and a rare row is sent once.

@@ -12,8 +12,7 @@ use crate::{Error, Storage};
 
 /// The first byte of the stored state. The Borsh encoding of [`State`] follows it.
 const STATE_FORMAT_VERSION: u8 = 4;
-/// Format 2 only adds cover rows to the training history, and format 3 appends `next_worker_url`. Format 4 appends
-/// `sent_count`, and adds a role with the evidence of the phone's count to the training history.
+/// Format 2 only adds cover rows to the training history, format 3 appends `next_worker_url`, and format 4 `sent_count`.
 const MIN_STATE_FORMAT_VERSION: u8 = 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
