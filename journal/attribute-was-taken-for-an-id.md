@@ -6,8 +6,9 @@
 
 **Cause.** Any words could precede `user` or `track`, and such a name won if its noun or suffix ranked higher.
 
-**Fix.** A name with such words is refused if a plain name competes with it, or if it has no suffix such as `id` and another column could hold the IDs.
-The names of services, as in `spotify_track_id`, do not count as such words.
+**Fix.** A name with such words is refused if a plain name competes with it, if a column of unknown meaning precedes it, or if it has no suffix such as `id` and any such column exists.
+The names of services, as in `spotify_track_id`, do not count as such words. A second tester found four headers that the first version of the fix still misread, and two that it refused
+needlessly. `track_index` is still preferred to `track_name`, because it usually is an ID.
 
 **Cost.** A header such as `user,acme_track_id,track_name,rating` needs `--columns`.
 

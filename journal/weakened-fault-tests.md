@@ -23,6 +23,7 @@ The limit has [its own tests](refused-uploads-were-resent-whole.md).
 
 **Still open.** No fix was tried for these.
 
+- The storage checker never forgets a verification, so an old one excuses a copy that is lost much later.
 - One of the 1,200 seeds cut the link between an operator's only two workers, and publication stopped, because no third worker can be the proxy.
   `rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers` shows it. See [two-workers-have-no-proxy.md](two-workers-have-no-proxy.md).
 - The progress checker counts a worker that is cordoned for wrong results as faulty for the rest of the run. `uploads_are_acked_if_copy_count_needs_a_worker_that_was_wrong` is

@@ -17,8 +17,8 @@ struct Vocabulary {
 const ID_SUFFIXES: &[&[&str]] =
     &[&["id", "mbid"], &["msid", "uri", "uuid", "idx", "index", "key", "hash", "sha1"], &[""], &["name", "title"]];
 /// Words that say where an ID comes from, unlike `previous` in `previous_track_id`.
-const SOURCE_PREFIXES: [&str; 9] =
-    ["spotify", "musicbrainz", "mb", "lastfm", "msd", "master", "metadata", "anon", "hashed"];
+const SOURCE_PREFIXES: [&str; 10] =
+    ["spotify", "musicbrainz", "mb", "lastfm", "msd", "master", "metadata", "anon", "hashed", "parent"];
 const USER: Vocabulary = Vocabulary {
     nouns: &[&["user", "uid"], &["listener", "customer", "reviewer"]],
     suffixes: ID_SUFFIXES,
@@ -139,15 +139,19 @@ impl ColumnNames {
         let plain_rating = (0..self.0.len()).find(|&column| has_prefix(column) == Some(false));
         // Beside `listener_id`, `is_premium_user` is an attribute.
         let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
-            let (words, columns) = (&self.0[column], 0..self.0.len());
-            let source_count = words.iter().take_while(|word| SOURCE_PREFIXES.contains(&&***word)).count();
-            let (_, _, true) = vocabulary.rank_name(&words[source_count..])? else { return None };
-            let mut others = columns.filter(|&other| ![user, track, rating].contains(&Some(other)));
-            let is_id_name = |other: &usize| match vocabulary.rank_name(&self.0[*other]) {
-                Some((_, _, has_prefix)) => !has_prefix,
-                None => !self.is_row_number_or_time(*other) && !vocabulary.has_suffix(words),
+            let rank_column = |column: usize| {
+                let words = &self.0[column];
+                let source_count = words.iter().take_while(|word| SOURCE_PREFIXES.contains(&&***word)).count();
+                vocabulary.rank_name(&words[source_count..])
             };
-            Some((column, others.find(is_id_name)?))
+            let (_, suffix_rank, true) = rank_column(column)? else { return None };
+            let has_suffix = !ID_SUFFIXES[suffix_rank].contains(&"");
+            let can_hold_ids = |&other: &usize| match rank_column(other) {
+                _ if [user, track, rating].contains(&Some(other)) || has_suffix && is_album_or_artist(&other) => false,
+                Some((_, _, has_prefix)) => !has_prefix,
+                None => !self.is_row_number_or_time(other) && (other < column || !has_suffix),
+            };
+            Some((column, (0..self.0.len()).find(can_hold_ids)?))
         };
         let conflicts = [
             ("user", user.and_then(|column| find_id_conflict(&USER, column))),
@@ -179,11 +183,6 @@ impl ColumnNames {
 }
 
 impl Vocabulary {
-    /// Returns whether a suffix such as `id` ends the name.
-    fn has_suffix(&self, words: &[String]) -> bool {
-        self.rank_name(words).is_some_and(|(_, suffix_rank, _)| !self.suffixes[suffix_rank].contains(&""))
-    }
-
     /// Returns the rank of the noun, the rank of the suffix, and whether other words precede them. Lower is better. The
     /// noun and the suffix must end the name, so `user_rating` is a rating and `rating_date` is not.
     fn rank_name(&self, words: &[String]) -> Option<(usize, usize, bool)> {

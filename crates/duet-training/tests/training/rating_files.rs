@@ -283,13 +283,22 @@ fn an_attribute_is_not_taken_for_the_user_or_the_track() {
         ("listener_id,track_id,rating,is_premium_user", "the user can be in column 4 or 1"),
         ("account,track_id,rating,verified_user", "the user can be in column 4 or 1"),
         ("user_id,track_name,rating,total_tracks", "the track can be in column 4 or 2"),
+        ("user_id,spotify_track_uri,plays,previous_track_id", "the track can be in column 4 or 2"),
+        ("user_id,master_metadata_track_name,plays,total_tracks", "the track can be in column 4 or 2"),
+        ("user_id,isrc,rating,next_track_id", "the track can be in column 4 or 2"),
+        ("account_id,track_id,rating,referrer_user_id", "the user can be in column 4 or 1"),
         ("user,track,rating,previous_track_id", "the track can be in column 4 or 2"),
     ] {
         let text = format!("{header}\na,7,4,1\n");
         let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().unwrap().to_string();
         assert!(message.contains(expected), "{header}: {message}");
     }
-    for header in ["user,spotify_track_id,rating,track_name", "acme_user_id,acme_track_id,rating,country"] {
+    for header in [
+        "user,spotify_track_id,rating,track_name",
+        "acme_user_id,acme_track_id,rating,country",
+        "user_id,parent_asin,rating,history",
+        "user_id,acme_track_id,rating,artist_name",
+    ] {
         assert_eq!(describe_ratings(format!("{header}\na,7,4,x\n"), ReadOptions::default()), "a/7=4");
     }
 }
