@@ -149,6 +149,20 @@ def test_closing_a_phone_ends_its_calls_and_unlocks_its_directory(cluster: Clust
     asyncio.run(close_during_session())
 
 
+def test_callback_to_a_closed_event_loop_reports_no_error(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    errors: list[object] = []
+    monkeypatch.setattr(sys, "unraisablehook", lambda report: errors.append(report.exc_value))
+    with Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=3_600_000)) as phone:
+        enroll_phone(cluster, phone)
+        loop, session = asyncio.new_event_loop(), phone.run_session(RATINGS)
+        _, pending_tasks = loop.run_until_complete(asyncio.wait([loop.create_task(session)], timeout=0.5))
+        loop.close()
+    session.close()
+    assert pending_tasks and not errors
+
+
 def test_call_in_a_forked_child_fails_and_does_not_hang(cluster: Cluster, tmp_path: Path) -> None:
     subprocess.run([sys.executable, CRATE / "tests/call_after_fork.py", cluster.deployment, tmp_path], check=True)
 

@@ -9,7 +9,7 @@ import os
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
 from ._generated import duet_sdk as generated
@@ -105,6 +105,17 @@ def _convert_range_errors() -> Iterator[None]:
         yield
     except (ValueError, OverflowError) as error:
         raise ERROR_CLASSES["InvalidArgument"](f"invalid argument: {error}") from None
+
+
+@generated._UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK
+def _resume_call(handle: int, poll_code: int) -> None:
+    """Replaces UniFFI's callback, which prints an error if it arrives after its call's event loop was closed."""
+    loop, future = generated._UniffiContinuationHandleMap.remove(handle)
+    with suppress(RuntimeError):
+        loop.call_soon_threadsafe(generated._uniffi_set_future_result, future, poll_code)
+
+
+generated._uniffi_continuation_callback = _resume_call
 
 
 @atexit.register
