@@ -10,4 +10,7 @@
 
 **Cost.** Such a block holds up the ledger until the leader has workers.
 
+**Still open.** A seal waits for one worker, which can have missed the pause. A restored ledger does not know which workers exist.
+`a_restored_leader_seals_no_round_if_a_worker_that_missed_the_pause_starts_first` is expected to fail.
+
 **Test.** `a_restored_leader_seals_no_round_before_its_workers_show_the_pause`.

@@ -183,8 +183,9 @@ impl Cosigner {
             is_synchronized: self.is_synchronized,
             ledger_record: Arc::default(),
             unavailability: self.describe_pause(settings).or(outage),
+            // Until a block is co-signed, the last one of a restored ledger can hold a seal that the leader has replaced.
             first_voidable_round: (self.party == Party::Helper)
-                .then(|| last_status.map_or(Round(0), |status| status.open_round)),
+                .then(|| last_status.filter(|_| self.is_synchronized).map_or(Round(0), |status| status.open_round)),
             sealing_keys: last_status.map(get_keys),
             key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use duet_control::{Cosigner, KeySchedule, PeerStatus, Scheduler, TIMING};
-use duet_protocol::{Day, OperatorSecret, Party, SealingKeyId, Secret};
+use duet_protocol::{Day, OperatorSecret, Party, Round, SealingKeyId, Secret};
 
 use crate::fixture::{LedgerPair, create_digest};
 
@@ -100,4 +100,17 @@ fn the_other_operators_key_shows_which_keys_it_still_accepts() {
     leader.handle_peer_status(START, status);
     assert_eq!(leader.find_peer_valid_expiry(START), Some(window.first_accepted));
     assert_eq!(leader.find_peer_valid_expiry(TIMING.peer_outage_delay), None);
+}
+
+#[test]
+fn the_helper_takes_no_seal_for_committed_until_it_has_cosigned_a_block() {
+    let pair = LedgerPair::with_initial_version(4);
+    let (mut helper, (_, status)) = (Cosigner::new(Party::Helper, &pair.policy), create_leader(&pair));
+    helper.handle_peer_status(START, PeerStatus { open_round: Round(1), ..status.clone() });
+    let get_round = |helper: &Cosigner| {
+        helper.get_conditions(START, &pair.helper, &status.sealing_key, Default::default()).first_voidable_round
+    };
+    assert_eq!(get_round(&helper), Some(Round(0)));
+    helper.handle_cosigned_block();
+    assert_eq!(get_round(&helper), Some(Round(1)));
 }

@@ -303,4 +303,16 @@ mod known_issues {
         let result = replay_entries(&mut ledger, &log.entries[index.unwrap()..][..1]);
         assert!(result.is_ok(), "a repeated commit stops the leader");
     }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the workers' record stops the second upgrade")]
+    fn an_upgrade_can_be_repeated_after_a_rollback_that_lost_no_ack() {
+        let [first, second] = [1, 2].map(|number| {
+            let mut pair = replay_recording(&read_recording(Rules::V2));
+            pair.commit_block(BlockBody { term_id: TermId(number), ..pair.create_body() });
+            pair.get_chain().get_acked_blocks().clone()
+        });
+        assert!(first.iter().all(|block| second.covers(block)), "the workers' record stops the second upgrade");
+    }
 }

@@ -561,8 +561,8 @@ async fn copy_count_workers_record_an_ack_before_it_is_sent_and_a_new_primary_te
     wait_until("every worker has the record", async || workers.iter().all(has_record)).await;
 }
 
-#[tokio::test]
-async fn a_restored_leader_seals_no_round_before_its_workers_show_the_pause() {
+/// Restores the leader to before a pause. The first `stale_count` workers miss that pause, and start before the others.
+async fn assert_restored_leader_keeps_pause(stale_count: usize) {
     const ROUND_DEADLINE: Duration = Duration::from_secs(15);
     let (directory, cluster) = start_cluster_with(|options| {
         (options.coordinators_per_operator, options.round_size, options.round_deadline) = (1, 2, ROUND_DEADLINE);
@@ -571,20 +571,27 @@ async fn a_restored_leader_seals_no_round_before_its_workers_show_the_pause() {
     let admin = cluster.get_admin(Party::Leader).unwrap();
     let [coordinators, workers] =
         [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Leader], role));
+    let (stale, witnesses) = workers.split_at(stale_count);
     Phones::open(directory.path()).upload().await.unwrap();
+    kill_nodes(&cluster, stale);
     cluster.pause(coordinators[0].id).unwrap();
     back_up_nodes(&coordinators, "old");
     cluster.resume(coordinators[0].id).unwrap();
     run_duet(directory.path(), "pause --config leader/duet.toml").await;
 
-    kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
+    kill_nodes(&cluster, &[&coordinators, witnesses].concat());
     restore_nodes(&coordinators, "old");
-    start_nodes(&cluster, &coordinators);
-    tokio::time::sleep(ROUND_DEADLINE + RECORD_DELAY).await;
-    start_nodes(&cluster, &workers);
+    start_nodes(&cluster, &[&coordinators, stale].concat());
+    tokio::time::sleep(ROUND_DEADLINE + 2 * RECORD_DELAY).await;
+    start_nodes(&cluster, witnesses);
     let is_paused = |status: &LedgerStatus| status.is_synchronized && status.is_paused;
     wait_for_status(&cluster, Party::Leader, "the pause is restored", is_paused).await;
-    assert_eq!(admin.get_ledger_status().await.unwrap().open_round, Round(0));
+    assert_eq!(admin.get_ledger_status().await.unwrap().open_round, Round(0), "a round is sealed during the pause");
+}
+
+#[tokio::test]
+async fn a_restored_leader_seals_no_round_before_its_workers_show_the_pause() {
+    assert_restored_leader_keeps_pause(0).await;
 }
 
 /// Restores the helper to a branch that both operators had left, and that is longer than the one with the returned ack.
@@ -693,5 +700,12 @@ mod known_issues {
         let election = wait_for_status(&cluster, Party::Helper, "a primary is elected", |_| true);
         let result = tokio::time::timeout(Duration::from_secs(20), election).await;
         assert!(result.is_ok(), "the restored coordinators have no primary");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a round is sealed during the pause")]
+    async fn a_restored_leader_seals_no_round_if_a_worker_that_missed_the_pause_starts_first() {
+        assert_restored_leader_keeps_pause(1).await;
     }
 }
