@@ -11,6 +11,7 @@ use duet_transport::Method;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
+use crate::node::Conditions;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
@@ -117,6 +118,27 @@ fn workers_without_free_inodes_delay_no_round() {
         let mode = if has_trigger { DiskMode::NoInodes } else { DiskMode::Full };
         scenario.set_disk_mode(&scenario.list_workers(Party::Helper)[..5], mode);
         scenario.run_for(90);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// The disks of two of the leader's four workers hang, so some blobs have no other copy there. The control stops the two.
+#[test]
+fn workers_with_hung_disks_delay_no_round() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { catalog_rows: 30_000, ..Options::default() });
+        scenario.run_for(15);
+        let workers = &scenario.list_workers(Party::Leader)[..2];
+        if has_trigger {
+            scenario.set_disk_mode(workers, DiskMode::Hung);
+        } else {
+            for id in workers {
+                let node = scenario.world.nodes.get_mut(id).unwrap();
+                node.set_conditions(Conditions { is_down: true, ..node.conditions });
+                scenario.world.stop_process(*id, false);
+            }
+        }
+        scenario.run_for(45);
         scenario.max_publication_delay.as_secs()
     });
 }

@@ -10,6 +10,8 @@ mod surplus;
 mod tests;
 mod timer;
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -17,7 +19,8 @@ use duet_control::{Fault, TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
-use duet_transport::{Router, Side};
+use duet_transport::{Router, RpcError, Side};
+use futures::future::{Either, select};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::Semaphore;
 
@@ -110,16 +113,35 @@ impl Storage {
         self: Arc<Self>,
         ReadBlob { id, searches_operator }: ReadBlob,
     ) -> Result<Payload> {
-        if searches_operator { self.search_operator(id, &[]).await } else { self.store.read(id).await }
+        if !searches_operator {
+            return self.store.read(id).await;
+        }
+        let mut cordoned_holders = BTreeSet::new();
+        match self.search_operator(id, &[], &mut cordoned_holders).await {
+            Ok(bytes) => Ok(bytes),
+            Err(error) => self.read_from_cordoned(id, cordoned_holders).await.ok_or(error),
+        }
     }
 
     /// Returns a verified blob from this disk, from `likely_holders`, from this operator or from the other.
     pub(crate) async fn load_blob(&self, id: BlobId, likely_holders: &[WorkerId]) -> Result<Payload> {
-        let own_error = match self.search_operator(id, likely_holders).await {
+        let mut cordoned_holders = BTreeSet::new();
+        let own_error = match self.search_operator(id, likely_holders, &mut cordoned_holders).await {
             Ok(bytes) => return Ok(bytes),
             Err(error) => error,
         };
-        let peer = self.choose_peer().with_context(|| format!("{own_error:#}; the other operator has no workers"))?;
+        // A cordoned holder's disk can hang, and the other operator can be unreachable, so neither read waits for the other.
+        let cordoned_read = self.read_from_cordoned(id, cordoned_holders);
+        let result = match select(pin!(cordoned_read), pin!(self.read_from_peer(id))).await {
+            Either::Left((Some(bytes), _)) | Either::Right((Ok(bytes), _)) => Ok(bytes),
+            Either::Left((None, peer_read)) => peer_read.await,
+            Either::Right((Err(error), cordoned_read)) => cordoned_read.await.ok_or(error),
+        };
+        result.with_context(|| format!("{own_error:#}; from the other operator"))
+    }
+
+    async fn read_from_peer(&self, id: BlobId) -> Result<Payload> {
+        let peer = self.choose_peer().context("it has no workers")?;
         let request = ReadBlob { id, searches_operator: true };
         let mut bytes = self.network.call_worker(Side::Peer, peer, request.clone(), TIMING.attempt_timeout).await;
         // If both operators' workers are split, all copies can be on the sides that are cordoned.
@@ -128,7 +150,7 @@ impl Storage {
         {
             bytes = self.network.call_cordoned_worker(Side::Peer, peer, request, TIMING.attempt_timeout).await;
         }
-        check_hash(id, bytes.with_context(|| format!("{own_error:#}; from the other operator"))?)
+        check_hash(id, bytes?)
     }
 
     pub(crate) async fn locate_blob(&self, id: BlobId) -> Result<Vec<WorkerId>> {
@@ -170,14 +192,20 @@ impl Storage {
         if may_use_reserve(id, next_version) || self.store.has_damaged_copy(id) { Ok(()) } else { self.check_space() }
     }
 
-    async fn search_operator(&self, id: BlobId, likely_holders: &[WorkerId]) -> Result<Payload> {
+    /// Reads from this operator's nodes that are not cordoned, and adds the other holders to `cordoned_holders`.
+    async fn search_operator(
+        &self,
+        id: BlobId,
+        likely_holders: &[WorkerId],
+        cordoned_holders: &mut BTreeSet<WorkerId>,
+    ) -> Result<Payload> {
         if let Ok(bytes) = self.store.read(id).await {
             return Ok(bytes);
         }
-        if let Some(bytes) = self.read_from_any(id, likely_holders.to_vec()).await {
+        if let Some(bytes) = self.read_from_any(id, likely_holders.to_vec(), cordoned_holders).await {
             return Ok(bytes);
         }
-        if let Some(bytes) = self.read_from_any(id, self.locate_blob(id).await?).await {
+        if let Some(bytes) = self.read_from_any(id, self.locate_blob(id).await?, cordoned_holders).await {
             return Ok(bytes);
         }
         let list = match id {
@@ -187,26 +215,51 @@ impl Storage {
         check_hash(id, list.with_context(|| format!("no worker has a readable copy of {id:?}"))?)
     }
 
-    async fn read_from_any(&self, id: BlobId, mut holders: Vec<WorkerId>) -> Option<Payload> {
-        let directory = self.view.get_directory(Side::Own);
-        let is_cordoned = |id| directory.get_member(id).is_some_and(|member| member.state.get_fault().is_some());
-        holders.shuffle(&mut rand::rng());
-        holders.sort_by_cached_key(|holder| (is_cordoned(*holder), !self.network.is_link_working(*holder)));
-        for holder in holders {
+    async fn read_from_any(
+        &self,
+        id: BlobId,
+        holders: Vec<WorkerId>,
+        cordoned_holders: &mut BTreeSet<WorkerId>,
+    ) -> Option<Payload> {
+        for holder in self.order_holders(holders) {
             let request = ReadBlob { id, searches_operator: false };
-            let result = if is_cordoned(holder) {
-                // The other operator has copies too, so a cordoned worker's is not worth a long wait.
-                self.network.call_cordoned_worker(Side::Own, holder, request, TIMING.max_hedge_delay).await
-            } else {
-                self.network.call_worker(Side::Own, holder, request, TIMING.attempt_timeout).await
-            };
-            match result.map_err(Into::into).and_then(|bytes| check_hash(id, bytes)) {
-                Ok(bytes) => return Some(bytes),
-                Err(error) => tracing::info!(?id, %error, "cannot read a copy"),
+            // This call fails as soon as `holder` is cordoned.
+            let result = self.network.call_worker(Side::Own, holder, request, TIMING.attempt_timeout).await;
+            let directory = self.view.get_directory(Side::Own);
+            if result.is_err() && directory.get_member(holder).is_some_and(|member| member.state.get_fault().is_some())
+            {
+                cordoned_holders.insert(holder);
+            } else if let Some(bytes) = verify_response(id, result) {
+                return Some(bytes);
             }
         }
         None
     }
+
+    async fn read_from_cordoned(&self, id: BlobId, holders: BTreeSet<WorkerId>) -> Option<Payload> {
+        for holder in self.order_holders(Vec::from_iter(holders)) {
+            let request = ReadBlob { id, searches_operator: false };
+            // The other operator has copies too, so a cordoned worker's is not worth a long wait.
+            let result = self.network.call_cordoned_worker(Side::Own, holder, request, TIMING.max_hedge_delay).await;
+            if let Some(bytes) = verify_response(id, result) {
+                return Some(bytes);
+            }
+        }
+        None
+    }
+
+    /// Returns `holders` in a random order, those with a working link first.
+    fn order_holders(&self, mut holders: Vec<WorkerId>) -> Vec<WorkerId> {
+        holders.shuffle(&mut rand::rng());
+        holders.sort_by_cached_key(|holder| !self.network.is_link_working(*holder));
+        holders
+    }
+}
+
+/// Returns the blob `id` if `result` holds it, and logs the error otherwise.
+fn verify_response(id: BlobId, result: Result<Payload, RpcError>) -> Option<Payload> {
+    let result = result.map_err(Into::into).and_then(|bytes| check_hash(id, bytes));
+    result.inspect_err(|error| tracing::info!(?id, %error, "cannot read a copy")).ok()
 }
 
 pub(crate) fn check_hash(id: BlobId, bytes: Payload) -> Result<Payload> {
