@@ -10,4 +10,5 @@
 
 **Cost.** Closing a phone after a cancelled call blocks for one write.
 
-**Test.** `cancelled_calls_of_a_reopened_phone_share_max_sent_bytes`.
+**Test.** `cancelled_calls_of_a_reopened_phone_share_max_sent_bytes`. The remaining case is a known issue:
+`the_calls_of_killed_processes_share_max_sent_bytes`.

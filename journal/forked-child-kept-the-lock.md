@@ -10,4 +10,5 @@
 
 **Cost.** None. If that process is killed, the lock still lasts until its forked children end.
 
-**Test.** `test_forked_child_neither_keeps_nor_releases_the_lock`.
+**Test.** `test_forked_child_neither_keeps_nor_releases_the_lock`. The remaining case is a known issue:
+`test_the_lock_of_a_killed_process_ends_before_its_forked_child`.

@@ -11,4 +11,5 @@ with the latest version. A count that got no version, because of a cancellation 
 
 **Cost.** A call after a failed one, and a failed call without a fetch, each take one more request of up to 5 s and one `upload_delay`.
 
-**Test.** `a_new_version_ends_the_count_of_sent_bytes`.
+**Test.** `a_new_version_ends_the_count_of_sent_bytes`. The remaining case is a known issue:
+`a_new_version_ends_a_count_of_sent_bytes_that_has_no_version`.

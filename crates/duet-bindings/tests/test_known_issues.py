@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
 from conftest import Cluster
-from duet_sdk import Phone, PhoneOptions, Rating, TokenRequiredError
+from duet_sdk import Phone, PhoneOptions, Rating, StorageError, TokenRequiredError
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
@@ -24,3 +27,11 @@ def test_the_work_before_a_fetch_does_not_depend_on_the_number_of_ratings(cluste
 
     small, large = (min(asyncio.run(measure_cpu_seconds(count)) for _ in range(5)) for count in (10, 1000))
     assert large < 2 * small, f"1000 ratings take {large} s before the delay is drawn, and 10 take {small} s"
+
+
+@pytest.mark.xfail(strict=True, raises=StorageError, reason="known issue")
+def test_the_lock_of_a_killed_process_ends_before_its_forked_child(cluster: Cluster, tmp_path: Path) -> None:
+    script = Path(__file__).with_name("kill_after_fork.py")
+    with subprocess.Popen([sys.executable, script, cluster.deployment, tmp_path], stdin=subprocess.PIPE) as owner:
+        assert owner.wait() == -signal.SIGKILL
+        Phone(cluster.deployment.read_text(), str(tmp_path)).close()

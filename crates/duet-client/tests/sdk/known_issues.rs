@@ -1,4 +1,4 @@
-//! What a phone still reveals.
+//! Tests of open bugs in the SDK.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -90,4 +90,57 @@ async fn a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_ping
     let message = connection.send_upload(&worker, TOKEN, &request).await.unwrap_err().to_string();
     assert!(!message.contains("response_timeout"), "the phone waits for a worker that is out of service: {message}");
     assert!(message.contains("out of service"), "{message}");
+}
+
+/// Runs `flush_outbox` until the operators have received `request_count` more requests or the call ends, and then drops it.
+async fn interrupt_flush(cluster: &MockCluster, phone: &mut Phone, request_count: usize) {
+    let end_count = cluster.lock().requests.len() + request_count;
+    let wait_for_requests = async {
+        while cluster.lock().requests.len() < end_count {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        result = phone.flush_outbox() => assert!(matches!(result, Err(Error::SendLimit { .. })), "{result:?}"),
+        () = wait_for_requests => {}
+    }
+}
+
+/// The count is stored only when a call returns or the phone is dropped.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "killed processes exceed max_sent_bytes")]
+async fn the_calls_of_killed_processes_share_max_sent_bytes() {
+    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    cluster.lock().faults.extend([Fault::NoResponse; 30]);
+    for _ in 0..12 {
+        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
+        let mut phone = open_phone(connection, storage.clone());
+        interrupt_flush(&cluster, &mut phone, 1).await;
+        // A killed process runs no destructor.
+        std::mem::forget(phone);
+    }
+    let sent_bytes = link.get_sent_bytes().len();
+    assert!(sent_bytes < 1_000_000, "killed processes exceed max_sent_bytes: {sent_bytes} bytes in one round");
+}
+
+/// A cancelled call that has fetched nothing leaves a count without a version, which takes the latest one at the next call.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "the count of an earlier round ends the call")]
+async fn a_new_version_ends_a_count_of_sent_bytes_that_has_no_version() {
+    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+    let mut phone = open_phone(cluster.connect(), storage.clone());
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    let refusal = Fault::Error(ErrorCode::Unavailable);
+    cluster.lock().faults.extend([refusal, Fault::NoResponse]);
+    interrupt_flush(&cluster, &mut phone, 2).await;
+    drop(phone);
+    cluster.lock().publish_version();
+    cluster.lock().faults.extend([refusal; 2]);
+    let result = open_phone(cluster.connect(), storage).flush_outbox().await;
+    let refusal_count = 2 - cluster.lock().faults.len();
+    assert!(result.is_ok(), "the count of an earlier round ends the call after {refusal_count} refusals: {result:?}");
 }
