@@ -100,12 +100,13 @@ fn a_worker_that_is_late_in_two_consecutive_rounds_is_cordoned() {
     }
 }
 
-#[test]
-fn a_copy_of_a_sealed_list_that_one_worker_cannot_load_is_made_by_another() {
+/// Leaves one repair of a sealed list unanswered, and every repetition of it. Returns the number of further workers that
+/// get it in time.
+fn count_repeated_list_repairs(worker_count: u64) -> usize {
     let mut harness = Harness::new(1);
     let (lists, blobs): (Vec<_>, Vec<_>) =
         harness.pair.get_chain().list_required_blobs().partition(|blob| matches!(blob, BlobId::List { .. }));
-    for number in 0..4 {
+    for number in 0..worker_count {
         let blobs = if number < 2 { blobs.clone() } else { Vec::new() };
         harness.add_worker(number, Registration { blobs, ..create_registration(number) });
     }
@@ -115,8 +116,12 @@ fn a_copy_of_a_sealed_list_that_one_worker_cannot_load_is_made_by_another() {
     let task = Task::Restore(list);
     harness.report_events(finished_number, vec![Event::Stored(list), Event::TaskEnded(task)]);
     let restores = list_restores(&harness.run_for(PUBLICATION_TIMEOUT_MS));
-    let has_moved = restores.iter().any(|&(number, blob)| number != stuck_number && blob == list);
-    assert!(has_moved, "no other worker has been asked for the copy");
+    restores.iter().filter(|&&(number, blob)| number != stuck_number && blob == list).count()
+}
+
+#[test]
+fn a_copy_of_a_sealed_list_that_one_worker_cannot_load_is_made_by_another() {
+    assert!(count_repeated_list_repairs(4) >= 1, "no other worker has been asked for the copy");
 }
 
 #[test]
@@ -158,4 +163,15 @@ fn a_round_is_evaluated_again_once_its_sums_have_been_wrong_for_long() {
     assert_eq!(report_mismatches(right_hash, 20), (true, vec![], 0));
     assert_eq!(report_mismatches(wrong_hash, 10), (false, vec![], 0));
     assert_eq!(report_mismatches(wrong_hash, 5), (false, vec![0, 1], 2));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no fourth worker has been asked for the copy")]
+    fn a_copy_of_a_sealed_list_that_three_workers_cannot_load_is_made_by_another() {
+        assert!(count_repeated_list_repairs(8) >= 3, "no fourth worker has been asked for the copy");
+    }
 }

@@ -80,4 +80,12 @@ mod known_issues {
         let window = KeySchedule::default().advance_window(today, first_undeleted, None);
         assert!(window.advertised <= today.add_days(5), "phones refuse the advertised key");
     }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "phones refuse the advertised key")]
+    fn phones_accept_the_key_of_an_operator_whose_clocks_are_three_days_ahead() {
+        let window = KeySchedule::default().advance_window(Day(103), Day(0), None);
+        assert!(window.advertised <= Day(100).add_days(5), "phones refuse the advertised key");
+    }
 }
