@@ -1,14 +1,12 @@
-# A forked child kept a closed phone's directory locked
+# A forked child keeps a closed phone's directory locked
 
-**Found by** a tester that is a language model, on real processes.
+**Found by** a tester that is a language model, on real processes. It is open.
 
-**How it showed.** While a `multiprocessing.Pool` was alive, reopening a closed phone failed with "in use by another phone".
+**How it shows.** While a `multiprocessing.Pool` is alive, reopening a closed phone fails with "in use by another phone".
 
-**Cause.** The lock was released only by closing its file, and the child had a copy of the descriptor.
+**Cause.** The lock is released only by closing its file, and the child has a copy of the descriptor.
 
-**Fix.** `FileStorage` unlocks the file when it is dropped in the process that locked it.
+**A fix that was undone.** In commit d03fab0 the process that had taken the lock released it explicitly. A second tester showed that a parent that exits, as that of a daemon does, then unlocks
+the phone that its child uses, so that two phones share one outbox. That is worse than a refused open.
 
-**Cost.** None. If that process is killed, the lock still lasts until its forked children end.
-
-**Test.** `test_forked_child_neither_keeps_nor_releases_the_lock`. The remaining case is a known issue:
-`test_the_lock_of_a_killed_process_ends_before_its_forked_child`.
+**Tests.** `test_forked_child_neither_keeps_nor_releases_the_lock` and `test_the_lock_of_a_killed_process_ends_before_its_forked_child` are expected to fail.

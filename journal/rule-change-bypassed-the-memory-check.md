@@ -13,3 +13,6 @@ rule in force, so a worker that joins later with too little exits with the usual
 A worker with too little registers before it exits. `duet status --json` has the new field `lacks_memory_for_wide_rows` for each worker.
 
 **Tests.** `no_worker_runs_below_the_minimum_memory_of_a_changed_rule` and `phones_get_no_memory_that_a_change_of_the_rule_would_need`.
+
+**Still open.** A second tester showed that the memory is checked when an operator approves, and not when it signs. Workers that restart with less in between exit at the second approval.
+`a_worker_whose_limit_falls_between_two_approvals_keeps_running` is expected to fail.

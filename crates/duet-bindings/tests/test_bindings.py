@@ -167,6 +167,7 @@ def test_call_in_a_forked_child_fails_and_does_not_hang(cluster: Cluster, tmp_pa
     subprocess.run([sys.executable, CRATE / "tests/call_after_fork.py", cluster.deployment, tmp_path], check=True)
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="known issue")
 def test_forked_child_neither_keeps_nor_releases_the_lock(cluster: Cluster, tmp_path: Path) -> None:
     subprocess.run([sys.executable, CRATE / "tests/close_after_fork.py", cluster.deployment, tmp_path], check=True)
 

@@ -42,9 +42,7 @@ pub struct FileStorage {
     /// False while a `store`, of this process or an earlier one, may have ended between its rename and its sync.
     is_synced: bool,
     /// Two phones on one directory would overwrite each other's outbox.
-    lock_file: File,
-    /// The process that took the lock.
-    process_id: u32,
+    _lock_file: File,
 }
 
 impl FileStorage {
@@ -62,8 +60,7 @@ impl FileStorage {
             Ok(lock_file)
         };
         Ok(Self {
-            lock_file: lock_directory().map_err(|error| add_path(&directory, error))?,
-            process_id: std::process::id(),
+            _lock_file: lock_directory().map_err(|error| add_path(&directory, error))?,
             directory,
             is_synced: false,
         })
@@ -98,15 +95,6 @@ impl FileStorage {
             self.is_synced = true;
         }
         Ok(())
-    }
-}
-
-impl Drop for FileStorage {
-    /// A forked child shares the lock. Closing the file thus does not release it, and unlocking it in the child would.
-    fn drop(&mut self) {
-        if self.process_id == std::process::id() {
-            let _ = fs4::FileExt::unlock(&self.lock_file);
-        }
     }
 }
 

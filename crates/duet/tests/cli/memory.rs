@@ -82,3 +82,42 @@ async fn no_worker_runs_below_the_minimum_memory_of_a_changed_rule() {
     cluster.allow_error_exit(workers[0]);
     assert!(message.contains("rule=app_supplied") && message.contains("a worker needs at least"), "{message}");
 }
+
+mod known_issues {
+    use super::*;
+    use crate::support::collect_output;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the change has stopped a worker")]
+    async fn a_worker_whose_limit_falls_between_two_approvals_keeps_running() {
+        let wrapper_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let (directory, cluster) = start_at_minimum(&wrapper_directory, "-d", 20_000).await;
+        let format_command =
+            |party| format!("parameters --rule app_supplied --config {}", cluster.get_config_path(party).display());
+        let workers =
+            Vec::from_iter(cluster.list_nodes().iter().map(|node| node.id).filter(|id| id.role == NodeRole::Worker));
+        let restart_worker = |id| cluster.kill(id).and_then(|()| cluster.start(id)).unwrap();
+        let marker_path = wrapper_directory.path().join("duet.unlimited");
+        fs::write(&marker_path, "").unwrap();
+        workers.iter().copied().for_each(restart_worker);
+        cluster.wait_until_ready().await.unwrap();
+        run_duet(directory.path(), &format_command(Party::Leader)).await;
+
+        fs::remove_file(&marker_path).unwrap();
+        let worker = *workers.iter().find(|id| id.party == Party::Leader).unwrap();
+        restart_worker(worker);
+        cluster.wait_until_ready().await.unwrap();
+        let command = format_command(Party::Helper);
+        let approve_and_observe = async {
+            collect_output(directory.path(), &command).await;
+            tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        };
+        let has_exited = tokio::select! {
+            () = approve_and_observe => false,
+            () = wait_until("the worker exits", async || cluster.check_nodes().is_err()) => true,
+        };
+        cluster.allow_error_exit(worker);
+        assert!(!has_exited, "the change has stopped a worker");
+    }
+}
