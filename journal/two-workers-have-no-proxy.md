@@ -6,7 +6,8 @@
 
 **Cause.** Only a third worker of the same operator carries calls around a broken link.
 
-**Not fixed.** No fix has been tried. A coordinator could be the proxy, but would then carry every upload. The progress checker required a way around every single link,
-although its limits are for `copy_count` connected workers. It now counts these two workers as affected, and the case has a test of its own. A reviewer that is a language model judged that narrow, and weaker than the promise, which stands.
+**Not fixed.** No fix has been tried. A coordinator could be the proxy, but would then carry every upload.
+The progress checker exempted this link for a while. Two reviewers that are language models judged that weaker than the promise, so it was undone.
+None of the first 1,200 seeds fails on this bug at present, but a change that shifts the seeds can make one fail.
 
 **Test.** `rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers` is expected to fail.

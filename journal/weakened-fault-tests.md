@@ -14,6 +14,9 @@
 | Memory errors at both operators at once | Drawn. | 92 of those seeds had them, and 142 of 300 more that were forced to draw memory errors. None failed. |
 | A deletion that rests on lost copies | The storage checker counts a destroyed copy only if it was intact at a verification. | 616 of those seeds deleted a surplus copy. `a_lost_copy_does_not_justify_a_deletion` tests the checker. |
 
+**Review.** A language model that wrote none of these changes found three gaps in the checkers, which are closed. A verification now serves one deletion and ends when a later one
+finds the copy lost, although the checker does not record who asked for it. A deletion must keep the spread over zones. A marker of damage beside an intact copy counts as garbage.
+
 **Not reproduced.** One run had cordoned only one of two workers with wrong noise. In `a_worker_of_each_operator_with_wrong_noise_is_cordoned` both are cordoned within
 2 rounds, in each of 6 seeds. The cause in that run is unknown.
 
@@ -23,7 +26,6 @@ The limit has [its own tests](refused-uploads-were-resent-whole.md).
 
 **Still open.** No fix was tried for these.
 
-- The storage checker never forgets a verification, so an old one excuses a copy that is lost much later.
 - One of the 1,200 seeds cut the link between an operator's only two workers, and publication stopped, because no third worker can be the proxy.
   `rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers` shows it. See [two-workers-have-no-proxy.md](two-workers-have-no-proxy.md).
 - The progress checker counts a worker that is cordoned for wrong results as faulty for the rest of the run. `uploads_are_acked_if_copy_count_needs_a_worker_that_was_wrong` is

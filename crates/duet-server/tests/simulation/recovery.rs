@@ -49,7 +49,7 @@ impl World {
         disks.iter().find_map(|(id, files)| {
             // A cordoned worker keeps its damaged copy of a needed file, and so that copy's marker.
             let is_needed = |name: &str| {
-                let name = name.strip_prefix("damaged-").unwrap_or(name);
+                let name = name.strip_prefix("damaged-").filter(|name| !files.has_intact_copy(name)).unwrap_or(name);
                 checkers.storage.is_needed(name) && files.contents.contains_key(name)
             };
             let name = files.contents.keys().find(|name| {

@@ -74,7 +74,9 @@ impl StorageChecker {
         if call.method_name == VerifyCopy::NAME {
             let VerifyCopy { id } = borsh::from_slice(&call.request).unwrap();
             let copy = (server, format_blob_name(id));
-            if !self.lost_copies.contains(&copy) {
+            if self.lost_copies.contains(&copy) {
+                self.verified_copies.remove(&copy);
+            } else {
                 self.verified_copies.insert(copy);
             }
         }
@@ -85,14 +87,24 @@ impl StorageChecker {
         writers.remove(&worker);
         let copies = writers.iter().filter(|other| other.get_party() == worker.get_party());
         let copies = copies.map(|other| (*other, name.to_owned()));
-        let copy_count =
-            copies.filter(|copy| !self.lost_copies.contains(copy) || self.verified_copies.contains(copy)).count();
+        let copies = copies.filter(|copy| !self.lost_copies.contains(copy) || self.verified_copies.contains(copy));
+        let zones = Vec::from_iter(copies.map(|(other, _)| self.topology.get_zone(other)));
+        // A verification serves one deletion.
+        self.verified_copies
+            .retain(|(other, other_name)| other.get_party() != worker.get_party() || other_name != name);
+        let copy_count = zones.len();
         if copy_count < self.topology.policy.copy_count {
             assert!(
                 !self.is_needed(name),
                 "P1: {worker:?} deleted {name}, which is needed and has {copy_count} other copies"
             );
             self.deleted_files.insert(name.to_owned());
+        } else if self.is_needed(name) && !self.lost_copies.contains(&(worker, name.to_owned())) {
+            let zone_count = BTreeSet::from_iter(&zones).len();
+            assert!(
+                zones.contains(&self.topology.get_zone(worker)) || zone_count >= self.topology.policy.copy_count,
+                "{worker:?} deleted its zone's only copy of {name}, and left copies in {zones:?}"
+            );
         }
     }
 

@@ -86,21 +86,13 @@ impl World {
             && self.checkers.lock().storage.list_needed_files().all(has_copy)
     }
 
-    /// Returns whether `cuts` holds the link of an operator with two workers, which no third worker can replace.
-    fn separates_only_workers(&self, cuts: &BTreeSet<(NodeId, NodeId)>) -> bool {
-        PARTIES.into_iter().any(|party| match self.topology.list_nodes(party, Role::Worker)[..] {
-            [first, second] => cuts.contains(&(first, second)) || cuts.contains(&(second, first)),
-            _ => false,
-        })
-    }
-
     /// Returns `None` if a fault affects a whole operator.
     fn list_affected_nodes(&self) -> Option<BTreeSet<NodeId>> {
         let mut affected = self.checkers.lock().cordons.wrong_result_cordons.clone();
         for (effect, _) in &self.faults.active {
             match effect {
-                // The cluster must work around a single link, and around one wrong clock in each operator.
-                Effect::CutLink(cuts) if self.faults.active.len() == 1 && !self.separates_only_workers(cuts) => {}
+                // The cluster must work around any single link, and around one wrong clock in each operator.
+                Effect::CutLink(_) if self.faults.active.len() == 1 => {}
                 Effect::None | Effect::SkewedClock(..) => {}
                 Effect::CutLink(cuts) => affected.extend(cuts.iter().flat_map(|(source, target)| [source, target])),
                 Effect::Down { nodes, .. }
