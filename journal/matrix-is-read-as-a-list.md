@@ -6,6 +6,9 @@
 
 **Cause.** A first line with numbers is data, and without names the first three columns are used.
 
-**Not fixed.** No fix has been tried.
+**Fix.** Unless a header names all three columns or `--columns` selects them, a table is refused if it starts like `user_id,1,2,3`, or if one of its
+first lines has 10 numbers. A narrower matrix without such a first line cannot be told from a list with further columns, and is read as one.
 
-**Test.** `a_matrix_of_users_and_tracks_is_refused` is expected to fail.
+**Cost.** A list with 10 numeric columns and no names needs `--columns`.
+
+**Test.** `a_matrix_of_users_and_tracks_is_refused`.

@@ -99,6 +99,14 @@ impl ColumnNames {
         [USER, TRACK, RATING].iter().filter(|vocabulary| !self.find_columns(vocabulary).is_empty()).count()
     }
 
+    /// Returns whether the first name is that of a user or a track with no other word, unlike the ID `test_user`.
+    pub fn starts_with_id_name(&self) -> bool {
+        let is_plain_name = |words: &Vec<String>| {
+            [USER, TRACK].iter().any(|vocabulary| matches!(vocabulary.rank_name(words), Some((_, _, false))))
+        };
+        self.0.first().is_some_and(is_plain_name)
+    }
+
     /// Returns the named columns. Otherwise it returns the first three that hold neither row numbers nor times, if no
     /// name contradicts that order.
     pub fn choose_columns(&self) -> Result<Columns, String> {

@@ -1,11 +1,13 @@
 //! Decides which lines of a table hold data, and which of their fields to read.
 
 use super::columns::{ColumnNames, ROLE_NAMES};
-use super::records::{Record, SAMPLE_RECORD_COUNT, Table};
+use super::records::{Record, SAMPLE_RECORD_COUNT, Table, is_number};
 use super::{Columns, ParseError, ReadOptions};
 
 /// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
 const MISSING_VALUES: [&str; 8] = ["na", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
+/// A line with this many numbers and no column names is more likely a row of a matrix than one rating.
+const MIN_MATRIX_NUMBER_COUNT: usize = 10;
 
 /// The structure of a table.
 pub(super) struct Layout {
@@ -31,6 +33,9 @@ impl Layout {
             let line = header.as_ref().map_or(0, |header| header.line);
             (header, None, line)
         };
+        if options.columns.is_none() {
+            check_list_format(&sample, header.as_ref())?;
+        }
         let (columns, artist_column) = match (options.columns, &header) {
             (None, Some(header)) => {
                 let names = ColumnNames::new(&header.fields);
@@ -152,6 +157,25 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
             Ok(Some(Record { fields, ..*header }))
         }
         _ => Ok(header.cloned()),
+    }
+}
+
+/// Refuses a matrix of users and tracks, whose first three columns would read as ratings.
+fn check_list_format(sample: &[Record], header: Option<&Record>) -> Result<(), ParseError> {
+    if header.is_some_and(|header| ColumnNames::new(&header.fields).count_named_roles() == ROLE_NAMES.len()) {
+        return Ok(());
+    }
+    let mut rows = sample.iter().filter(|record| !record.is_comment && record.has_number()).peekable();
+    // A header of numeric IDs, as in `user_id,1,2,3`, has the form of a rating.
+    let is_matrix_header = |row: &Record| {
+        row.count_used_fields() > ROLE_NAMES.len() && ColumnNames::new(row.fields.get(0)).starts_with_id_name()
+    };
+    let is_wide = |row: &&Record| row.fields.iter().filter(|field| is_number(field)).count() >= MIN_MATRIX_NUMBER_COUNT;
+    let reason = "the table resembles a matrix with one column for each track or user; \
+                  write one rating on each line, or select the user, track and rating with --columns";
+    match rows.next_if(|row| header.is_none() && is_matrix_header(row)).or_else(|| rows.find(is_wide)) {
+        Some(row) => Err(ParseError::Line(row.line, reason.into())),
+        None => Ok(()),
     }
 }
 

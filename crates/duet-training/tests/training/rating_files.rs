@@ -312,14 +312,27 @@ fn an_id_in_exponent_notation_is_refused_only_if_it_is_rounded() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the matrix is read as a list")]
-    fn a_matrix_of_users_and_tracks_is_refused() {
-        let result = read_dataset(b"user_id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
-        assert!(result.is_err(), "the matrix is read as a list");
+#[test]
+fn a_matrix_of_users_and_tracks_is_refused() {
+    let values = "5,3,0,1,0,0,2,4,0,1";
+    let titles = "A,B,C,D,E,F,G,H,I,J";
+    for (text, line) in [
+        ("user_id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n".into(), 1),
+        ("movieId,1979,1999,Low\n7,5,3,0\n".into(), 1),
+        (format!(",{titles}\na,{values}\n"), 2),
+        (format!("{titles}\n{values}\n"), 2),
+        (format!("{values}\n{values}\n"), 1),
+    ] {
+        let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().expect(&text).to_string();
+        assert!(message.contains(&format!("line {line}: the table resembles a matrix")), "{text:?}: {message}");
+    }
+    let options = ReadOptions { columns: "1,2,3".parse().ok(), ..ReadOptions::default() };
+    assert_eq!(describe_ratings(format!("a,7,4,{values}\n"), options), "a/7=4");
+    for (text, expected) in [
+        (format!("user,track,rating,{titles}\na,7,4,{values}\n"), "a/7=4"),
+        ("a,7,4,,,,,,,,,,,\n".into(), "a/7=4"),
+        ("test_user,7,4,881250949\n".into(), "test_user/7=4"),
+    ] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), expected);
     }
 }
