@@ -126,6 +126,35 @@ async fn the_calls_of_killed_processes_share_max_sent_bytes() {
     assert!(sent_bytes < 1_000_000, "killed processes exceed max_sent_bytes: {sent_bytes} bytes in one round");
 }
 
+/// Moves the start of the stored count back by `age`. The state ends with that start and the count's `Some(Version)`.
+fn age_sent_count(storage: &mut MemoryStorage, age: Duration) {
+    let mut bytes = storage.load().unwrap().unwrap().to_vec();
+    let end = bytes.len() - 1 - size_of::<Version>();
+    let field = bytes[..end].last_chunk_mut().unwrap();
+    let start = Duration::from_secs(u64::from_le_bytes(*field));
+    assert!(std::time::UNIX_EPOCH.elapsed().unwrap().abs_diff(start) < age, "the field is not a recent time");
+    *field = (start - age).as_secs().to_le_bytes();
+    storage.store(bytes.into()).unwrap();
+}
+
+/// A count ends after 10 minutes, even if its round does not.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "a long round exceeds max_sent_bytes")]
+async fn the_calls_of_a_round_of_30_minutes_share_max_sent_bytes() {
+    let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 100]);
+    for _ in 0..4 {
+        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
+        open_phone(connection, storage.clone()).flush_outbox().await.unwrap_err();
+        age_sent_count(&mut storage, Duration::from_mins(10));
+    }
+    let sent_bytes = link.get_sent_bytes().len();
+    assert!(sent_bytes < 1_000_000, "a long round exceeds max_sent_bytes: {sent_bytes} bytes");
+}
+
 /// A cancelled call that has fetched nothing leaves a count without a version, which takes the latest one at the next call.
 #[tokio::test]
 #[ignore = "known issue"]
