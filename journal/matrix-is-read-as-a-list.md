@@ -6,9 +6,10 @@
 
 **Cause.** A first line with numbers is data, and without names the first three columns are used.
 
-**Fix.** Unless a header names all three columns or `--columns` selects them, a table is refused if it starts like `user_id,1,2,3`, or if one of its
-first lines has 10 numbers. A narrower matrix without such a first line cannot be told from a list with further columns, and is read as one.
+**Fix, in part.** Without `--columns`, a table is refused if it starts like `user_id,1,2,3`, or if one of its first lines has 10 numbers, or 100 if the header names all three
+columns. A second tester found that the first version refused the ID `user:196`, and read a matrix with the titles `Song` and `Stars`. A narrower matrix is still read as a list
+with further columns.
 
-**Cost.** A list with 10 numeric columns and no names needs `--columns`.
+**Cost.** A list with that many numeric columns needs `--columns`.
 
-**Test.** `a_matrix_of_users_and_tracks_is_refused`.
+**Tests.** `a_matrix_of_users_and_tracks_is_refused`. `a_narrow_matrix_of_users_and_tracks_is_refused` is expected to fail.

@@ -17,8 +17,8 @@ struct Vocabulary {
 const ID_SUFFIXES: &[&[&str]] =
     &[&["id", "mbid"], &["msid", "uri", "uuid", "idx", "index", "key", "hash", "sha1"], &[""], &["name", "title"]];
 /// Words that say where an ID comes from, unlike `previous` in `previous_track_id`.
-const SOURCE_PREFIXES: [&str; 10] =
-    ["spotify", "musicbrainz", "mb", "lastfm", "msd", "master", "metadata", "anon", "hashed", "parent"];
+const SOURCE_PREFIXES: [&str; 9] =
+    ["spotify", "musicbrainz", "mb", "lastfm", "msd", "master", "metadata", "anon", "hashed"];
 const USER: Vocabulary = Vocabulary {
     nouns: &[&["user", "uid"], &["listener", "customer", "reviewer"]],
     suffixes: ID_SUFFIXES,
@@ -99,14 +99,6 @@ impl ColumnNames {
         [USER, TRACK, RATING].iter().filter(|vocabulary| !self.find_columns(vocabulary).is_empty()).count()
     }
 
-    /// Returns whether the first name is that of a user or a track with no other word, unlike the ID `test_user`.
-    pub fn starts_with_id_name(&self) -> bool {
-        let is_plain_name = |words: &Vec<String>| {
-            [USER, TRACK].iter().any(|vocabulary| matches!(vocabulary.rank_name(words), Some((_, _, false))))
-        };
-        self.0.first().is_some_and(is_plain_name)
-    }
-
     /// Returns the named columns. Otherwise it returns the first three that hold neither row numbers nor times, if no
     /// name contradicts that order.
     pub fn choose_columns(&self) -> Result<Columns, String> {
@@ -141,7 +133,11 @@ impl ColumnNames {
     /// Refuses a named column that can hold something else, if another column can take its role.
     fn check_alternatives(&self, [user, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
-        let title = self.0.iter().position(|words| words == &["title"] || words == &["name"]);
+        // Beside `artist`, a column of unknown meaning, such as `title` or `isrc`, can hold the tracks.
+        let unknown_column = (0..self.0.len()).find(|&column| {
+            !self.is_row_number_or_time(column)
+                && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
+        });
         // Beside `plays`, `track_rating` can be the track's mean.
         let has_prefix = |column: usize| RATING.rank_name(&self.0[column]).map(|(_, _, has_prefix)| has_prefix);
         let plain_rating = (0..self.0.len()).find(|&column| has_prefix(column) == Some(false));
@@ -155,7 +151,7 @@ impl ColumnNames {
             let (_, suffix_rank, true) = rank_column(column)? else { return None };
             let has_suffix = !ID_SUFFIXES[suffix_rank].contains(&"");
             let can_hold_ids = |&other: &usize| match rank_column(other) {
-                _ if [user, track, rating].contains(&Some(other)) || has_suffix && is_album_or_artist(&other) => false,
+                _ if [user, track, rating].contains(&Some(other)) => false,
                 Some((_, _, has_prefix)) => !has_prefix,
                 None => !self.is_row_number_or_time(other) && (other < column || !has_suffix),
             };
@@ -164,7 +160,10 @@ impl ColumnNames {
         let conflicts = [
             ("user", user.and_then(|column| find_id_conflict(&USER, column))),
             ("track", track.and_then(|column| find_id_conflict(&TRACK, column))),
-            ("track", track.filter(is_album_or_artist).zip(title)),
+            (
+                "track",
+                track.filter(is_album_or_artist).zip(unknown_column.filter(|_| rating.is_some() && user.is_some())),
+            ),
             ("rating", rating.filter(|&column| has_prefix(column) == Some(true)).zip(plain_rating)),
         ];
         match conflicts.into_iter().find_map(|(role, columns)| Some((role, columns?))) {
@@ -214,4 +213,10 @@ impl Vocabulary {
         });
         ranks.min()
     }
+}
+
+/// Returns whether all of `field` is a name of the user or track column, unlike the IDs `test_user` and `user:7`.
+pub(super) fn is_id_name(field: &str) -> bool {
+    let words = [field.to_snake_case().replace('_', "")];
+    [USER, TRACK].iter().any(|vocabulary| vocabulary.rank_name(&words).is_some())
 }

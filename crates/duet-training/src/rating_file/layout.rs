@@ -1,6 +1,6 @@
 //! Decides which lines of a table hold data, and which of their fields to read.
 
-use super::columns::{ColumnNames, ROLE_NAMES};
+use super::columns::{ColumnNames, ROLE_NAMES, is_id_name};
 use super::records::{Record, SAMPLE_RECORD_COUNT, Table, is_number};
 use super::{Columns, ParseError, ReadOptions};
 
@@ -8,6 +8,8 @@ use super::{Columns, ParseError, ReadOptions};
 const MISSING_VALUES: [&str; 8] = ["na", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
 /// A line with this many numbers and no column names is more likely a row of a matrix than one rating.
 const MIN_MATRIX_NUMBER_COUNT: usize = 10;
+/// The same if the header seems to name all three columns, as tracks with the titles `Song` and `Stars` do.
+const MIN_NAMED_MATRIX_NUMBER_COUNT: usize = 100;
 
 /// The structure of a table.
 pub(super) struct Layout {
@@ -162,15 +164,14 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
 
 /// Refuses a matrix of users and tracks, whose first three columns would read as ratings.
 fn check_list_format(sample: &[Record], header: Option<&Record>) -> Result<(), ParseError> {
-    if header.is_some_and(|header| ColumnNames::new(&header.fields).count_named_roles() == ROLE_NAMES.len()) {
-        return Ok(());
-    }
+    let min_number_count = match header.map(|header| ColumnNames::new(&header.fields).count_named_roles()) {
+        Some(role_count) if role_count == ROLE_NAMES.len() => MIN_NAMED_MATRIX_NUMBER_COUNT,
+        _ => MIN_MATRIX_NUMBER_COUNT,
+    };
     let mut rows = sample.iter().filter(|record| !record.is_comment && record.has_number()).peekable();
     // A header of numeric IDs, as in `user_id,1,2,3`, has the form of a rating.
-    let is_matrix_header = |row: &Record| {
-        row.count_used_fields() > ROLE_NAMES.len() && ColumnNames::new(row.fields.get(0)).starts_with_id_name()
-    };
-    let is_wide = |row: &&Record| row.fields.iter().filter(|field| is_number(field)).count() >= MIN_MATRIX_NUMBER_COUNT;
+    let is_matrix_header = |row: &Record| row.count_used_fields() > ROLE_NAMES.len() && is_id_name(&row.fields[0]);
+    let is_wide = |row: &&Record| row.fields.iter().filter(|field| is_number(field)).count() >= min_number_count;
     let reason = "the table resembles a matrix with one column for each track or user; \
                   write one rating on each line, or select the user, track and rating with --columns";
     match rows.next_if(|row| header.is_none() && is_matrix_header(row)).or_else(|| rows.find(is_wide)) {

@@ -288,6 +288,11 @@ fn an_attribute_is_not_taken_for_the_user_or_the_track() {
         ("user_id,isrc,rating,next_track_id", "the track can be in column 4 or 2"),
         ("account_id,track_id,rating,referrer_user_id", "the user can be in column 4 or 1"),
         ("user,track,rating,previous_track_id", "the track can be in column 4 or 2"),
+        ("user,track,rating,parent_track_id", "the track can be in column 4 or 2"),
+        ("username,track_id,plays,parent_user_id", "the user can be in column 4 or 1"),
+        ("user_id,artist_id,plays,top_track_id", "the track can be in column 4 or 2"),
+        ("user_id,spotify_id,plays,artist", "the track can be in column 4 or 2"),
+        ("user_id,media_id,rating,album_id", "the track can be in column 4 or 2"),
     ] {
         let text = format!("{header}\na,7,4,1\n");
         let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().unwrap().to_string();
@@ -296,8 +301,8 @@ fn an_attribute_is_not_taken_for_the_user_or_the_track() {
     for header in [
         "user,spotify_track_id,rating,track_name",
         "acme_user_id,acme_track_id,rating,country",
-        "user_id,parent_asin,rating,history",
-        "user_id,acme_track_id,rating,artist_name",
+        "user_id,parent_asin,rating,timestamp",
+        "user_id,artist_id,plays,artist_name",
     ] {
         assert_eq!(describe_ratings(format!("{header}\na,7,4,x\n"), ReadOptions::default()), "a/7=4");
     }
@@ -322,6 +327,7 @@ fn a_matrix_of_users_and_tracks_is_refused() {
         (format!(",{titles}\na,{values}\n"), 2),
         (format!("{titles}\n{values}\n"), 2),
         (format!("{values}\n{values}\n"), 1),
+        (format!("user_id,Song,Stars,{}\na,5,3,{}\n", [titles; 10].join(","), [values; 10].join(",")), 2),
     ] {
         let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().expect(&text).to_string();
         assert!(message.contains(&format!("line {line}: the table resembles a matrix")), "{text:?}: {message}");
@@ -332,7 +338,20 @@ fn a_matrix_of_users_and_tracks_is_refused() {
         (format!("user,track,rating,{titles}\na,7,4,{values}\n"), "a/7=4"),
         ("a,7,4,,,,,,,,,,,\n".into(), "a/7=4"),
         ("test_user,7,4,881250949\n".into(), "test_user/7=4"),
+        ("user:196,7,4,881250949\n".into(), "user:196/7=4"),
     ] {
         assert_eq!(describe_ratings(text, ReadOptions::default()), expected);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the matrix is read as a list")]
+    fn a_narrow_matrix_of_users_and_tracks_is_refused() {
+        let result = read_dataset(b"id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
+        assert!(result.is_err(), "the matrix is read as a list");
     }
 }
