@@ -167,6 +167,17 @@ def test_call_in_a_forked_child_fails_and_does_not_hang(cluster: Cluster, tmp_pa
     subprocess.run([sys.executable, CRATE / "tests/call_after_fork.py", cluster.deployment, tmp_path], check=True)
 
 
+def test_forked_child_cannot_use_the_phone_of_its_parent(cluster: Cluster, tmp_path: Path) -> None:
+    subprocess.run([sys.executable, CRATE / "tests/inherit_phone.py", cluster.deployment, tmp_path], check=True)
+
+
+def test_iterator_with_a_negative_row_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    phone = open_phone(cluster, tmp_path)
+    enroll_phone(cluster, phone)
+    with pytest.raises(InvalidArgumentError):
+        asyncio.run(phone.run_session(iter([Rating(row=-1, value=3.0), *RATINGS])))  # type: ignore[arg-type]
+
+
 @pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="known issue")
 def test_forked_child_neither_keeps_nor_releases_the_lock(cluster: Cluster, tmp_path: Path) -> None:
     subprocess.run([sys.executable, CRATE / "tests/close_after_fork.py", cluster.deployment, tmp_path], check=True)

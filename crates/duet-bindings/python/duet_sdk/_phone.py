@@ -69,6 +69,8 @@ class Phone(generated.Phone):
 
     async def _run_limited_session(self, ratings: list[Rating], cancellation: Cancellation | None) -> SessionReport:
         """Lets the SDK refuse a number that UniFFI cannot convert, because only the SDK sets the delay."""
+        # A failed conversion would consume part of an iterator.
+        ratings = list(ratings)
         try:
             return await super().run_session(ratings, cancellation)
         except (ValueError, OverflowError):

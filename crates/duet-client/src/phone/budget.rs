@@ -39,14 +39,12 @@ pub(super) struct SendBudget {
     count: SentCount,
     sent_bytes: Arc<AtomicU64>,
     stored_count: Option<SentCount>,
-    /// A forked child that drops its copy of the phone must not write to the storage.
-    process_id: u32,
 }
 
 impl SendBudget {
     pub(super) fn new(stored_count: Option<SentCount>) -> Self {
         let count = stored_count.unwrap_or_default();
-        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count, process_id: std::process::id() }
+        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count }
     }
 
     /// Assigns the count to the round after `version`, unless it has a round.
@@ -115,7 +113,7 @@ impl Phone {
 impl Drop for Phone {
     /// Stores the bytes of cancelled calls, which do not reach [`Phone::store_sent_count`].
     fn drop(&mut self) {
-        if let Some(count) = self.budget.get_unstored_count().filter(|_| self.budget.process_id == std::process::id()) {
+        if let Some(count) = self.budget.get_unstored_count() {
             self.store.update_on_drop(move |state| count.write_to_state(state));
         }
     }

@@ -40,7 +40,11 @@ pub(super) struct Outbox {
 /// Serializes all access to the storage, and keeps it off the async threads.
 ///
 /// An operation whose future is dropped still finishes before the next one starts.
-pub(super) struct StateStore(Arc<tokio::sync::Mutex<dyn Storage>>);
+pub(super) struct StateStore {
+    storage: Arc<tokio::sync::Mutex<dyn Storage>>,
+    /// The only process that may use the storage. A forked child inherits the file lock, and has its own copy of the mutex.
+    process_id: u32,
+}
 
 impl StateStore {
     /// Loads the state, or stores a new one with a fresh device key.
@@ -65,7 +69,7 @@ impl StateStore {
             let message = format!("it belongs to deployment {}, expected {deployment_id}", state.deployment_id);
             return Err(Error::Storage(io::Error::new(io::ErrorKind::InvalidData, message)));
         }
-        Ok((Self(Arc::new(tokio::sync::Mutex::new(storage))), state))
+        Ok((Self { storage: Arc::new(tokio::sync::Mutex::new(storage)), process_id: std::process::id() }, state))
     }
 
     /// Returns what `read` computes from the state.
@@ -90,18 +94,26 @@ impl StateStore {
         let operation = |storage: &mut dyn Storage| {
             let _ = load_state(storage).map(|state| apply_change(storage, state, change));
         };
-        if let Ok(mut storage) = self.0.try_lock() {
+        let Ok(storage) = self.clone_storage() else { return };
+        if let Ok(mut storage) = storage.try_lock() {
             return operation(&mut *storage);
         }
-        let storage = self.0.clone();
         let _ = std::thread::Builder::new().spawn(move || operation(&mut *storage.blocking_lock()));
+    }
+
+    fn clone_storage(&self) -> Result<Arc<tokio::sync::Mutex<dyn Storage>>, Error> {
+        if self.process_id != std::process::id() {
+            let message = "the phone was opened before this process was forked: open it in the process that uses it";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        Ok(self.storage.clone())
     }
 
     async fn run_operation<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut dyn Storage, State) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let mut storage = self.0.clone().lock_owned().await;
+        let mut storage = self.clone_storage()?.lock_owned().await;
         let task = tokio::task::spawn_blocking(move || {
             let state = load_state(&mut *storage).map_err(Error::Storage)?;
             operation(&mut *storage, state)
