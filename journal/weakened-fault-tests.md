@@ -15,7 +15,16 @@
 | A deletion that rests on lost copies | The storage checker counts a destroyed copy only if it was intact at a verification. | 616 of those seeds deleted a surplus copy. `a_lost_copy_does_not_justify_a_deletion` tests the checker. |
 
 **Review.** A language model that wrote none of these changes found three gaps in the checkers, which are closed. A verification now serves one deletion and ends when a later one
-finds the copy lost, although the checker does not record who asked for it. A deletion must keep the spread over zones. A marker of damage beside an intact copy counts as garbage.
+finds the copy lost. A deletion must keep the spread over zones. A marker of damage beside an intact copy counts as garbage.
+
+A second review by a language model found two more, which are closed too. With both changes, seeds 0 to 1,199 passed, and 631 of them deleted a surplus copy.
+
+- A verification of any age, for any requester, excused a deletion after the verified copy was lost. The checker now records the time and the requester, also behind a proxy,
+  and counts the verification only if that requester starts its deletion within `attempt_timeout`. The workers bound their calls by that timeout, but not a pause or a wait for the
+  file's lock after them. No seed failed for that reason. `an_expired_verification_does_not_justify_a_deletion`, `another_workers_verification_does_not_justify_a_deletion` and
+  `a_proxied_verification_does_not_justify_the_proxys_deletion` test the checker.
+- Any worker could end a run with the marker of a corrupt copy of a needed file. Now only a worker that is cordoned for wrong results can, as
+  `only_a_cordoned_worker_may_keep_a_damage_marker` tests.
 
 **Not reproduced.** One run had cordoned only one of two workers with wrong noise. In `a_worker_of_each_operator_with_wrong_noise_is_cordoned` both are cordoned within
 2 rounds, in each of 6 seeds. The cause in that run is unknown.

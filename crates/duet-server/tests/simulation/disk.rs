@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::checkers::SharedCheckers;
+use crate::system::get_time;
 use crate::topology::NodeId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -167,8 +168,9 @@ impl Disk for WorkerDisk {
 
     fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
         async move {
+            let start_time = get_time();
             self.device.wait_for_write().await?;
-            self.checkers.lock().storage.observe_deletion(self.node, &name);
+            self.checkers.lock().storage.observe_deletion(self.node, &name, start_time);
             self.files.lock().change_file(&name, None);
             Ok(())
         }

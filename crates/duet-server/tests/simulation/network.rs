@@ -202,7 +202,7 @@ impl Network {
             _ if !can_send || !is_running => {}
             Stage::Requesting if now >= call.arrival_time => {
                 self.record_message(call, "arrives", Ok(0));
-                self.checkers.lock().storage.observe_request(destination, &call.message);
+                self.checkers.lock().storage.observe_request(source, destination, &call.message, now);
                 call.stage = Stage::Handling(start_handler(node, source, call.message.clone()));
                 deliveries.push((destination, get_name(&call.message).to_owned()));
             }

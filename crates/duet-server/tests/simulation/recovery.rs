@@ -6,6 +6,7 @@ use duet_server::embedded::{LEDGER_RECORD_FILE, RELEASE_FILE_PREFIX};
 use duet_transport::Role;
 
 use crate::checkers::Checkers;
+use crate::disk::Files;
 use crate::topology::PARTIES;
 use crate::world::World;
 
@@ -47,14 +48,8 @@ impl World {
             }
         }
         disks.iter().find_map(|(id, files)| {
-            // A cordoned worker keeps its damaged copy of a needed file, and so that copy's marker.
-            let is_needed = |name: &str| {
-                let name = name.strip_prefix("damaged-").filter(|name| !files.has_intact_copy(name)).unwrap_or(name);
-                checkers.storage.is_needed(name) && files.contents.contains_key(name)
-            };
-            let name = files.contents.keys().find(|name| {
-                !is_needed(name) && !name.starts_with(RELEASE_FILE_PREFIX) && *name != LEDGER_RECORD_FILE
-            })?;
+            let is_cordoned = checkers.cordons.wrong_result_cordons.contains(id);
+            let name = find_garbage_file(files, is_cordoned, |name| checkers.storage.is_needed(name))?;
             Some(format!("{id:?} has not deleted {name}"))
         })
     }
@@ -83,4 +78,30 @@ impl World {
             workers.find(has_work).map(|worker| format!("a worker is not idle at {version:?}: {worker:?}"));
         worker_work.or(status.refusal.as_ref().map(|refusal| format!("the {party:?} refuses uploads: {refusal}")))
     }
+}
+
+/// Returns the name of a file that a worker must still delete from its `files`.
+fn find_garbage_file(files: &Files, is_cordoned: bool, is_needed: impl Fn(&str) -> bool) -> Option<&String> {
+    // A cordoned worker keeps its damaged copy of a needed file, and so that copy's marker.
+    let is_kept = |name: &str| {
+        let name =
+            name.strip_prefix("damaged-").filter(|name| is_cordoned && !files.has_intact_copy(name)).unwrap_or(name);
+        is_needed(name) && files.contents.contains_key(name)
+    };
+    files
+        .contents
+        .keys()
+        .find(|name| !is_kept(name) && !name.starts_with(RELEASE_FILE_PREFIX) && *name != LEDGER_RECORD_FILE)
+}
+
+#[test]
+fn only_a_cordoned_worker_may_keep_a_damage_marker() {
+    let (name, marker) = ("segment".to_owned(), "damaged-segment".to_owned());
+    let is_needed = |other: &str| other == name;
+    let mut files = Files::default();
+    files.contents.extend([(name.clone(), vec![0].into()), (marker.clone(), Vec::new().into())]);
+    assert_eq!(find_garbage_file(&files, true, is_needed), Some(&marker), "the copy is intact");
+    files.corrupt_file(&name);
+    assert_eq!(find_garbage_file(&files, true, is_needed), None);
+    assert_eq!(find_garbage_file(&files, false, is_needed), Some(&marker), "the worker is not cordoned");
 }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use duet_control::{TIMING, WorkerId, WorkerInfo};
 use duet_ledger::{BlobId, Manifest};
 use duet_protocol::{Digest, Round, Version, VersionRecord};
-use duet_server::api::VerifyCopy;
+use duet_server::api::{ProxyCall, VerifyCopy};
 use duet_server::embedded::format_blob_name;
 use duet_transport::Method;
 
@@ -17,6 +19,11 @@ use crate::topology::{NodeId, PARTIES, Topology};
 const RETAINED_MODEL_COUNT: u64 = 2;
 /// The number of latest rounds with operator updates whose parts stay on disk.
 const RETAINED_UPDATE_ROUND_COUNT: usize = 64;
+/// A worker awaits its `VerifyCopy` calls for at most this long, and then starts the deletion or abandons it.
+const VERIFICATION_TIMEOUT: Duration = TIMING.attempt_timeout;
+
+/// The time of the latest `VerifyCopy` request of each requester.
+type RequestTimes = BTreeMap<NodeId, Duration>;
 
 pub struct StorageChecker {
     topology: Arc<Topology>,
@@ -26,8 +33,11 @@ pub struct StorageChecker {
     writers: BTreeMap<String, BTreeSet<NodeId>>,
     /// The copies of `writers` that a fault has destroyed.
     lost_copies: BTreeSet<(NodeId, String)>,
-    /// The copies that were intact when their worker was asked to verify them. A deletion may rest on that answer.
-    verified_copies: BTreeSet<(NodeId, String)>,
+    /// The copies that were intact when their worker was asked to verify them. The requester may delete its own copy
+    /// on that answer, within [`VERIFICATION_TIMEOUT`].
+    verified_copies: BTreeMap<(NodeId, String), RequestTimes>,
+    /// The `VerifyCopy` requests that a proxy has received and its target has not, by proxy, target and file name.
+    proxied_requests: BTreeMap<(NodeId, WorkerId, String), RequestTimes>,
     /// The files of which a deletion has left an operator fewer than `copy_count` copies.
     deleted_files: BTreeSet<String>,
     /// The parts of the operator updates of the latest rounds that had any.
@@ -41,7 +51,8 @@ impl StorageChecker {
             needed_files: BTreeMap::new(),
             writers: BTreeMap::new(),
             lost_copies: BTreeSet::new(),
-            verified_copies: BTreeSet::new(),
+            verified_copies: BTreeMap::new(),
+            proxied_requests: BTreeMap::new(),
             deleted_files: BTreeSet::new(),
             applied_parts: VecDeque::new(),
         }
@@ -68,30 +79,43 @@ impl StorageChecker {
         self.lost_copies.extend(losses.map(|(name, _)| (worker, name.clone())));
     }
 
-    /// Call this when `request` arrives at `server`.
-    pub fn observe_request(&mut self, server: NodeId, request: &Message) {
+    /// Call this when `request` from `client` arrives at `server`, at the virtual `time`.
+    pub fn observe_request(&mut self, client: NodeId, server: NodeId, request: &Message, time: Duration) {
         let Message::Rpc(call) = request else { return };
-        if call.method_name == VerifyCopy::NAME {
-            let VerifyCopy { id } = borsh::from_slice(&call.request).unwrap();
-            let copy = (server, format_blob_name(id));
-            if self.lost_copies.contains(&copy) {
-                self.verified_copies.remove(&copy);
-            } else {
-                self.verified_copies.insert(copy);
+        let decode_name = |bytes: &[u8]| format_blob_name(borsh::from_slice::<VerifyCopy>(bytes).unwrap().id);
+        if call.method_name == ProxyCall::NAME {
+            let ProxyCall { target, method_name, request, .. } = borsh::from_slice(&call.request).unwrap();
+            if method_name == VerifyCopy::NAME {
+                let key = (server, target, decode_name(&request));
+                self.proxied_requests.entry(key).or_default().insert(client, time);
             }
+        } else if call.method_name == VerifyCopy::NAME {
+            let name = decode_name(&call.request);
+            // Only a proxy sends this method on a bulk connection. It is not the requester.
+            let request_times = if call.is_bulk {
+                self.proxied_requests.remove(&(client, get_worker_id(server), name.clone())).unwrap_or_default()
+            } else {
+                RequestTimes::from([(client, time)])
+            };
+            self.record_verification((server, name), request_times);
         }
     }
 
-    pub fn observe_deletion(&mut self, worker: NodeId, name: &str) {
+    /// Call this when `worker` has deleted `name`. It asked its disk to do so at `start_time`, and cannot cancel that.
+    pub fn observe_deletion(&mut self, worker: NodeId, name: &str, start_time: Duration) {
+        let is_verified = |copy: &(NodeId, String)| {
+            let request_time = self.verified_copies.get(copy).and_then(|request_times| request_times.get(&worker));
+            request_time.is_some_and(|time| start_time <= *time + VERIFICATION_TIMEOUT)
+        };
         let writers = self.writers.entry(name.to_owned()).or_default();
         writers.remove(&worker);
         let copies = writers.iter().filter(|other| other.get_party() == worker.get_party());
         let copies = copies.map(|other| (*other, name.to_owned()));
-        let copies = copies.filter(|copy| !self.lost_copies.contains(copy) || self.verified_copies.contains(copy));
+        let copies = copies.filter(|copy| !self.lost_copies.contains(copy) || is_verified(copy));
         let zones = Vec::from_iter(copies.map(|(other, _)| self.topology.get_zone(other)));
         // A verification serves one deletion.
         self.verified_copies
-            .retain(|(other, other_name)| other.get_party() != worker.get_party() || other_name != name);
+            .retain(|(other, other_name), _| other.get_party() != worker.get_party() || other_name != name);
         let copy_count = zones.len();
         if copy_count < self.topology.policy.copy_count {
             assert!(
@@ -137,6 +161,19 @@ impl StorageChecker {
         }
     }
 
+    fn record_verification(&mut self, copy: (NodeId, String), request_times: RequestTimes) {
+        let is_stored = self.writers.get(&copy.1).is_some_and(|writers| writers.contains(&copy.0));
+        if !is_stored || self.lost_copies.contains(&copy) {
+            self.verified_copies.remove(&copy);
+            return;
+        }
+        let known_times = self.verified_copies.entry(copy).or_default();
+        for (requester, time) in request_times {
+            let known_time = known_times.entry(requester).or_default();
+            *known_time = time.max(*known_time);
+        }
+    }
+
     /// Returns the version whose publication ends the retention of the list of `version`.
     fn get_list_expiry(&self, version: Version) -> Version {
         let max_staleness = u64::from(self.topology.deployment.get_parameters().max_staleness);
@@ -154,6 +191,10 @@ impl StorageChecker {
     }
 }
 
+fn get_worker_id(worker: NodeId) -> WorkerId {
+    WorkerInfo { address: worker.get_address(), ..WorkerInfo::default() }.get_id()
+}
+
 #[test]
 #[should_panic(expected = "which is needed and has 1 other copies")]
 fn a_lost_copy_does_not_justify_a_deletion() {
@@ -163,5 +204,70 @@ fn a_lost_copy_does_not_justify_a_deletion() {
     workers.iter().for_each(|worker| checker.observe_copy(*worker, "segment"));
     checker.needed_files.insert("segment".to_owned(), Version(1));
     checker.observe_losses(workers[0], &Files::default());
-    checker.observe_deletion(workers[1], "segment");
+    checker.observe_deletion(workers[1], "segment", Duration::ZERO);
+}
+
+#[test]
+fn a_verification_justifies_its_requesters_deletion_until_the_timeout() {
+    delete_after_verification(1, None, VERIFICATION_TIMEOUT);
+    delete_after_verification(1, Some(2), VERIFICATION_TIMEOUT);
+}
+
+#[test]
+#[should_panic(expected = "which is needed and has 1 other copies")]
+fn an_expired_verification_does_not_justify_a_deletion() {
+    delete_after_verification(1, None, VERIFICATION_TIMEOUT + Duration::from_millis(1));
+}
+
+#[test]
+#[should_panic(expected = "which is needed and has 1 other copies")]
+fn another_workers_verification_does_not_justify_a_deletion() {
+    delete_after_verification(2, None, Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "which is needed and has 1 other copies")]
+fn a_proxied_verification_does_not_justify_the_proxys_deletion() {
+    delete_after_verification(2, Some(1), Duration::ZERO);
+}
+
+/// Workers 0 to 2 store a needed file. Worker 0 verifies its copy for `requester_index`, through `proxy_index` if there is
+/// one, and then loses it. Worker 1 deletes its copy `delay` after the verification.
+fn delete_after_verification(requester_index: usize, proxy_index: Option<usize>, delay: Duration) {
+    use duet_transport::{EncodedCall, Role, Side};
+
+    let topology = Topology { policy: duet_ledger::Policy::new(1), zone_count: 0, ..Topology::draw() };
+    let mut checker = StorageChecker::new(Arc::new(topology));
+    let workers = [0, 1, 2].map(|index| NodeId::new(PARTIES[0], Role::Worker, index));
+    let id = BlobId::List { round: Round(1), hash: duet_protocol::hash_bytes(b"list") };
+    let (name, time) = (format_blob_name(id), Duration::from_secs(100));
+    workers.iter().for_each(|worker| checker.observe_copy(*worker, &name));
+    checker.needed_files.insert(name.clone(), Version(1));
+
+    let mut send_request = |client: NodeId, server: NodeId, method_name: &str, request: Vec<u8>| {
+        let call = EncodedCall {
+            side: Side::Own,
+            role: Role::Worker,
+            address: server.get_address(),
+            is_bulk: VerifyCopy::IS_BULK || proxy_index.is_some(),
+            method_name: method_name.to_owned(),
+            timeout: TIMING.attempt_timeout,
+            request: request.into(),
+        };
+        checker.observe_request(client, server, &Message::Rpc(call), time);
+    };
+    let request = borsh::to_vec(&VerifyCopy { id }).unwrap();
+    if let Some(proxy_index) = proxy_index {
+        let call = ProxyCall {
+            is_peer: false,
+            target: get_worker_id(workers[0]),
+            method_name: VerifyCopy::NAME.into(),
+            request: request.clone().into(),
+            timeout_ms: 10_000,
+        };
+        send_request(workers[requester_index], workers[proxy_index], ProxyCall::NAME, borsh::to_vec(&call).unwrap());
+    }
+    send_request(workers[proxy_index.unwrap_or(requester_index)], workers[0], VerifyCopy::NAME, request);
+    checker.observe_losses(workers[0], &Files::default());
+    checker.observe_deletion(workers[1], &name, time + delay);
 }
