@@ -58,17 +58,15 @@ async fn the_private_model_equals_the_plaintext_model() {
     assert!(fs::read_to_string(directory.join("private/learning-curve.svg")).unwrap().starts_with("<svg"));
 }
 
-/// The upload has rows that fail and rows with a forged hit, which stays, in both shards. The model recovers without the hit.
-#[tokio::test]
-async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
+/// Injects an upload in round 2 whose rows cycle through `row_values` in both shards, and checks that a cluster's model equals
+/// the plaintext one. Returns the ratios of the cluster's test RMSE to that of a clean run, in versions 3 and 8.
+async fn measure_injection(row_values: &[Vec<i32>]) -> [f64; 2] {
     let directory = write_ratings(150, 1_100, 150);
     let directory = directory.path();
     let clean = train_model(directory, "clean", "--epochs 8 --plaintext").await;
     let track_ids: Vec<String> = read_json(&directory.join("clean/tracks.json")).unwrap();
     assert!(track_ids.len() > 1_050);
-    let forged_hit = [vec![100; 64], vec![2_000, 80, 80, 0]].concat();
-    let rows =
-        BTreeMap::from_iter(track_ids.iter().step_by(4).zip([vec![1 << 30; 68], forged_hit].into_iter().cycle()));
+    let rows = BTreeMap::from_iter(track_ids.iter().step_by(4).zip(row_values.iter().cycle()));
     fs::write(directory.join("update.json"), json!({"round": 2, "rows": rows}).to_string()).unwrap();
     let options = "--epochs 8 --inject-update update.json";
     let private = train_model(directory, "private", options).await;
@@ -77,15 +75,28 @@ async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
     let [private_rows, plaintext_rows] =
         ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
     assert!(private_rows == plaintext_rows, "the models differ");
-    let faulty_rows = BTreeMap::from_iter(rows.keys().map(|track_id| (track_id, vec![1 << 30; 68])));
-    fs::write(directory.join("update.json"), json!({"round": 2, "rows": faulty_rows}).to_string()).unwrap();
-    let faulty = train_model(directory, "faulty", &format!("{options} --plaintext")).await;
-    let compute_ratio = |report: &Value, version: usize| {
+    [3, 8].map(|version| {
         let get_rmse = |report: &Value| report["learning_curve"][version]["test_rmse"].as_f64().unwrap();
-        get_rmse(report) / get_rmse(&clean)
-    };
-    let ratios = [compute_ratio(&private, 3), compute_ratio(&faulty, 8)];
-    assert!(ratios[0] > 1.2 && ratios[1] < 1.005, "{ratios:?}");
+        get_rmse(&private) / get_rmse(&clean)
+    })
+}
+
+/// Returns a row that fails, and a row with a forged hit, which is not reversed.
+fn create_mixed_rows() -> [Vec<i32>; 2] {
+    [vec![1 << 30; 68], [vec![100; 64], vec![2_000, 80, 80, 0]].concat()]
+}
+
+#[tokio::test]
+async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
+    let ratios = measure_injection(&create_mixed_rows()).await;
+    assert!(ratios[0] > 1.2, "{ratios:?}");
+}
+
+/// The upload raises RMSE by 1.8% until it is reversed.
+#[tokio::test]
+async fn a_cluster_recovers_from_a_faulty_upload_within_5_rounds() {
+    let ratios = measure_injection(&[vec![1 << 30; 68]]).await;
+    assert!(ratios[0] > 1.01 && ratios[1] < 1.005, "{ratios:?}");
 }
 
 #[tokio::test]
@@ -222,4 +233,16 @@ async fn leakage_fails_for_small_rounds_only() {
     let output = run_duet(directory.path(), "leakage --listeners 1000 --epochs 2 --json").await;
     assert!(serde_json::from_str::<Value>(&output).unwrap()["lone_update_count"].as_u64() > Some(1_000));
     assert_failure(directory.path(), "leakage --listeners 100 --epochs 1 --round-size 10", "the linking rate is").await;
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the forged hit leaves an RMSE ratio of")]
+    async fn a_cluster_recovers_from_a_forged_hit_within_5_rounds() {
+        let [_, ratio] = measure_injection(&create_mixed_rows()).await;
+        assert!(ratio < 1.005, "the forged hit leaves an RMSE ratio of {ratio}");
+    }
 }
