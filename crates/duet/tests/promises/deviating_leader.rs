@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_control::aggregation::{PassKind, RowWidths, Source, TotalQuery};
-use duet_control::{Cosigner, Objection, PeerStatus, Scheduler, WorkerInfo};
+use duet_control::{Cosigner, PeerStatus, Scheduler, WorkerInfo};
 use duet_dpf::{RowTotal, Width};
-use duet_ledger::{BlockBody, Command, CosignReply, Ledger, Policy, Proposal, Submission, Verdict};
+use duet_ledger::{BlockBody, Command, CosignReply, EPOCH_DURATION, Ledger, Policy, Proposal, Submission, Verdict};
 use duet_local::NodeRole;
 use duet_protocol::{Party, Request, Round, Secret, Signed};
 use duet_server::api::{
@@ -305,6 +305,8 @@ async fn the_helper_keeps_the_cause_of_a_failed_sum_in_its_own_log() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_helper_signs_no_epochs_faster_than_its_own_clock() {
     let (mut leader, _) = DeviatingLeader::start().await;
+    // A primary refuses every advance during the first `EPOCH_DURATION` of its term.
+    tokio::time::sleep(EPOCH_DURATION).await;
     let (start_time, first_epoch) = (std::time::Instant::now(), leader.ledger.get_chain().get_epoch());
     for _ in 0..10 {
         // A refused block stays pending, and is proposed again.
@@ -314,10 +316,10 @@ async fn the_helper_signs_no_epochs_faster_than_its_own_clock() {
             Ok(Ok(CosignReply::Signed(signature))) => {
                 leader.ledger.apply(Command::Commit(Box::new(proposal.attach_signature(signature)))).unwrap();
             }
-            Ok(Err(Objection::UnknownEpochAge)) => {}
             result => assert_failure(result, "ends an epoch after"),
         }
     }
     let epoch_count = leader.ledger.get_chain().get_epoch() - first_epoch;
+    assert!(epoch_count >= 1, "no epoch was signed");
     assert!(epoch_count <= 1 + start_time.elapsed().as_secs() / 9, "{epoch_count} epochs were signed");
 }
