@@ -1,8 +1,9 @@
 //! What a coordinator does with a stored or an adopted ledger.
 
 use std::fs;
+use std::path::Path;
 
-use duet_config::get_party_name;
+use duet_config::{PARTIES, get_party_name};
 use duet_consensus::{Replica, StateMachine};
 use duet_ledger::{BlobId, BlockBody, Command, Ledger, LogEntry, Policy, Proposal};
 use duet_local::{LocalCluster, Node, NodeId, NodeRole};
@@ -138,14 +139,30 @@ async fn a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks() {
     phones.count_updates(Version(7)).await;
     assert!(leader.download_list(Round(0)).await.is_err());
 
-    let client = cluster.get_rpc_client(Party::Leader, Role::Admin).unwrap();
-    let worker = cluster.get_node(NodeId { party: Party::Leader, role: NodeRole::Worker, index: 0 }).unwrap();
-    let address = worker.rpc.advertised.to_string();
-    for (round, ids) in (0..).map(Round).zip(upload_ids) {
-        let id = BlobId::List { round, hash: hash_bytes(&encode_list(&ids)) };
-        let read_list = || client.call(Side::Own, &address, ReadBlob { id, searches_operator: true }, TEST_TIMEOUT);
-        wait_until("the leader's workers serve the list", async || read_list().await.is_ok()).await;
+    for party in PARTIES {
+        let client = cluster.get_rpc_client(party, Role::Admin).unwrap();
+        let worker = cluster.get_node(NodeId { party, role: NodeRole::Worker, index: 0 }).unwrap();
+        let address = worker.rpc.advertised.to_string();
+        for (round, ids) in (0..).map(Round).zip(&upload_ids) {
+            let id = BlobId::List { round, hash: hash_bytes(&encode_list(ids)) };
+            let read_list = || client.call(Side::Own, &address, ReadBlob { id, searches_operator: true }, TEST_TIMEOUT);
+            let description = format!("the {party:?}'s workers serve the list of round {round}");
+            wait_until(&description, async || read_list().await.is_ok()).await;
+        }
     }
+}
+
+/// Restarts the workers of `party` without their list files.
+fn remove_lists(cluster: &LocalCluster, party: Party) {
+    let workers = cluster.list_nodes().iter().filter(|node| (node.id.party, node.id.role) == (party, NodeRole::Worker));
+    workers.clone().for_each(|node| cluster.kill(node.id).unwrap());
+    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+    let entries = workers.clone().flat_map(|node| list_entries(&node.data_directory));
+    let blobs = entries.flat_map(|entry| list_entries(&entry.path()));
+    let lists = Vec::from_iter(blobs.filter(|entry| entry.file_name().to_string_lossy().starts_with("list-")));
+    assert!(!lists.is_empty(), "the {party:?}'s workers have no list file");
+    lists.iter().for_each(|entry| fs::remove_file(entry.path()).unwrap());
+    workers.for_each(|node| cluster.start(node.id).unwrap());
 }
 
 #[tokio::test]
@@ -155,6 +172,8 @@ async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
     let helper = cluster.get_admin(Party::Helper).unwrap();
     assert!(helper.download_list(Round(0)).await.is_err());
 
+    // The leader's log still yields every record, but only the helper's workers have the lists.
+    remove_lists(&cluster, Party::Leader);
     cluster.start(get_coordinator(&cluster, Party::Leader).id).unwrap();
     for (round, expected) in (0..).map(Round).zip(upload_ids) {
         wait_until("the helper serves the list", async || helper.download_list(round).await.is_ok()).await;
