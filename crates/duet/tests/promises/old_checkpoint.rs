@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::ensure;
-use duet_local::{NodeId, NodeRole};
+use duet_local::{Node, NodeId, NodeRole};
 use duet_protocol::Party;
-use duet_server::api::{Cosign, GetHeight, PutCheckpoint};
+use duet_server::api::{Cosign, GetHeight, LedgerStatus, PutCheckpoint};
 use duet_server::embedded::LEDGER_RECORD_FILE;
 
 use crate::deviating_leader::{DeviatingLeader, assert_failure, list_submissions};
@@ -48,11 +48,15 @@ async fn a_recovered_helper_refuses_a_checkpoint_that_omits_or_contradicts_a_rel
     leader.assert_total(&uploads[..3]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back() {
+fn get_coordinators(cluster: &TestCluster) -> [&Node; 2] {
+    [Party::Leader, Party::Helper]
+        .map(|party| cluster.nodes.get_node(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap())
+}
+
+/// Publishes round 0, and restores the helper's ledger from before it. Leaves both coordinators stopped.
+async fn roll_back_helper() -> TestCluster {
     let cluster = TestCluster::start(2, |_| {}).await;
-    let [leader, helper] = [Party::Leader, Party::Helper]
-        .map(|party| cluster.nodes.get_node(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap());
+    let [leader, helper] = get_coordinators(&cluster);
     let backup = helper.data_directory.with_file_name("backup");
     cluster.nodes.kill(helper.id).unwrap();
     assert!(Command::new("cp").arg("-r").args([&helper.data_directory, &backup]).status().unwrap().success());
@@ -64,6 +68,25 @@ async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back(
     cluster.nodes.kill(helper.id).unwrap();
     fs::remove_dir_all(&helper.data_directory).unwrap();
     fs::rename(backup, &helper.data_directory).unwrap();
+    cluster
+}
+
+/// Starts the helper, erases the leader's ledger, and waits until the leader logs `expected_text`. Returns its status.
+async fn recover_leader(cluster: &TestCluster, expected_text: &str) -> LedgerStatus {
+    let [leader, helper] = get_coordinators(cluster);
+    cluster.nodes.start(helper.id).unwrap();
+    cluster.lose_disks(Party::Leader, &[NodeRole::Coordinator]);
+    wait_until_ok(async || {
+        ensure!(fs::read_to_string(&leader.log_file)?.contains(expected_text), "the leader has refused nothing");
+        Ok(())
+    })
+    .await;
+    cluster.nodes.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back() {
+    let cluster = roll_back_helper().await;
     // The records of the acks would stop the leader before it gets the checkpoint.
     for (party, index) in [(Party::Leader, 0), (Party::Leader, 1), (Party::Helper, 0), (Party::Helper, 1)] {
         let worker = cluster.nodes.get_node(NodeId { party, role: NodeRole::Worker, index }).unwrap();
@@ -73,14 +96,15 @@ async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back(
         }
         cluster.nodes.start(worker.id).unwrap();
     }
-    cluster.nodes.start(helper.id).unwrap();
-    cluster.lose_disks(Party::Leader, &[NodeRole::Coordinator]);
-    wait_until_ok(async || {
-        ensure!(fs::read_to_string(&leader.log_file)?.contains(REFUSAL), "the leader has refused nothing");
-        Ok(())
-    })
-    .await;
-    assert!(cluster.nodes.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().refusal.is_some());
+    assert!(recover_leader(&cluster, REFUSAL).await.refusal.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_leader_refuses_a_ledger_that_lacks_the_acks_that_its_workers_have_recorded() {
+    let cluster = roll_back_helper().await;
+    let status = recover_leader(&cluster, "the helper's ledger ends at block").await;
+    assert!(status.refusal.as_ref().is_some_and(|text| text.contains("a worker has acked uploads")), "{status:?}");
+    assert!(!status.is_synchronized && status.height == 0, "{status:?}");
 }
 
 mod known_issues {
