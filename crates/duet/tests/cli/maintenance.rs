@@ -60,7 +60,8 @@ pub async fn assert_applied_once(directory: &Path, phones: &Phones, acks: &[Veri
 #[tokio::test]
 async fn rotation_and_a_rolling_restart_lose_no_upload() {
     let (directory, cluster) = start_cluster().await;
-    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    // Each restart can fail an upload that was sent whole, and one call must outlast them all.
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()).remove_send_limit());
     let acks = run_under_load(&phones, async {
         for party in PARTIES {
             let credential_path = cluster.get_operator(party).get_credential_path(Role::Worker);
@@ -193,7 +194,8 @@ async fn either_operator_can_pause_the_rounds() {
 #[tokio::test]
 async fn each_operator_recovers_its_ledger_from_the_other() {
     let (directory, cluster) = start_cluster().await;
-    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    // One call must outlast a recovery, during which an upload can fail after it was sent whole.
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()).remove_send_limit());
     let mut acks = Vec::new();
     for party in PARTIES {
         acks.push(phones.upload().await.unwrap());
@@ -243,6 +245,8 @@ async fn recovery_is_refused_unless_the_other_operator_has_the_ledger() {
     cluster.start(helper.id).unwrap();
     assert_failure(directory, &build_arguments(leader), "that ledger is empty").await;
     fs::rename(intact_directory, &leader.data_directory).unwrap();
+    // A recovery at the only intact ledger is accepted, and must keep that ledger.
+    run_duet(directory, &build_arguments(leader)).await;
     cluster.start(leader.id).unwrap();
     assert_applied_once(directory, &phones, &acks).await;
 }

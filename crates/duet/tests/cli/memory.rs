@@ -37,7 +37,8 @@ exec '{PROGRAM}' "$@"
 async fn publish_at_minimum(option: &str, catalog_rows: u32) {
     let wrapper_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (directory, cluster) = start_at_minimum(&wrapper_directory, option, catalog_rows).await;
-    let phones = Phones::open(directory.path());
+    // One call repeats its fetch until the version is published, and 9 or 10 fetches of this catalog reach `max_sent_bytes`.
+    let phones = Phones::open(directory.path()).remove_send_limit();
     tokio::select! {
         () = publish_uploads(&phones, 8) => {}
         () = wait_until("a node exits", async || cluster.check_nodes().is_err()) => {

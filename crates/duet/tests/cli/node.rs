@@ -50,7 +50,8 @@ async fn a_log_that_is_not_read_stops_neither_the_work_nor_the_exit() {
         command.stdout(writer.try_clone().unwrap()).stderr(writer.try_clone().unwrap()).spawn().unwrap()
     };
     let mut worker = start_worker();
-    publish_uploads(&Phones::open(directory.path()), 2).await;
+    // The first upload can be sent whole several times while the worker starts.
+    publish_uploads(&Phones::open(directory.path()).remove_send_limit(), 2).await;
     let duplicate_status = timeout(TEST_TIMEOUT, start_worker().wait()).await.unwrap().unwrap();
     assert_eq!(duplicate_status.code(), Some(1), "its ports are in use");
     send_signal(worker.id(), Signal::TERM);

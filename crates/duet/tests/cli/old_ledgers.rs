@@ -34,6 +34,11 @@ async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, L
     .await
 }
 
+/// One call must outlast the restart of the coordinators, during which an upload can fail after it was sent whole.
+fn open_phones(directory: &Path) -> Phones {
+    Phones::open(directory).remove_send_limit()
+}
+
 fn list_nodes<'a>(cluster: &'a LocalCluster, parties: &[Party], role: NodeRole) -> Vec<&'a Node> {
     cluster.list_nodes().iter().filter(|node| parties.contains(&node.id.party) && node.id.role == role).collect()
 }
@@ -103,7 +108,7 @@ fn count_segments(directory: &Path) -> usize {
 #[tokio::test]
 async fn a_restored_ledger_makes_no_claim_and_ends_no_drain_until_it_has_caught_up() {
     let (directory, cluster) = start_cluster(1, 2).await;
-    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
     let [leader, helper] = PARTIES.map(|party| list_nodes(&cluster, &[party], NodeRole::Coordinator));
     let workers = list_nodes(&cluster, &[Party::Helper], NodeRole::Worker);
     kill_nodes(&cluster, &helper);
@@ -199,7 +204,7 @@ async fn restore_both_ledgers(cluster: &LocalCluster, phones: &Phones) -> Verifi
 #[tokio::test]
 async fn two_restored_ledgers_sign_nothing_until_one_has_every_acked_block() {
     let (directory, cluster) = start_cluster(1, 2).await;
-    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
     let mut acks = vec![restore_both_ledgers(&cluster, &phones).await];
     let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
     assert!(status.refusal.as_ref().unwrap().contains("a worker has acked uploads in block"), "{status:?}");
@@ -220,7 +225,7 @@ async fn two_restored_ledgers_sign_nothing_until_one_has_every_acked_block() {
 #[tokio::test]
 async fn both_operators_recover_from_their_surviving_replicas() {
     let (directory, cluster) = start_cluster(3, 2).await;
-    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
     let mut acks = vec![phones.upload().await.unwrap()];
     let mut lost_nodes = Vec::new();
     for party in PARTIES {
@@ -283,7 +288,7 @@ async fn a_pause_a_drain_and_an_approval_outlast_the_loss_of_the_ledger() {
 #[tokio::test]
 async fn the_workers_record_a_publication_that_follows_the_last_ack_and_the_seal() {
     let (directory, cluster) = start_cluster(1, 2).await;
-    let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), Phones::open(directory.path()));
+    let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), open_phones(directory.path()));
     let [leader_workers, helper_workers] = PARTIES.map(|party| list_nodes(&cluster, &[party], NodeRole::Worker));
     let ack_height = phones.upload().await.unwrap().get_ack().header.header.height;
     let is_recorded = |height| leader_workers.iter().all(|worker| read_acked_height(worker) >= height);
@@ -402,7 +407,7 @@ async fn pause_with_signed_seal(directory: &Path, cluster: &LocalCluster, worker
     /// The time for the leader to write its proposal to the connection, which is below the timeout of that call.
     const PROPOSAL_DELAY: Duration = Duration::from_millis(700);
     let [leader, helper] = PARTIES.map(|party| list_nodes(cluster, &[party], NodeRole::Coordinator));
-    let ack = Phones::open(directory).upload().await.unwrap();
+    let ack = open_phones(directory).upload().await.unwrap();
     cluster.pause(helper[0].id).unwrap();
     cluster.get_admin(Party::Leader).unwrap().seal_round(Round(0)).await.unwrap();
     tokio::time::sleep(PROPOSAL_DELAY).await;
@@ -437,7 +442,7 @@ async fn assert_released_seal_is_signed_again(start_order: [NodeRole; 2]) {
     let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
     assert_eq!(status.open_round, Round(1), "the released seal is voided");
     run_duet(directory.path(), "resume --config leader/duet.toml").await;
-    Phones::open(directory.path()).upload().await.unwrap();
+    open_phones(directory.path()).upload().await.unwrap();
     run_duet(directory.path(), "seal --config leader/duet.toml").await;
 }
 
@@ -476,7 +481,7 @@ async fn a_pause_voids_no_released_seal_if_workers_without_its_record_start_firs
 
     wait_for_status(&cluster, Party::Helper, "all workers register", |status| status.workers.len() == 4).await;
     run_duet(directory.path(), "resume --config leader/duet.toml").await;
-    let phones = Phones::open(directory.path());
+    let phones = open_phones(directory.path());
     let second_ack = phones.upload().await.unwrap();
     assert_applied_once(directory.path(), &phones, &[first_ack, second_ack]).await;
 }
@@ -518,7 +523,7 @@ fn reports_missing_acks(status: &LedgerStatus) -> bool {
 #[tokio::test]
 async fn a_late_worker_stops_a_fork_that_has_passed_the_height_of_its_ack() {
     let (directory, cluster) = start_cluster_with_four_workers().await;
-    let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), Phones::open(directory.path()));
+    let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), open_phones(directory.path()));
     let later_phones = futures::future::join_all((0..10).map(|_| phones.prepare_upload())).await;
     let witnesses = restore_without_witnesses(&cluster, &phones, &PARTIES).await;
     // Each upload takes a block, and fewer blocks were lost.
@@ -535,7 +540,7 @@ async fn a_late_worker_stops_a_fork_that_has_passed_the_height_of_its_ack() {
 #[tokio::test]
 async fn the_helpers_workers_reveal_an_ack_that_no_running_worker_of_the_leader_has_recorded() {
     let (directory, cluster) = start_cluster_with_four_workers().await;
-    restore_without_witnesses(&cluster, &Phones::open(directory.path()), &[Party::Leader]).await;
+    restore_without_witnesses(&cluster, &open_phones(directory.path()), &[Party::Leader]).await;
     for party in PARTIES {
         wait_for_status(&cluster, party, "the lost ack is reported", reports_missing_acks).await;
     }
@@ -544,7 +549,7 @@ async fn the_helpers_workers_reveal_an_ack_that_no_running_worker_of_the_leader_
 #[tokio::test]
 async fn copy_count_workers_record_an_ack_before_it_is_sent_and_a_new_primary_tells_the_others() {
     let (directory, cluster) = start_cluster_with_four_workers().await;
-    let (nodes, phones) = (Vec::from_iter(cluster.list_nodes()), Phones::open(directory.path()));
+    let (nodes, phones) = (Vec::from_iter(cluster.list_nodes()), open_phones(directory.path()));
     let workers = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker);
     let height = phones.upload().await.unwrap().get_ack().header.header.height;
     let has_record = |worker: &&Node| read_acked_height(worker) >= height;
@@ -572,7 +577,7 @@ async fn assert_restored_leader_keeps_pause(stale_count: usize) {
     let [coordinators, workers] =
         [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Leader], role));
     let (stale, witnesses) = workers.split_at(stale_count);
-    Phones::open(directory.path()).upload().await.unwrap();
+    open_phones(directory.path()).upload().await.unwrap();
     kill_nodes(&cluster, stale);
     cluster.pause(coordinators[0].id).unwrap();
     back_up_nodes(&coordinators, "old");
@@ -623,7 +628,7 @@ async fn restore_helper_to_longer_branch(cluster: &LocalCluster, phones: &Phones
 #[tokio::test]
 async fn a_ledger_with_an_ack_does_not_adopt_a_longer_branch_without_it() {
     let (directory, cluster) = start_cluster(1, 2).await;
-    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
     let mut acks = vec![restore_helper_to_longer_branch(&cluster, &phones).await];
     let leader_log = &list_nodes(&cluster, &[Party::Leader], NodeRole::Coordinator)[0].log_file;
     wait_until("the leader refuses the helper's ledger", async || {
@@ -647,7 +652,7 @@ mod known_issues {
     #[should_panic(expected = "the acked upload is in no round")]
     async fn an_ack_outlasts_the_loss_of_every_replica_of_its_block() {
         let (directory, cluster) = start_cluster(1, 2).await;
-        restore_both_ledgers(&cluster, &Phones::open(directory.path())).await;
+        restore_both_ledgers(&cluster, &open_phones(directory.path())).await;
         let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
         assert!(status.open_upload_count == 1, "the acked upload is in no round");
     }
@@ -657,7 +662,7 @@ mod known_issues {
     #[should_panic(expected = "the latest model cannot be exported")]
     async fn the_latest_model_can_be_exported_after_both_ledgers_are_restored() {
         let (directory, cluster) = start_cluster(1, 2).await;
-        let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+        let (directory, phones) = (directory.path(), open_phones(directory.path()));
         let coordinators = list_nodes(&cluster, &PARTIES, NodeRole::Coordinator);
         kill_nodes(&cluster, &coordinators);
         back_up_nodes(&coordinators, "old");

@@ -37,7 +37,8 @@ impl DeviatingWorker {
         let [mut leader, helper] = [Party::Leader, Party::Helper].map(|party| deployment.get_profile(party).clone());
         leader.endpoints = vec![url.clone()];
         let connection = Connection::new(Deployment::new(leader, helper).unwrap(), ConnectionOptions::default());
-        let phone = cluster.open_phone(connection.unwrap(), MemoryStorage::default()).unwrap();
+        // This worker passes on no ack and serves no version record, so all sessions would share one `max_sent_bytes`.
+        let phone = cluster.open_phone_with_limit(connection.unwrap(), MemoryStorage::default(), u64::MAX).unwrap();
         let service = ServiceInfo {
             deployment_id: deployment.get_id(),
             sealing_keys: wait_until_ok(async || cluster.connection.get_sealing_keys().await).await,

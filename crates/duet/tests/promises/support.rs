@@ -91,12 +91,17 @@ impl TestCluster {
     }
 
     pub fn open_phone(&self, connection: Connection, storage: impl Storage) -> Result<Phone, Error> {
-        let retry = RetryPolicy {
-            timeout: TIMEOUT,
-            max_retry_after: POLL_INTERVAL,
-            max_sent_bytes: u64::MAX,
-            ..RetryPolicy::default()
-        };
+        self.open_phone_with_limit(connection, storage, RetryPolicy::default().max_sent_bytes)
+    }
+
+    pub fn open_phone_with_limit(
+        &self,
+        connection: Connection,
+        storage: impl Storage,
+        max_sent_bytes: u64,
+    ) -> Result<Phone, Error> {
+        let retry =
+            RetryPolicy { timeout: TIMEOUT, max_retry_after: POLL_INTERVAL, max_sent_bytes, ..RetryPolicy::default() };
         let mut phone =
             Phone::open(connection, storage, PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO })?;
         phone.set_token(self.nodes.issue_token(&phone.get_public_key().to_string(), &phone.get_public_key()));

@@ -20,6 +20,7 @@ const COUNTER_LANE: usize = 66;
 pub struct Phones {
     pub connection: Connection,
     issuer: IssuerPair,
+    max_sent_bytes: u64,
 }
 
 impl Phones {
@@ -32,7 +33,13 @@ impl Phones {
             connection: Connection::new(deployment, ConnectionOptions::default()).unwrap(),
             issuer: IssuerPair::load(&leader_path, if helper_path.exists() { &helper_path } else { &leader_path })
                 .unwrap(),
+            max_sent_bytes: RetryPolicy::default().max_sent_bytes,
         }
+    }
+
+    /// Lets one call retry until [`TEST_TIMEOUT`]. The default `max_sent_bytes` ends it after 4 whole uploads.
+    pub fn remove_send_limit(self) -> Self {
+        Self { max_sent_bytes: u64::MAX, ..self }
     }
 
     /// Returns a new phone with an upload in its outbox.
@@ -65,7 +72,7 @@ impl Phones {
         let retry = RetryPolicy {
             timeout: TEST_TIMEOUT,
             max_retry_after: Default::default(),
-            max_sent_bytes: u64::MAX,
+            max_sent_bytes: self.max_sent_bytes,
             ..Default::default()
         };
         let options = PhoneOptions { retry, upload_delay: Default::default()..=Default::default() };
