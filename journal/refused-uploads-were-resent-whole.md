@@ -13,6 +13,6 @@ retries.
 A process that is killed loses the bytes since the last call that returned.
 
 **Cost.** State format 4. After about three whole attempts the app must call again, and after a few more it waits for the next round or up to 10 minutes. `duet train`, the load generator and
-two test harnesses remove the limit, because they need a verdict from one call.
+some tests remove the limit, because they need a verdict from one call.
 
 **Tests.** `an_operator_that_lacks_workers_receives_no_upload`, `a_call_ends_at_max_sent_bytes_and_keeps_its_outbox` and `repeated_calls_in_one_round_share_max_sent_bytes`.

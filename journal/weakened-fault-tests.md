@@ -29,8 +29,7 @@ A second review by a language model found two more, which are closed too. With b
 **Not reproduced.** One run had cordoned only one of two workers with wrong noise. In `a_worker_of_each_operator_with_wrong_noise_is_cordoned` both are cordoned within
 2 rounds, in each of 6 seeds. The cause in that run is unknown.
 
-**Not restored.** The test harnesses and `duet simulate` lift the SDK's `max_sent_bytes`, because they wait for a verdict however long a fault lasts. With the default limit,
-the `promises` tests passed 3 of 3 runs. In 1 of 3 runs of the `cli` tests a fetch ended with `unknown_version` after more than a minute, either at that limit or at its timeout.
+**Not restored.** `duet simulate` and [some tests](weakened-command-tests.md) lift the SDK's `max_sent_bytes`, because they wait for a verdict however long a fault lasts.
 The limit has [its own tests](refused-uploads-were-resent-whole.md).
 
 **Still open.** No fix was tried for these.
