@@ -12,6 +12,7 @@ use duet_protocol::hash_bytes;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::storage::disk::is_process_error;
 use super::storage::store::BlobStore;
 use super::view::{View, wait_for_value};
 use crate::Failure;
@@ -92,10 +93,17 @@ impl LedgerRecorder {
     }
 }
 
-async fn read_record(store: &BlobStore) -> Result<LedgerRecord> {
-    let bytes = match store.get_disk().read_file(LEDGER_RECORD_FILE.into()).await {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(LedgerRecord::default()),
-        result => result?,
+/// Waits while the process lacks the resources to read the file, because an ignored file is overwritten.
+pub(super) async fn read_record(store: &BlobStore) -> Result<LedgerRecord> {
+    let bytes = loop {
+        match store.get_disk().read_file(LEDGER_RECORD_FILE.into()).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(LedgerRecord::default()),
+            Err(error) if is_process_error(&error) => {
+                tracing::warn!(%error, "cannot read the file {LEDGER_RECORD_FILE} yet");
+                sleep(TIMING.probe_interval).await;
+            }
+            result => break result?,
+        }
     };
     let (content, hash) = bytes.split_last_chunk().context("it is truncated")?;
     ensure!(hash_bytes(content).0 == *hash, "it does not match its hash");

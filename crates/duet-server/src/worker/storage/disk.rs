@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use duet_protocol::{Digest, Payload};
+use duet_transport::MAX_BULK_MESSAGE_BYTES;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::io::Errno;
@@ -24,10 +25,13 @@ const MAX_OPERATIONS: usize = 64;
 const DELETION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The kernel fails a read of a whole page if one of its sectors is bad.
 const PAGE_BYTES: usize = 4096;
+/// Every blob fits in one message. A larger size comes from a corrupt inode, and a read of it could exhaust the memory.
+const MAX_FILE_BYTES: u64 = MAX_BULK_MESSAGE_BYTES as u64;
 
 /// A flat directory of files.
 pub trait Disk: Send + Sync {
-    /// Returns the name and the size in bytes of each file. It is called once, before the worker starts.
+    /// Returns the name and the size in bytes of each file, which is 0 if it cannot be read. It is called once, before the
+    /// worker starts.
     fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
     /// Returns the number of bytes that can still be written.
     fn get_free_bytes(&self) -> u64;
@@ -63,8 +67,26 @@ struct MissingDirectory;
 impl FileSystemDisk {
     pub(crate) fn open(data_directory: &Path, deployment_id: Digest) -> Result<Self> {
         let path = data_directory.join(format!("{DIRECTORY_PREFIX}{deployment_id}"));
-        let directory = open_directory(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { path, directory, operations: Arc::new(Semaphore::new(MAX_OPERATIONS)) })
+        let describe_failure = || format!("cannot open {}", path.display());
+        let directory = open_directory(&path).with_context(describe_failure)?;
+        let disk = Self { path: path.clone(), directory, operations: Arc::new(Semaphore::new(MAX_OPERATIONS)) };
+        disk.delete_temporary_files().with_context(describe_failure)?;
+        Ok(disk)
+    }
+
+    /// Deletes what an earlier process left. A deletion that fails is repeated in the background.
+    fn delete_temporary_files(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(TEMPORARY_PREFIX)
+                && let Err(error) = fs::remove_file(entry.path())
+            {
+                tracing::error!(name, %error, "cannot delete a temporary file");
+                tokio::spawn(self.delete_temporary_file(name));
+            }
+        }
+        Ok(())
     }
 
     fn run_operation<T: Send + 'static>(
@@ -91,7 +113,19 @@ impl FileSystemDisk {
 
 impl Disk for FileSystemDisk {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        let describe = |entry: fs::DirEntry| Ok((entry.file_name().to_string_lossy().into(), entry.metadata()?.len()));
+        // A directory that can be listed and not searched would fail the `stat` of every file.
+        fs::metadata(self.path.join("."))?;
+        let describe = |entry: fs::DirEntry| {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            match fs::metadata(entry.path()).and_then(get_valid_size) {
+                Ok(size_bytes) => Ok((name, size_bytes as u64)),
+                Err(error) if is_process_error(&error) => Err(error),
+                Err(error) => {
+                    tracing::error!(name, %error, "cannot read the size of a file");
+                    Ok((name, 0))
+                }
+            }
+        };
         fs::read_dir(&self.path)?.map(|entry| entry.and_then(describe)).collect()
     }
 
@@ -115,24 +149,23 @@ impl Disk for FileSystemDisk {
     }
 
     fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
-        self.run_operation(name, |path| fs::read(path).map(Payload::from))
+        self.run_operation(name, |path| read_contents(File::open(path)?))
     }
 
     fn read_uncached_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         self.run_operation(name, |path| {
-            let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-            // The file was synced, so all of its pages can be dropped.
+            let file = File::open(path)?;
+            // The file was synced, so all of its pages can be dropped. A failure to do so says nothing about the file.
             #[cfg(target_os = "linux")]
-            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-            file.read_to_end(&mut bytes)?;
-            Ok(bytes.into())
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::other)?;
+            read_contents(file)
         })
     }
 
     fn salvage_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         self.run_operation(name, |path| {
             let file = File::open(path)?;
-            salvage_pages(file.metadata()?.len() as usize, |page, offset| file.read_exact_at(page, offset))
+            salvage_pages(get_valid_size(file.metadata()?)?, |page, offset| file.read_exact_at(page, offset))
         })
     }
 
@@ -161,15 +194,34 @@ pub(super) fn is_file_absent(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound && !error.get_ref().is_some_and(|cause| cause.is::<MissingDirectory>())
 }
 
-/// Returns whether `error` means a bad sector, or a block that fails the file system's checksum.
-pub(super) fn is_media_error(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+/// Returns whether `error` means that this process lacked a resource or was interrupted, which says nothing about the file.
+pub(crate) fn is_process_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{Interrupted, OutOfMemory, WouldBlock};
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS))
+        || matches!(error.kind(), OutOfMemory | WouldBlock | Interrupted)
+}
+
+/// Returns whether `error` means that the file system cannot supply the file. File systems report damage with many error
+/// numbers, such as `EIO`, `EBADMSG`, `EUCLEAN` and `ESTALE`, so each one counts unless it is known to mean something else.
+pub(super) fn is_file_unreadable(error: &io::Error) -> bool {
+    error.raw_os_error().is_some() && is_disk_error(error)
 }
 
 /// Returns whether `error`, from a read, is the disk's fault. A missing file and a process that lacks resources are not.
 pub(super) fn is_disk_error(error: &io::Error) -> bool {
-    let lacks_descriptors = matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
-    !lacks_descriptors && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::OutOfMemory)
+    !is_process_error(error) && error.kind() != io::ErrorKind::NotFound
+}
+
+/// Returns the size of a file in bytes, or `EFBIG` if it exceeds [`MAX_FILE_BYTES`].
+fn get_valid_size(metadata: fs::Metadata) -> io::Result<usize> {
+    if metadata.len() > MAX_FILE_BYTES { Err(Errno::FBIG.into()) } else { Ok(metadata.len() as usize) }
+}
+
+fn read_contents(mut file: File) -> io::Result<Payload> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(get_valid_size(file.metadata()?)?)?;
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes.into())
 }
 
 fn generate_temporary_name() -> String {
@@ -180,7 +232,7 @@ fn salvage_pages(size_bytes: usize, read_page: impl Fn(&mut [u8], u64) -> io::Re
     let mut bytes = vec![0; size_bytes];
     for (index, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
         match read_page(page, (index * PAGE_BYTES) as u64) {
-            Err(error) if is_media_error(&error) => page.fill(0),
+            Err(error) if is_file_unreadable(&error) => page.fill(0),
             result => result?,
         }
     }
@@ -191,12 +243,6 @@ fn open_directory(path: &Path) -> Result<File> {
     duet_io::create_directory(path)?;
     let directory = File::open(path)?;
     directory.try_lock().context("another worker uses the directory")?;
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX) {
-            fs::remove_file(entry.path())?;
-        }
-    }
     Ok(directory)
 }
 
@@ -242,6 +288,7 @@ mod tests {
             })
         };
         assert_eq!(salvage(Errno::IO).unwrap()[..], [&[1; PAGE_BYTES][..], &[0; PAGE_BYTES], &[1]].concat());
+        assert_eq!(salvage(Errno::STALE).unwrap(), salvage(Errno::IO).unwrap());
         assert!(salvage(Errno::NOMEM).is_err());
     }
 }

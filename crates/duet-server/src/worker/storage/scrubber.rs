@@ -26,7 +26,14 @@ pub(crate) async fn run_scrubber(store: Arc<BlobStore>) -> Result<()> {
         ids.rotate_left(start_index);
         for id in ids.into_iter().filter(|id| store.contains(id)) {
             let start_time = Instant::now();
-            let size_bytes = store.read_uncached(id).await.map_or(0, |bytes| bytes.len());
+            let result = store.read_uncached(id).await;
+            // The store has logged the error if the copy no longer counts.
+            if let Err(error) = &result
+                && store.contains(&id)
+            {
+                tracing::warn!(error = format!("{error:#}"), "the scrubber skips a copy");
+            }
+            let size_bytes = result.map_or(0, |bytes| bytes.len());
             sleep(compute_pause(size_bytes, start_time.elapsed())).await;
         }
     }

@@ -12,7 +12,7 @@ use duet_protocol::{Payload, hash_bytes};
 use tokio::time::Instant;
 
 use super::{BlobStore, Entry, format_name};
-use crate::worker::storage::disk::{is_disk_error, is_file_absent, is_media_error};
+use crate::worker::storage::disk::{is_disk_error, is_file_absent, is_file_unreadable};
 
 pub(super) const MARKER_PREFIX: &str = "damaged-";
 /// After a failed read, a new copy counts only if it can be read back, for this long.
@@ -25,7 +25,7 @@ impl BlobStore {
         let marked = Vec::from_iter(self.markers.lock().keys().copied());
         for id in marked.into_iter().filter(|id| !self.has_damaged_copy(id)) {
             match self.disk.remove_file(format_marker(id)).await {
-                Err(error) if !is_file_absent(&error) => return,
+                Err(error) if !is_file_absent(&error) => continue,
                 _ => _ = self.markers.lock().remove(&id),
             }
         }
@@ -66,7 +66,7 @@ impl BlobStore {
         let (error, is_missing) = match self.watch_read(read).await {
             Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => return Ok(bytes),
             Ok(_) => (anyhow!("the file has another hash"), false),
-            Err(error) if is_media_error(&error) => (error.into(), false),
+            Err(error) if is_file_unreadable(&error) => (error.into(), false),
             Err(error) if error.kind() == io::ErrorKind::NotFound => (error.into(), true),
             // Any other error says nothing about the file.
             Err(error) => return Err(error).with_context(|| format!("cannot read {id:?}")),

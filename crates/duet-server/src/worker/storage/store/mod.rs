@@ -26,7 +26,7 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio::time::Instant;
 
 use self::damage::MARKER_PREFIX;
-use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent};
+use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent, is_process_error};
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
@@ -109,7 +109,10 @@ impl BlobStore {
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
         }
-        inventory.entries.iter_mut().for_each(|(id, entry)| entry.is_damaged = markers.contains_key(id));
+        for (id, entry) in &mut inventory.entries {
+            let lacks_contents = entry.size_bytes == 0 && id.get_hash() != hash_bytes(&[]);
+            entry.is_damaged = lacks_contents || markers.contains_key(id);
+        }
         let (timer, write_time, inventory) = (OperationTimer::default(), Mutex::default(), Mutex::new(inventory));
         Ok(Self {
             worker,
@@ -205,6 +208,10 @@ impl BlobStore {
             write.await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
             let result =
                 if store.needs_read_back(&id) { store.read_back(format_name(id), &bytes).await } else { Ok(()) };
+            if result.as_ref().is_err_and(is_process_error) {
+                store.leftovers.lock().insert(id);
+                return result;
+            }
             let mut inventory = store.inventory.lock();
             inventory.insert(id, bytes.len() as u64, result.is_err());
             let event = if result.is_ok() { Event::Stored(id) } else { Event::Damaged(id) };
@@ -252,7 +259,9 @@ impl BlobStore {
             match self.disk.read_file(format_name(id)).await {
                 Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => _ = self.write(id, bytes).await,
                 Err(error) if is_file_absent(&error) => {}
-                Err(error) if error.kind() == io::ErrorKind::NotFound => _ = self.leftovers.lock().insert(id),
+                Err(error) if error.kind() == io::ErrorKind::NotFound || is_process_error(&error) => {
+                    _ = self.leftovers.lock().insert(id)
+                }
                 _ => {
                     let mut inventory = self.inventory.lock();
                     if !inventory.entries.contains_key(&id) {

@@ -1,12 +1,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use duet_control::LedgerRecord;
 use duet_protocol::Digest;
 use futures::future::BoxFuture;
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use super::*;
+use crate::worker::ledger_record::read_record;
 use crate::worker::storage::disk::FileSystemDisk;
 use crate::worker::storage::run_scrubber;
 
@@ -281,4 +283,124 @@ async fn a_file_that_was_read_while_its_volume_was_detached_stays_listed() {
     fs::rename(&detached_path, &path).unwrap();
     store.recover_leftovers().await;
     assert!(store.list_blobs().contains(&segment), "the store has forgotten a file that it must delete later");
+}
+
+const PROCESS_ERRORS: [Errno; 6] = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::AGAIN, Errno::INTR];
+
+#[tokio::test]
+async fn a_copy_stops_counting_after_any_read_error_but_those_of_the_process() {
+    for errno in (1..=133).map(Errno::from_raw_os_error).filter(|errno| *errno != Errno::NOENT) {
+        let disk = Arc::<FaultyDisk>::default();
+        let store = open_faulty_store(&disk, 0);
+        let [id, ..] = write_blobs(&store).await;
+        store.events.take();
+        *disk.read_error.lock() = Some(errno);
+        assert!(store.read_uncached(id).await.is_err());
+        let expected = match PROCESS_ERRORS.contains(&errno) {
+            true => Vec::new(),
+            false => vec![Event::Fault(WorkerId(1), Fault::DiskFailed), Event::Damaged(id)],
+        };
+        assert_eq!((store.contains(&id), store.events.take()), (expected.is_empty(), expected), "{errno:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_error_of_the_process_marks_neither_a_written_copy_nor_a_leftover_as_damaged() {
+    for errno in PROCESS_ERRORS {
+        let disk = Arc::<FaultyDisk>::default();
+        let store = open_faulty_store(&disk, 0);
+        let [id, ..] = write_blobs(&store).await;
+        let new_id = BlobId::List { round: Round(99), hash: id.get_hash() };
+        // After this failure, each write is read back.
+        *disk.read_error.lock() = Some(Errno::IO);
+        assert!(!store.probe_disk(1).await);
+        store.events.take();
+
+        *disk.read_error.lock() = Some(errno);
+        for id in [id, new_id] {
+            assert!(store.write(id, CONTENTS.to_vec().into()).await.is_err());
+        }
+        store.recover_leftovers().await;
+        assert_eq!((store.contains(&id), store.events.take()), (true, Vec::new()), "{errno:?}");
+        *disk.read_error.lock() = None;
+        store.recover_leftovers().await;
+        assert_eq!(store.events.take(), [Event::Stored(new_id)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_of_the_process_does_not_discard_the_ledger_record() {
+    let disk = Arc::<FaultyDisk>::default();
+    let store = open_faulty_store(&disk, 0);
+    let content = borsh::to_vec(&LedgerRecord::default()).unwrap();
+    disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &hash_bytes(&content).0].concat().into());
+    *disk.read_error.lock() = Some(Errno::MFILE);
+    let end_fault = async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        *disk.read_error.lock() = None;
+    };
+    tokio::join!(read_record(&store), end_fault).0.unwrap();
+    *disk.read_error.lock() = Some(Errno::IO);
+    assert!(read_record(&store).await.is_err());
+}
+
+#[tokio::test]
+async fn a_store_opens_with_a_file_whose_size_cannot_be_read_and_does_not_count_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = write_blobs(&open_store(directory.path(), None).unwrap()).await;
+    let release_name = format!("{RELEASE_FILE_PREFIX}1-{}", hash_bytes(CONTENTS));
+    fs::remove_file(get_blob_directory(directory.path()).join(format_name(ids[0]))).unwrap();
+    for name in [format_name(ids[0]), release_name.clone()] {
+        // A symbolic link to itself fails `stat` and `open`, as a corrupt inode does.
+        std::os::unix::fs::symlink(&name, get_blob_directory(directory.path()).join(&name)).unwrap();
+    }
+    let store = open_store(directory.path(), None).unwrap();
+    store.report_damaged_copies();
+    assert_eq!((store.list_blobs(), store.events.take()), (ids[1..].to_vec(), vec![Event::Damaged(ids[0])]));
+    assert_eq!(store.get_release_files(), [release_name]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_opens_with_a_temporary_file_that_it_cannot_delete_and_deletes_it_later() {
+    let directory = tempfile::tempdir().unwrap();
+    // A directory fails `unlink`, as a corrupt inode does.
+    let path = get_blob_directory(directory.path()).join(format!("{TEMPORARY_PREFIX}0"));
+    fs::create_dir_all(&path).unwrap();
+    let _store = open_store(directory.path(), None).unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, CONTENTS).unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn a_marker_that_cannot_be_deleted_blocks_no_other_marker() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |prefix, id| get_blob_directory(directory.path()).join(format!("{prefix}{}", format_name(id)));
+    let [replaced, damaged, ..] = write_blobs(&open_store(directory.path(), None).unwrap()).await;
+    fs::create_dir(get_path(MARKER_PREFIX, replaced)).unwrap();
+    fs::write(get_path("", damaged), b"Contents").unwrap();
+    let store = open_store(directory.path(), None).unwrap();
+    store.write(replaced, CONTENTS.to_vec().into()).await.unwrap();
+    assert!(store.read(damaged).await.is_err());
+    store.update_markers().await;
+    assert!(get_path(MARKER_PREFIX, damaged).exists());
+}
+
+#[tokio::test]
+async fn a_file_that_is_larger_than_any_blob_is_damaged_and_is_not_loaded() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = write_blobs(&open_store(directory.path(), None).unwrap()).await;
+    let extend_file = |id| {
+        let file = fs::File::options().write(true).open(get_blob_directory(directory.path()).join(format_name(id)));
+        file.unwrap().set_len(1 << 40).unwrap();
+    };
+    extend_file(ids[0]);
+    let store = open_store(directory.path(), None).unwrap();
+    assert_eq!((store.list_blobs(), store.get_stored_bytes()), (ids[1..].to_vec(), 3 * CONTENTS.len() as u64));
+    ids[1..3].iter().copied().for_each(extend_file);
+    assert!(store.read(ids[1]).await.is_err() && store.read_uncached(ids[2]).await.is_err());
+    assert_eq!(store.list_blobs(), ids[3..]);
+    assert!(store.salvage(ids[0]).await.is_none());
 }
