@@ -248,6 +248,16 @@ impl Chain {
         // The leader adopts a single block after each `ReplaceBlock`, without having lost any part of its log.
         let skips_publications = checkpoint.get_height() > self.get_height() + 1
             && checkpoint.summary.counters.next_version > self.get_next_version();
+        if checkpoint.summary.rules >= Rules::V3 {
+            // This chain's last block may have been voided, so the checkpoint alone decides on the versions that it
+            // holds or has yet to publish. No block was voided under earlier rules.
+            let next_version = checkpoint.summary.counters.next_version;
+            let Checkpoint { history, manifests, operator_updates, .. } = &mut self.state;
+            history.retain(|version, _| *version < next_version && !checkpoint.history.contains_key(version));
+            manifests.retain(|version, _| *version < next_version && !checkpoint.manifests.contains_key(version));
+            operator_updates
+                .retain(|version, _| *version < next_version && !checkpoint.operator_updates.contains_key(version));
+        }
         checkpoint.history.append(&mut self.state.history);
         checkpoint.manifests.append(&mut self.state.manifests);
         checkpoint.operator_updates.append(&mut self.state.operator_updates);

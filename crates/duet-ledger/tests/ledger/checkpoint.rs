@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Batch, Checkpoint, Command, LedgerError, Manifest, Rules, ScheduledChange};
+use duet_ledger::{Batch, BlockBody, Checkpoint, Command, LedgerError, Manifest, Rules, ScheduledChange};
 use duet_protocol::{
     CosignedHeader, Digest, MutableParameters, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, decode,
     encode,
 };
 use rayon::prelude::*;
 
+use crate::changes::publish_reversal;
 use crate::cosigning::apply_invalid_command;
-use crate::fixture::{Keys, create_populated_pair};
+use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
@@ -113,4 +114,30 @@ fn a_checkpoint_of_another_deployment_is_refused() {
     let pair = create_populated_pair();
     let error = pair.get_chain().get_checkpoint().verify(&Keys::new(1, 2).deployment).unwrap_err();
     assert!(matches!(error, LedgerError::Protocol(_)), "{error}");
+}
+
+#[test]
+fn an_adoption_keeps_nothing_of_a_voided_publication() {
+    for is_published_again in [false, true] {
+        let mut pair = LedgerPair::with_initial_version(2);
+        pair.fill_round();
+        publish_reversal(&mut pair);
+        pair.fill_round();
+        // This publication has a record, a manifest and an operator update, which is the reversal.
+        let mut leader = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+        leader
+            .apply(Command::Propose(BlockBody { publication: pair.create_publication(), ..pair.create_body() }))
+            .unwrap();
+        let mut helper = pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper);
+        helper.apply(Command::Append(Box::new(leader.get_pending().unwrap().0.clone()))).unwrap();
+        assert!(helper.get_chain().get_operator_updates(Version(2)).is_some());
+
+        pair.commit_block(pair.create_body());
+        let publication = pair.create_publication().filter(|_| is_published_again);
+        pair.commit_block(BlockBody { publication, ..pair.create_body() });
+        helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+        let is_equal = helper.get_chain().get_checkpoint() == pair.get_chain().get_checkpoint();
+        assert!(is_equal, "the states differ with is_published_again={is_published_again}");
+        pair.keys.restore_ledger(Party::Helper, &pair.policy, &helper);
+    }
 }
