@@ -144,7 +144,7 @@ impl PrimarySession {
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         self.storage.store.report_damaged_copies();
-        self.aggregator.report_builds();
+        self.aggregator.report_builds(None);
         if let Some(release) = self.releases.get_latest() {
             self.events.push(Event::Released(release), true);
         }
@@ -265,6 +265,10 @@ impl PrimarySession {
     fn set_status(&self, status: Arc<RoundStatus>) {
         let previous = self.view.status.send_replace(Some(status.clone()));
         self.aggregator.handle_status(status.next_version);
+        // A primary ignores the builds of any version but its next, and a restored ledger reaches that after the registration.
+        if previous.as_ref().is_some_and(|previous| previous.next_version != status.next_version) {
+            self.aggregator.report_builds(Some(status.next_version));
+        }
         if previous.as_ref().is_none_or(|previous| previous.key_window != status.key_window) {
             self.keyring.retain_keys(status.key_window);
         }

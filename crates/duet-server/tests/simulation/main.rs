@@ -21,6 +21,7 @@ mod known_issues;
 mod network;
 mod node;
 mod overload;
+mod pending_block;
 mod phone;
 mod publication;
 mod recovery;

@@ -117,9 +117,11 @@ impl Builder {
         self.store_build((version, index, Some(base)), blobs).await
     }
 
-    /// Queues an event for each build of the latest version, so that a new primary need not repeat them.
-    pub(super) fn report_builds(&self) {
-        self.builds.lock().iter().for_each(|build| self.report_build(build.clone()));
+    /// Queues an event for each build of the latest version, so that a new primary need not repeat them. If
+    /// `version` is another one, it queues none.
+    pub(super) fn report_builds(&self, version: Option<Version>) {
+        let is_selected = |build: &&ShardBuild| version.is_none_or(|version| version == build.version);
+        self.builds.lock().iter().filter(is_selected).for_each(|build| self.report_build(build.clone()));
     }
 
     fn generate_shard(&self, index: u32) -> (BlobId, Payload) {

@@ -126,8 +126,8 @@ impl Aggregator {
     }
 
     /// See [`Builder::report_builds`].
-    pub(crate) fn report_builds(&self) {
-        self.builder.report_builds();
+    pub(crate) fn report_builds(&self, version: Option<Version>) {
+        self.builder.report_builds(version);
     }
 
     /// Builds the shard `index` of `version`, unless that version is published first.

@@ -114,6 +114,14 @@ impl Checkers {
         }
     }
 
+    /// Forgets the last block, which publishes a version and lists no upload, because no ledger has it any more.
+    pub fn discard_publishing_block(&mut self) {
+        self.chain.blocks.pop();
+        self.models.discard_latest_version();
+        let round = self.models.get_next_version().get_source_round().expect("the discarded version is not 0");
+        self.progress.start_wait(Wait::Publication(round));
+    }
+
     pub fn observe_answer(&mut self, attempt: usize, answer: &Answer) {
         self.answers.observe_answer(attempt, answer, &self.uploads, &self.chain, &self.changes);
     }

@@ -27,6 +27,12 @@ impl ModelChecker {
         Version(self.models.len() as u64)
     }
 
+    /// Forgets the latest version, whose block no ledger holds any more.
+    pub fn discard_latest_version(&mut self) {
+        self.models.pop();
+        self.failed_rows.pop();
+    }
+
     /// Returns the hashes of the version's shards.
     pub fn observe_publication<'a>(
         &mut self,

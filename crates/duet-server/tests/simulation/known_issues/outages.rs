@@ -13,6 +13,7 @@ use futures::future::ready;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
+use crate::pending_block::{REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, measure_republication_delay};
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::PARTIES;
@@ -132,5 +133,15 @@ fn rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers
             scenario.world.checkers.lock().models.get_next_version() == version
         };
         (0..60).take_while(has_no_new_version).count() as u64
+    });
+}
+
+/// The helper's workers have only the version of a block that both ledgers then lose. In the control they do not restart.
+#[test]
+#[ignore = "known issue"]
+#[should_panic(expected = "seconds until the leader has two more versions")]
+fn restarted_workers_return_from_a_version_that_both_ledgers_have_lost() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, &PARTIES, if has_trigger { &[Party::Helper] } else { &[] })
     });
 }
