@@ -40,7 +40,7 @@ fn an_empty_block_follows_a_replacement_whose_files_are_missing() {
     assert_within_limit("seconds without a block", 10, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options::default());
         start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
-            let objection = match call.method_name {
+            let objection = match call.method_name.as_str() {
                 _ if get_time().as_secs() < 15 => None,
                 Cosign::NAME => {
                     let Cosign { proposal } = borsh::from_slice(&call.request).unwrap();
