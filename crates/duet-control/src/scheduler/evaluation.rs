@@ -32,6 +32,8 @@ pub(super) struct Evaluation {
     rounds: BTreeMap<Round, RoundWork>,
     /// That of the first of `rounds`.
     deadline: EvaluationDeadline,
+    /// The chain's height when `rounds` was last compared with its batches.
+    compared_height: u64,
 }
 
 #[derive(Default)]
@@ -73,6 +75,11 @@ impl Evaluation {
         multiset_key: &Secret,
         membership: &mut Membership,
     ) {
+        if std::mem::replace(&mut self.compared_height, chain.get_height()) != chain.get_height() {
+            for round in self.list_voided_rounds(chain) {
+                self.restart_round(now, round, membership);
+            }
+        }
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
             work.free_batches(now, membership, |_| true);
             self.deadline.start_round(|worker| membership.is_active(worker));
@@ -269,6 +276,17 @@ impl Evaluation {
             });
         }
         claims.remove_claims(now, &assigned_segments);
+    }
+
+    /// Returns the unpublished rounds with a batch that `chain` lacks. A restored ledger can end with a voided block, which
+    /// the adoption of a checkpoint then removes.
+    fn list_voided_rounds(&self, chain: &Chain) -> Vec<Round> {
+        let is_voided = |(round, work): &(&Round, &RoundWork)| {
+            let expected = chain.get_batches().get(round).into_iter().flatten().map(|batch| UploadSet::from(&**batch));
+            let actual = work.batches.iter().map(|batch| batch.assignment.uploads);
+            round.get_output_version() >= chain.get_next_version() && !actual.eq(expected.take(work.batches.len()))
+        };
+        self.rounds.iter().filter(is_voided).map(|(round, _)| *round).collect()
     }
 }
 

@@ -175,6 +175,29 @@ fn a_queue_is_bounded_and_the_builds_start_once_every_batch_is_assigned() {
 }
 
 #[test]
+fn the_batches_of_a_voided_block_are_replaced_after_an_adoption() {
+    for upload_count in [0, 2] {
+        let mut harness = Harness::new(0);
+        harness.pair.submit_uploads(&[create_upload(100, 0)]);
+        assert_eq!(harness.add_holder(0, &[0]), []);
+        harness.run_for(SETTLING_MS);
+        // The longer chain has an empty block in place of that upload's.
+        harness.pair = Harness::new(0).pair;
+        // This submission is not committed, and gives the later ones other segments than the voided one.
+        harness.pair.create_submission(&[]);
+        (0..2).for_each(|_| _ = harness.pair.commit_block(harness.pair.create_body()));
+        (0..upload_count).for_each(|number| _ = harness.pair.submit_uploads(&[create_upload(number, 0)]));
+        harness.pair.commit_block(BlockBody { seal: Some(Round(0)), ..harness.pair.create_body() });
+        let commands = harness.run_for(SETTLING_MS);
+        let is_discarded = commands.iter().any(|(_, command)| {
+            matches!(command, WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(Round(0))))
+        });
+        assert!(is_discarded, "the accumulator is kept with upload_count={upload_count}");
+        assert_eq!(list_assignments(&commands), [(0, 0), (0, 1)][..upload_count as usize]);
+    }
+}
+
+#[test]
 fn a_batch_goes_to_a_holder_and_is_stolen_only_when_the_holders_are_busy() {
     let mut harness = Harness::new(5);
     harness.add_holder(0, &[]);
