@@ -307,9 +307,12 @@ impl Scheduler {
         !self.storage.get_holders(blob).is_empty()
     }
 
-    /// Returns the workers that store `blob`, and then those that have a damaged copy.
+    /// Returns the workers that store `blob`, and then those that have a damaged copy. Cordoned workers follow all
+    /// others, because their disks can hang.
     pub fn locate_blob(&self, blob: &BlobId) -> Vec<WorkerInfo> {
-        self.storage.list_all_holders(blob).map(|id| self.membership.workers[&id].info.clone()).collect()
+        let mut holders = Vec::from_iter(self.storage.list_all_holders(blob).map(|id| &self.membership.workers[&id]));
+        holders.sort_by_key(|worker| worker.state.get_fault().is_some());
+        holders.into_iter().map(|worker| worker.info.clone()).collect()
     }
 
     /// Returns the directory that was last sent to the workers.

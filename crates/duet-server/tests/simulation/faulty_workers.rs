@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use duet_control::Fault;
-use duet_protocol::Party;
-use duet_server::{MemoryFault, MemoryRegion};
+use duet_protocol::{Party, Version};
+use duet_server::{Admin, MemoryFault, MemoryRegion};
 use duet_transport::Role;
+use futures::FutureExt;
 
+use crate::disk::DiskMode;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
@@ -52,5 +54,30 @@ fn a_worker_that_hardly_runs_is_cordoned_as_stalled() {
             workers.iter().any(|worker| scenario.get_cordon(*worker) != Some(Fault::Stalled))
         };
         1 + (0..60).take_while(run_period).count() as u64
+    });
+}
+
+/// One of four disks hangs, and its worker is cordoned before the download starts. The control has no fault.
+#[test]
+fn an_administrators_download_does_not_wait_for_a_cordoned_worker() {
+    assert_within_limit("seconds of the download", 2, |directory, has_trigger| {
+        let options = Options { phone_count: 0, catalog_rows: 30_000, ..Options::default() };
+        let mut scenario = Scenario::start(directory, options);
+        scenario.run_for(10);
+        let worker = scenario.list_workers(Party::Leader)[0];
+        scenario.set_disk_mode(&[worker], if has_trigger { DiskMode::Hung } else { DiskMode::Healthy });
+        scenario.run_for(10);
+        assert_eq!(scenario.get_cordon(worker), has_trigger.then_some(Fault::SlowDisk));
+        let (world, id) = (&scenario.world, NodeId::new(Party::Leader, Role::Admin, 0));
+        let client = world.network.create_endpoint(id).create_client();
+        let admin = Admin::new(client, world.topology.deployment.clone(), Party::Leader);
+        let runtime = &world.nodes[&id].process.as_ref().unwrap().runtime;
+        let download = runtime.spawn(async move { admin.download_model(Version(0)).await });
+        let start_time = get_time();
+        while !download.is_finished() {
+            scenario.run_for(1);
+        }
+        assert_eq!(download.now_or_never().unwrap().unwrap().unwrap().len(), 30_000);
+        (get_time() - start_time).as_secs()
     });
 }
