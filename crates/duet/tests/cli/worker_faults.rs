@@ -19,7 +19,7 @@ pub fn list_leader_nodes(cluster: &LocalCluster, role: NodeRole) -> Vec<&Node> {
 }
 
 /// Returns the leader's workers that are not active.
-async fn list_inactive(cluster: &LocalCluster) -> Vec<(String, WorkerState)> {
+pub async fn list_inactive(cluster: &LocalCluster) -> Vec<(String, WorkerState)> {
     let workers = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().workers.into_iter();
     workers
         .filter(|worker| worker.state != WorkerState::Active)
