@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use duet_control::WorkerCommand;
 use duet_control::aggregation::{AggregationCommand, MultisetHash};
+use duet_ledger::BlobId;
 use duet_protocol::{Party, Round};
-use duet_server::api::PollCommands;
-use duet_transport::Method;
+use duet_server::api::{PollCommands, ReadBlob};
+use duet_transport::{Method, RpcError};
+use futures::FutureExt;
+use futures::future::ready;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
@@ -141,4 +144,64 @@ fn workers_with_hung_disks_delay_no_round() {
         scenario.run_for(45);
         scenario.max_publication_delay.as_secs()
     });
+}
+
+/// The helper sends none of the first 60 lists, as with a shorter retention, so the restores of those whose copies are both
+/// on the two hung disks fail slowly. In the control the helper sends them.
+#[test]
+fn failing_restores_from_hung_disks_delay_no_round() {
+    const DELETED_LIST_COUNT: u64 = 60;
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let options = Options { round_deadline: Duration::from_secs(1), ..Options::default() };
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            if has_trigger
+                && call.method_name == ReadBlob::NAME
+                && let Ok(ReadBlob { id: BlobId::List { round, .. }, searches_operator: true }) =
+                    borsh::from_slice(&call.request)
+                && round.0 < DELETED_LIST_COUNT
+            {
+                return ready(Err(RpcError::Failed("injected failure".into()))).boxed();
+            }
+            endpoint.send(Message::Rpc(call)).boxed()
+        });
+        while scenario.world.checkers.lock().models.get_next_version().0 < DELETED_LIST_COUNT + 10 {
+            scenario.run_for(1);
+        }
+        scenario.set_disk_mode(&scenario.list_workers(Party::Leader)[..2], DiskMode::Hung);
+        scenario.run_for(45);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// Two of the leader's disks hang during an outage of the helper, so urgent restores fail too. The control stops the two.
+#[test]
+fn restores_that_start_in_an_outage_delay_no_round_after_it() {
+    assert_within_limit("seconds from the outage to two new versions", 15, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { catalog_rows: 30_000, ..Options::default() });
+        scenario.run_for(15);
+        let (workers, helpers) = (&scenario.list_workers(Party::Leader)[..2], scenario.list_workers(Party::Helper));
+        set_down(&mut scenario, &helpers, true);
+        if has_trigger {
+            scenario.set_disk_mode(workers, DiskMode::Hung);
+        } else {
+            set_down(&mut scenario, workers, true);
+        }
+        scenario.run_for(8);
+        set_down(&mut scenario, &helpers, false);
+        let end_version = scenario.world.checkers.lock().models.get_next_version().0 + 2;
+        let is_unpublished = |_: &u64| {
+            scenario.run_for(1);
+            scenario.world.checkers.lock().models.get_next_version().0 < end_version
+        };
+        (0..60).take_while(is_unpublished).count() as u64
+    });
+}
+
+/// Stops `nodes`, or lets them start again.
+fn set_down(scenario: &mut Scenario, nodes: &[NodeId], is_down: bool) {
+    for id in nodes {
+        let node = scenario.world.nodes.get_mut(id).unwrap();
+        node.set_conditions(Conditions { is_down, ..node.conditions });
+        scenario.world.stop_process(*id, false);
+    }
 }

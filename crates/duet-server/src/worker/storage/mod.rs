@@ -34,6 +34,7 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
+/// For each source of a restore. Sources share no permits, so one that hangs delays only the restores that need it.
 const MAX_RESTORES: usize = 4;
 /// Each reads whole files from the devices of other workers.
 const MAX_SURPLUS_DELETIONS: usize = 2;
@@ -46,7 +47,12 @@ pub(crate) struct Storage {
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     compute: Arc<Compute>,
+    /// The restores from this operator's nodes that are not cordoned.
     restores: Semaphore,
+    /// The restores from the other operator.
+    peer_restores: Semaphore,
+    /// The restores from cordoned workers and from damaged copies, which can wait for hung disks.
+    fallback_restores: Semaphore,
     deletions: Semaphore,
 }
 
@@ -61,6 +67,8 @@ impl Storage {
             network,
             compute,
             restores: Semaphore::new(MAX_RESTORES),
+            peer_restores: Semaphore::new(MAX_RESTORES),
+            fallback_restores: Semaphore::new(MAX_RESTORES),
             deletions: Semaphore::new(MAX_SURPLUS_DELETIONS),
         }
     }

@@ -1,48 +1,112 @@
 //! Makes a new copy of a blob on this worker: from an intact copy if either operator has one, and else from damaged ones.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use duet_control::TIMING;
+use anyhow::{Context, Result, bail};
+use duet_control::{TIMING, WorkerId};
 use duet_ledger::BlobId;
 use duet_protocol::Payload;
 use duet_transport::Side;
 use futures::future::join_all;
+use tokio::sync::{SemaphorePermit, watch};
 
 use super::Storage;
 use super::reconstruction::reconstruct_blob;
 use crate::api::ReadDamagedCopies;
 use crate::worker::compute::Priority;
+use crate::worker::view::wait_for_value;
 
 /// Bounds the time and the memory of a reconstruction.
 const MAX_COPIES_PER_OPERATOR: usize = 5;
 /// A reconstruction that has failed is repeated no sooner than this. Only a further copy can change its result.
 const RECONSTRUCTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// A verified blob, and the permit that bounds its memory until it is stored.
+type RestoredBlob<'a> = (Payload, SemaphorePermit<'a>);
+
 impl Storage {
     /// Copies the blob `id` to this worker's disk, where it replaces any damaged copy.
     pub(crate) async fn restore_blob(&self, id: BlobId) -> Result<()> {
-        let permit = self.restores.acquire().await?;
-        let bytes = match self.load_blob(id, &[]).await {
-            Ok(bytes) => bytes,
-            Err(error) => {
-                let mut copies = self.collect_damaged_copies(id).await;
-                // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
-                let mut bytes = self.combine_copies(id, &copies).await;
-                if bytes.is_none() {
-                    copies.extend(self.request_peer_copies(id).await);
-                    bytes = self.combine_copies(id, &copies).await;
-                }
-                let damaged_count = copies.len();
-                if bytes.is_none() && damaged_count > 0 {
-                    drop((permit, copies));
-                    tokio::time::sleep(RECONSTRUCTION_RETRY_DELAY).await;
-                }
-                bytes.with_context(|| format!("{error:#}; {damaged_count} damaged copies do not determine it"))?
+        let mut cordoned_holders = BTreeSet::new();
+        let own_error = match self.restore_from_operator(id, &mut cordoned_holders).await {
+            Ok((bytes, _permit)) => return Ok(self.store_locally(id, bytes).await?),
+            Err(error) => error,
+        };
+        let peer_error = watch::Sender::new(None);
+        let (bytes, _permit) = tokio::select! {
+            biased;
+            result = self.retry_intact_sources(id, &peer_error) => result?,
+            result = self.restore_from_fallback(id, cordoned_holders, &peer_error) => {
+                result.with_context(|| format!("{own_error:#}"))?
             }
         };
         Ok(self.store_locally(id, bytes).await?)
+    }
+
+    /// Reads from this operator's nodes that are not cordoned, and adds the other holders to `cordoned_holders`.
+    async fn restore_from_operator(
+        &self,
+        id: BlobId,
+        cordoned_holders: &mut BTreeSet<WorkerId>,
+    ) -> Result<RestoredBlob<'_>> {
+        let permit = self.restores.acquire().await?;
+        Ok((self.search_operator(id, &[], cordoned_holders).await?, permit))
+    }
+
+    /// Asks the other operator and this one in turn until one has the blob, and sends the former's errors to `peer_error`.
+    /// Either can recover while [`Self::restore_from_fallback`] waits for hung disks.
+    async fn retry_intact_sources(
+        &self,
+        id: BlobId,
+        peer_error: &watch::Sender<Option<String>>,
+    ) -> Result<RestoredBlob<'_>> {
+        loop {
+            let permit = self.peer_restores.acquire().await?;
+            match self.read_from_peer(id).await {
+                Ok(bytes) => return Ok((bytes, permit)),
+                Err(error) => _ = peer_error.send_replace(Some(format!("{error:#}"))),
+            }
+            drop(permit);
+            tokio::time::sleep(TIMING.repair_delay).await;
+            if let Ok(blob) = self.restore_from_operator(id, &mut BTreeSet::new()).await {
+                return Ok(blob);
+            }
+        }
+    }
+
+    /// Reads from `cordoned_holders`. If that fails, it waits until `peer_error` is set, and combines the damaged copies.
+    async fn restore_from_fallback(
+        &self,
+        id: BlobId,
+        cordoned_holders: BTreeSet<WorkerId>,
+        peer_error: &watch::Sender<Option<String>>,
+    ) -> Result<RestoredBlob<'_>> {
+        if !cordoned_holders.is_empty() {
+            let permit = self.fallback_restores.acquire().await?;
+            if let Some(bytes) = self.read_from_cordoned(id, cordoned_holders).await {
+                return Ok((bytes, permit));
+            }
+        }
+        let error = wait_for_value(peer_error, Clone::clone).await;
+        let permit = self.fallback_restores.acquire().await?;
+        let mut copies = self.collect_damaged_copies(id).await;
+        // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
+        let mut bytes = self.combine_copies(id, &copies).await;
+        if bytes.is_none() {
+            copies.extend(self.request_peer_copies(id).await);
+            bytes = self.combine_copies(id, &copies).await;
+        }
+        if let Some(bytes) = bytes {
+            return Ok((bytes, permit));
+        }
+        let damaged_count = copies.len();
+        drop((permit, copies));
+        if damaged_count > 0 {
+            tokio::time::sleep(RECONSTRUCTION_RETRY_DELAY).await;
+        }
+        bail!("from the other operator: {error}; {damaged_count} damaged copies do not determine it")
     }
 
     pub(super) async fn handle_read_damaged_copies(
