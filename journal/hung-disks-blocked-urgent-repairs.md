@@ -11,7 +11,8 @@ their damaged copies. The restore of a sealed round's list, which publication ne
 **Fix.** Each source has its own four permits: this operator's nodes that are not cordoned, the other operator, and cordoned workers or damaged copies. Separate permits
 for urgent restores would not suffice, because those also fail during an outage. A restore that waits for the third source keeps asking the first two, so it ends, and frees
 its slot at the scheduler, soon after the outage. In one run of each of the tester's scripts, the longest gap between versions was 5.4 s with unequal retention, and the longest
-publication delay was 8.4 s with the outage.
+publication delay was 8.4 s with the outage, against 1.8 s with the two workers stopped. The cause of that remainder was not measured. By the code, a build whose read from
+the other operator has failed waits 4 s for each cordoned holder before it asks again.
 
 **Cost.** A worker can hold the blobs of 12 restores in memory, which was 4. A restore that has only the third source left repeats its calls to the primary and to the other
 operator every 1.5 s. Restores from the other operator still queue behind those for which that operator waits for its own hung disks.
