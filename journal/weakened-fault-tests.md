@@ -29,6 +29,9 @@ A second review by a language model found two more, which are closed too. With b
 **Not reproduced.** One run had cordoned only one of two workers with wrong noise. In `a_worker_of_each_operator_with_wrong_noise_is_cordoned` both are cordoned within
 2 rounds, in each of 6 seeds. The cause in that run is unknown.
 
+**Changed with the product.** The checker of answers accepts `Expired` for an upload whose version precedes a change, which [protects its rows](upload-from-before-a-change.md).
+The check for garbage exempts `ledger-record-v1`, which every worker keeps.
+
 **Not restored.** `duet simulate` and [some tests](weakened-command-tests.md) lift the SDK's `max_sent_bytes`, because they wait for a verdict however long a fault lasts.
 The limit has [its own tests](refused-uploads-were-resent-whole.md).
 

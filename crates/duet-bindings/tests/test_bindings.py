@@ -174,7 +174,7 @@ def test_forked_child_cannot_use_the_phone_of_its_parent(cluster: Cluster, tmp_p
 def test_iterator_with_a_negative_row_is_refused(cluster: Cluster, tmp_path: Path) -> None:
     phone = open_phone(cluster, tmp_path)
     enroll_phone(cluster, phone)
-    with pytest.raises(InvalidArgumentError):
+    with pytest.raises(TypeError, match="ratings must be a list"):
         asyncio.run(phone.run_session(iter([Rating(row=-1, value=3.0), *RATINGS])))  # type: ignore[arg-type]
 
 

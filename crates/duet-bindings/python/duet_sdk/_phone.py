@@ -8,7 +8,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sized
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
@@ -69,8 +69,8 @@ class Phone(generated.Phone):
 
     async def _run_limited_session(self, ratings: list[Rating], cancellation: Cancellation | None) -> SessionReport:
         """Lets the SDK refuse a number that UniFFI cannot convert, because only the SDK sets the delay."""
-        # A failed conversion would consume part of an iterator.
-        ratings = list(ratings)
+        if not isinstance(ratings, Sized):
+            raise TypeError(f"ratings must be a list, not {type(ratings).__name__}, which a failed call would consume")
         try:
             return await super().run_session(ratings, cancellation)
         except (ValueError, OverflowError):

@@ -133,9 +133,11 @@ impl ColumnNames {
     /// Refuses a named column that can hold something else, if another column can take its role.
     fn check_alternatives(&self, [user, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
-        // Beside `artist`, a column of unknown meaning, such as `title` or `isrc`, can hold the tracks.
+        let title = self.0.iter().position(|words| words == &["title"] || words == &["name"]);
+        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks, unless another role needs it.
         let unknown_column = (0..self.0.len()).find(|&column| {
-            !self.is_row_number_or_time(column)
+            user.and(rating).is_some()
+                && !self.is_row_number_or_time(column)
                 && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
         });
         // Beside `plays`, `track_rating` can be the track's mean.
@@ -160,10 +162,7 @@ impl ColumnNames {
         let conflicts = [
             ("user", user.and_then(|column| find_id_conflict(&USER, column))),
             ("track", track.and_then(|column| find_id_conflict(&TRACK, column))),
-            (
-                "track",
-                track.filter(is_album_or_artist).zip(unknown_column.filter(|_| rating.is_some() && user.is_some())),
-            ),
+            ("track", track.filter(is_album_or_artist).zip(title.or(unknown_column))),
             ("rating", rating.filter(|&column| has_prefix(column) == Some(true)).zip(plain_rating)),
         ];
         match conflicts.into_iter().find_map(|(role, columns)| Some((role, columns?))) {

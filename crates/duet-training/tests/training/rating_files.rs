@@ -158,6 +158,7 @@ fn an_ambiguous_file_is_refused_until_the_named_option_settles_it() {
         ("user_id,track_id,liked,skip_count\na,7,1,4\n", "line 1:", select_columns("1,2,3"), "a/7=1"),
         ("user_id,track_id,plays,track_rating\na,7,1,4\n", "line 1:", select_columns("1,2,3"), "a/7=1"),
         ("user_id,artist,title,plays\na,b,t,4\n", "line 1:", select_columns("1,3,4"), "a/t=4"),
+        ("title,artist,rating\nt,a,4\n", "line 1:", select_columns("2,1,3"), "a/t=4"),
         ("0,1,2\n7,501,4\n", "line 1:", set_header(true), "7/501=4"),
         ("0,1,2\n7,501,4\n", "line 1:", set_header(false), "0/1=2 7/501=4"),
         (",0,1,2\n0,7,501,4\n", "line 1:", set_header(true), "7/501=4"),
