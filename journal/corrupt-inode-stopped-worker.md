@@ -14,6 +14,7 @@ release record.
 
 **Cost.** ext4 refuses to delete the file until `fsck` has run. The worker tried again about every 2 s, and each attempt has `copy_count` other workers verify
 their copies while the blob is needed. If the inode belongs to a file that the worker rewrites, its writes fail, which cordons it.
+If it belongs to `ledger-record-v1`, the worker [does not register](unreadable-ledger-record-overwritten.md).
 
 **Tests.** `a_store_opens_with_a_file_whose_size_cannot_be_read_and_does_not_count_it`,
 `a_store_opens_with_a_temporary_file_that_it_cannot_delete_and_deletes_it_later` and `a_marker_that_cannot_be_deleted_blocks_no_other_marker` in `duet-server`.

@@ -13,8 +13,8 @@ process the copy stays as it is, and the read is repeated. A file above 256 MiB 
 like a lack of memory. The scrubber logs a copy that it skips.
 
 **Cost.** An error that ends by itself, such as wrong permissions, now causes a repair of each copy that was read meanwhile. Such a copy is still deleted only
-after `copy_count` others are verified. A starting worker waits while it lacks the resources to read its ledger record.
+after `copy_count` others are verified. A starting worker waits while it [cannot read its ledger record](unreadable-ledger-record-overwritten.md).
 
 **Tests.** `a_copy_stops_counting_after_any_read_error_but_those_of_the_process`,
-`an_error_of_the_process_marks_neither_a_written_copy_nor_a_leftover_as_damaged`, `an_error_of_the_process_does_not_discard_the_ledger_record`,
+`an_error_of_the_process_marks_neither_a_written_copy_nor_a_leftover_as_damaged`, `no_read_error_discards_the_ledger_record`,
 `a_file_that_is_larger_than_any_blob_is_damaged_and_is_not_loaded` and `only_a_bad_page_is_replaced_with_zeros` in `duet-server`.

@@ -1,8 +1,8 @@
 //! Keeps this worker's [`LedgerRecord`] on its disk.
 //!
 //! The file holds the encoded record and its hash. A damaged one is ignored, because the other workers have the record too.
+//! One that cannot be read may be intact, so the worker neither registers nor writes the file until a read succeeds.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +12,7 @@ use duet_protocol::hash_bytes;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::storage::disk::is_process_error;
+use super::storage::disk::is_file_absent;
 use super::storage::store::BlobStore;
 use super::view::{View, wait_for_value};
 use crate::Failure;
@@ -93,17 +93,24 @@ impl LedgerRecorder {
     }
 }
 
-/// Waits while the process lacks the resources to read the file, because an ignored file is overwritten.
+/// Fails only if the file's bytes are invalid. Repeats the read after any I/O error, because an ignored file is overwritten.
 pub(super) async fn read_record(store: &BlobStore) -> Result<LedgerRecord> {
+    let mut logged_error = String::new();
     let bytes = loop {
         match store.get_disk().read_file(LEDGER_RECORD_FILE.into()).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(LedgerRecord::default()),
-            Err(error) if is_process_error(&error) => {
-                tracing::warn!(%error, "cannot read the file {LEDGER_RECORD_FILE} yet");
-                sleep(TIMING.probe_interval).await;
+            Ok(bytes) => break bytes,
+            Err(error) if is_file_absent(&error) => return Ok(LedgerRecord::default()),
+            Err(error) if error.to_string() == logged_error => {}
+            Err(error) => {
+                tracing::error!(
+                    %error,
+                    "cannot read the file {LEDGER_RECORD_FILE}, and does not register until it can; if the error lasts, \
+                     repair the disk, or delete the file unless coordinators were restored since this worker last registered"
+                );
+                logged_error = error.to_string();
             }
-            result => break result?,
         }
+        sleep(TIMING.probe_interval).await;
     };
     let (content, hash) = bytes.split_last_chunk().context("it is truncated")?;
     ensure!(hash_bytes(content).0 == *hash, "it does not match its hash");

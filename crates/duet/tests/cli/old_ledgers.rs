@@ -1,7 +1,7 @@
 //! Ledgers that are restored or recovered, and so may lack what has been confirmed.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -642,6 +642,79 @@ async fn a_ledger_with_an_ack_does_not_adopt_a_longer_branch_without_it() {
     start_nodes(&cluster, &helper);
     acks.push(phones.upload().await.unwrap());
     assert_applied_once(directory, &phones, &acks).await;
+}
+
+/// Fails each read of the stopped `worker`'s record with `ELOOP`. Returns the path of the record and that of its contents.
+fn make_record_unreadable(worker: &Node) -> (PathBuf, PathBuf) {
+    let entries = fs::read_dir(&worker.data_directory).unwrap();
+    let path = entries.map(|entry| entry.unwrap().path().join(LEDGER_RECORD_FILE)).find(|path| path.exists()).unwrap();
+    let backup_path = worker.data_directory.with_added_extension("record");
+    fs::rename(&path, &backup_path).unwrap();
+    std::os::unix::fs::symlink(LEDGER_RECORD_FILE, &path).unwrap();
+    (path, backup_path)
+}
+
+async fn wait_for_record_error(worker: &Node) {
+    let has_error =
+        || fs::read_to_string(&worker.log_file).unwrap().contains(&format!("the file {LEDGER_RECORD_FILE}"));
+    wait_until("the worker fails to read its record", async || has_error()).await;
+}
+
+/// Has the deployment's first upload acked, and waits until all `workers` have recorded it.
+async fn upload_and_wait_for_records(phones: &Phones, workers: &[&Node]) -> VerifiedAck {
+    let ack = phones.upload().await.unwrap();
+    // The ack of a repeated upload can have a later header than the block that has listed it.
+    let has_record = |worker: &&Node| read_acked_height(worker) > 0;
+    wait_until("every worker has the record", async || workers.iter().all(has_record)).await;
+    ack
+}
+
+#[tokio::test]
+async fn workers_reveal_an_old_ledger_after_a_temporary_read_error_of_their_records() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &PARTIES, role));
+    kill_nodes(&cluster, &coordinators);
+    back_up_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    upload_and_wait_for_records(&open_phones(directory.path()), &workers).await;
+
+    kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
+    restore_nodes(&coordinators, "old");
+    for worker in &workers {
+        let (path, backup_path) = make_record_unreadable(worker);
+        cluster.start(worker.id).unwrap();
+        wait_for_record_error(worker).await;
+        fs::rename(backup_path, path).unwrap();
+    }
+    start_nodes(&cluster, &coordinators);
+    wait_for_status(&cluster, Party::Leader, "the leader judges its ledger", |status| {
+        assert!(!status.is_synchronized, "the old ledger is continued");
+        reports_missing_acks(status)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_worker_with_an_unreadable_record_stops_no_round_and_registers_once_the_file_is_deleted() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 3, 2);
+        options.round_deadline = 10 * TEST_TIMEOUT;
+    })
+    .await;
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
+    let workers = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker);
+    let mut acks = vec![upload_and_wait_for_records(&phones, &workers).await];
+    kill_nodes(&cluster, &workers[..1]);
+    let (path, _) = make_record_unreadable(workers[0]);
+    start_nodes(&cluster, &workers[..1]);
+    wait_for_record_error(workers[0]).await;
+    acks.push(phones.upload().await.unwrap());
+    assert_applied_once(directory, &phones, &acks).await;
+    assert!(path.is_symlink(), "the unreadable record was overwritten");
+
+    fs::remove_file(path).unwrap();
+    wait_until("the worker has a new record", async || read_acked_height(workers[0]) > 0).await;
 }
 
 mod known_issues {

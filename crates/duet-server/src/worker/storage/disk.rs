@@ -190,12 +190,12 @@ async fn run_operation<T: Send + 'static>(
 }
 
 /// Returns whether `error` means that the directory exists and does not have the file.
-pub(super) fn is_file_absent(error: &io::Error) -> bool {
+pub(crate) fn is_file_absent(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound && !error.get_ref().is_some_and(|cause| cause.is::<MissingDirectory>())
 }
 
 /// Returns whether `error` means that this process lacked a resource or was interrupted, which says nothing about the file.
-pub(crate) fn is_process_error(error: &io::Error) -> bool {
+pub(super) fn is_process_error(error: &io::Error) -> bool {
     use io::ErrorKind::{Interrupted, OutOfMemory, WouldBlock};
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS))
         || matches!(error.kind(), OutOfMemory | WouldBlock | Interrupted)

@@ -329,19 +329,32 @@ async fn an_error_of_the_process_marks_neither_a_written_copy_nor_a_leftover_as_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_error_of_the_process_does_not_discard_the_ledger_record() {
+async fn no_read_error_discards_the_ledger_record() {
     let disk = Arc::<FaultyDisk>::default();
     let store = open_faulty_store(&disk, 0);
-    let content = borsh::to_vec(&LedgerRecord::default()).unwrap();
+    let mut record = LedgerRecord::default();
+    record.settings.is_paused = true;
+    let content = borsh::to_vec(&record).unwrap();
     disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &hash_bytes(&content).0].concat().into());
-    *disk.read_error.lock() = Some(Errno::MFILE);
-    let end_fault = async {
-        tokio::time::sleep(Duration::from_secs(10)).await;
-        *disk.read_error.lock() = None;
-    };
-    tokio::join!(read_record(&store), end_fault).0.unwrap();
-    *disk.read_error.lock() = Some(Errno::IO);
+    for errno in (1..=133).map(Errno::from_raw_os_error).filter(|errno| *errno != Errno::NOENT) {
+        *disk.read_error.lock() = Some(errno);
+        let end_fault = async {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            *disk.read_error.lock() = None;
+        };
+        assert_eq!(tokio::join!(read_record(&store), end_fault).0.ok().as_ref(), Some(&record), "{errno:?}");
+    }
+    disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &[0; 32]].concat().into());
     assert!(read_record(&store).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_record_is_not_absent_while_its_volume_is_detached() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), None).unwrap();
+    assert_eq!(read_record(&store).await.unwrap(), LedgerRecord::default());
+    fs::rename(get_blob_directory(directory.path()), directory.path().join("detached")).unwrap();
+    tokio::time::timeout(Duration::from_secs(10), read_record(&store)).await.unwrap_err();
 }
 
 #[tokio::test]
