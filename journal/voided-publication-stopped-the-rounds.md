@@ -6,12 +6,15 @@
 and `duet pause` voided the block. Round N was not published until the helper's coordinators restarted. The simulation showed that it needs no pause: a restored helper also objects
 to a block that ends the epoch, and its latest version then went from N+1 back to N.
 
-**Cause.** The replacement of a block was always empty, although no objection but missing files concerns a publication. The helper's workers had loaded N+1 and dropped the layout
+**Cause.** The replacement of a block is empty, so it voids the publication too. The helper's workers had loaded N+1 and dropped the layout
 of round N, so they could not sum it again. They had reported their builds of N+1 when they registered, and the primary had ignored them because its ledger was still old.
 
-**Fix.** The replacement keeps the publication. It is empty only if the helper lacks files of the original or objects to that replacement too.
-A version can still be lost with both ledgers, so a worker also reports its builds again when their version becomes the next one.
+**Fix.** A worker reports its builds again when their version becomes the next one. This also covers a version that both ledgers have lost.
+The first fix also kept the publication in the replacement. That [lost an ack](replacement-concealed-a-lost-ack.md), and was undone.
 
-**Cost.** A restored helper signs such a replacement only once its workers have the version's files. `ReplaceBlock` can answer with an objection, in the unreleased RPC version 3.
+**Cost.** One more event for each build of that version.
 
-**Tests.** `crates/duet-server/tests/simulation/pending_block.rs`. One case is [open](workers-do-not-return-from-a-lost-version.md).
+**Tests.** The two tests in `crates/duet-server/tests/simulation/pending_block.rs` whose names start with `publication_continues`.
+
+**Still open.** Publication stops if [the workers have restarted](workers-do-not-return-from-a-lost-version.md). The helper's latest version also still goes back from N+1 to N until N+1 is
+published again, which real processes showed too. `the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided` shows that, and is expected to fail.

@@ -106,7 +106,7 @@ define_methods! {
     /// Helper: commits and signs the leader's next block. After an objection the leader calls [`ReplaceBlock`].
     Primary Cosign { proposal: Proposal } -> Result<CosignReply, Objection>, callers: [PEER_COORDINATOR];
     /// Helper: commits and signs `replacement`, unless a worker shows that a lost ledger held `original`, which is then signed again.
-    Primary ReplaceBlock { original: Proposal, replacement: Proposal } -> Result<CosignReply, Objection>, callers: [PEER_COORDINATOR];
+    Primary ReplaceBlock { original: Proposal, replacement: Proposal } -> CosignReply, callers: [PEER_COORDINATOR];
     /// Helper: exchanges the two primaries' states.
     Primary ExchangeStatus { status: PeerStatus } -> PeerStatus, callers: [PEER_COORDINATOR];
     /// Returns the number of co-signed blocks to an operator whose own ledger is lost or behind.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use duet_control::{Objection, TIMING};
 use duet_ledger::{
-    Block, BlockBody, Checkpoint, Command, CosignReply, EPOCH_DURATION, LedgerError, NextBlock, Proposal, Publication,
+    Block, BlockBody, Checkpoint, Command, CosignReply, EPOCH_DURATION, LedgerError, NextBlock, Proposal,
     SubmissionResult,
 };
 use duet_protocol::Party;
@@ -105,8 +105,8 @@ impl PrimaryState {
         Ok(BlockResponders { height, responders })
     }
 
-    /// Returns the helper's reply to the pending `proposal`. If that block must be voided, it first offers the helper a
-    /// replacement of the same height. The helper commits one block for each height, and this ledger then follows it.
+    /// Returns the helper's reply to the pending `proposal`. If that block must be voided, it first offers the helper an
+    /// empty block of the same height. The helper commits one block for each height, and this ledger then follows it.
     async fn request_signature(&self, proposal: &Proposal) -> Result<CosignReply> {
         let coordinator = &self.coordinator;
         self.wait_for_settings(&proposal.body).await?;
@@ -120,34 +120,17 @@ impl PrimaryState {
             Err(objection) => Err(objection),
         };
         let Err(objection) = reply else { return Ok(reply?) };
-        tracing::warn!(height = proposal.header.value.height, %objection, "voiding the pending block");
+        let height = proposal.header.value.height;
+        tracing::warn!(height, %objection, "voiding the pending block");
         // The helper's status may have changed, and the next block must not repeat the refused entries.
         self.exchange_signal.notify_one();
-        // A ledger that the helper has lost may have held the block. Its workers then have the version, and cannot return
-        // to the preceding one, so only missing files void a publication.
-        if proposal.body.publication.is_some()
-            && !matches!(objection, Objection::MissingBlobs(_))
-            && let Ok(reply) = self.request_replacement(proposal, proposal.body.publication.clone()).await?
-        {
-            return Ok(reply);
-        }
-        Ok(self.request_replacement(proposal, None).await??)
-    }
-
-    /// Offers the helper a block that has no entry but `publication`, in place of `original`.
-    async fn request_replacement(
-        &self,
-        original: &Proposal,
-        publication: Option<Publication>,
-    ) -> Result<Result<CosignReply, Objection>> {
-        let (height, round_size) = (original.header.value.height, original.body.round_size);
-        let body = BlockBody { publication, round_size, term_id: self.term_id, ..BlockBody::default() };
-        let header = self.coordinator.read_chain(|chain| chain.execute(&body).header);
+        let body = BlockBody { round_size: proposal.body.round_size, term_id: self.term_id, ..BlockBody::default() };
+        let header = coordinator.read_chain(|chain| chain.execute(&body).header);
         ensure!(header.height == height, "block {height} is no longer pending");
         let replacement = Proposal { body, header: self.sign_statement(header) };
-        let request = ReplaceBlock { original: original.clone(), replacement };
-        Ok(match self.coordinator.peer.call(request, TIMING.cosign_timeout).await? {
-            Ok(CosignReply::Signed(_)) => Ok(CosignReply::LeaderIsBehind),
+        let request = ReplaceBlock { original: proposal.clone(), replacement };
+        Ok(match coordinator.peer.call(request, TIMING.cosign_timeout).await? {
+            CosignReply::Signed(_) => CosignReply::LeaderIsBehind,
             reply => reply,
         })
     }
@@ -214,16 +197,12 @@ impl PrimaryState {
     }
 
     /// Whatever the objection, and whichever operator has it, a block whose list was released is never voided.
-    pub(super) async fn handle_replace_block(
-        self: Arc<Self>,
-        request: ReplaceBlock,
-    ) -> Result<Result<CosignReply, Objection>> {
+    pub(super) async fn handle_replace_block(self: Arc<Self>, request: ReplaceBlock) -> Result<CosignReply> {
         let ReplaceBlock { original, replacement } = request;
         if self.may_have_released(&original).await? {
             self.wait_for_worker_records().await?;
         }
-        let proposal = if self.has_releases() { replacement } else { original };
-        self.handle_cosign(Cosign { proposal }).await
+        self.sign_proposal(if self.has_releases() { replacement } else { original }).await
     }
 
     async fn sign_proposal(&self, proposal: Proposal) -> Result<CosignReply> {

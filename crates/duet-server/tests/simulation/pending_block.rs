@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use duet_control::Objection;
 use duet_protocol::Party;
-use duet_server::api::{Cosign, ExchangeStatus, ReplaceBlock};
+use duet_server::api::{Cosign, ExchangeStatus};
 use duet_transport::{Method, Role, RpcError};
 use futures::FutureExt;
 use futures::future::ready;
@@ -22,7 +22,7 @@ pub const REPUBLICATION_TIMEOUT_SECONDS: u64 = 25;
 #[test]
 fn publication_continues_after_a_restored_helper_objects_to_a_publishing_block() {
     assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, if has_trigger { &[Party::Helper] } else { &[] }, &[])
+        measure_republication_delay(directory, if has_trigger { &[Party::Helper] } else { &[] }, &[], 0)
     });
 }
 
@@ -30,30 +30,25 @@ fn publication_continues_after_a_restored_helper_objects_to_a_publishing_block()
 #[test]
 fn publication_continues_after_both_ledgers_lose_a_publishing_block() {
     assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, if has_trigger { &PARTIES } else { &[] }, &[])
+        measure_republication_delay(directory, if has_trigger { &PARTIES } else { &[] }, &[], 0)
     });
 }
 
-/// The helper's objections are injected. The control signs the replacement that keeps the publication.
+/// A replacement with the publication would have the `AckedBlock` of its original, and could conceal the loss of that
+/// block's acks. The helper's objections are injected, and the control has none.
 #[test]
-fn an_empty_block_follows_a_replacement_whose_files_are_missing() {
+fn an_empty_block_replaces_a_refused_publication() {
     assert_within_limit("seconds without a block", 10, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options::default());
         start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
-            let objection = match call.method_name.as_str() {
-                _ if get_time().as_secs() < 15 => None,
-                Cosign::NAME => {
-                    let Cosign { proposal } = borsh::from_slice(&call.request).unwrap();
-                    proposal.body.publication.map(|_| Objection::Paused)
-                }
-                ReplaceBlock::NAME if has_trigger => {
-                    let ReplaceBlock { replacement, .. } = borsh::from_slice(&call.request).unwrap();
-                    replacement.body.publication.map(|_| Objection::MissingBlobs(1))
-                }
-                _ => None,
-            };
-            let Some(objection) = objection else { return endpoint.send(Message::Rpc(call)).boxed() };
-            let response: <Cosign as Method>::Response = Some(Err(objection));
+            let is_refused = has_trigger
+                && get_time().as_secs() >= 15
+                && call.method_name == Cosign::NAME
+                && borsh::from_slice::<Cosign>(&call.request).unwrap().proposal.body.publication.is_some();
+            if !is_refused {
+                return endpoint.send(Message::Rpc(call)).boxed();
+            }
+            let response: <Cosign as Method>::Response = Some(Err(Objection::Paused));
             ready(Ok(borsh::to_vec(&response).unwrap().into())).boxed()
         });
         scenario.run_for(15);
@@ -71,10 +66,16 @@ fn an_empty_block_follows_a_replacement_whose_files_are_missing() {
 
 /// Has the helper sign a block that publishes a version and ends the epoch, and drops the signature. Then restores the
 /// coordinators of `restored_parties`: the leader's to the block before it, and the helper's to an earlier version.
-/// The workers of `restarted_parties` restart before the restore.
-pub fn measure_republication_delay(directory: &Path, restored_parties: &[Party], restarted_parties: &[Party]) -> u64 {
+/// The workers of `restarted_parties` restart before the restore, and the leader gets no attestation for
+/// `attestation_delay_seconds` after it.
+pub fn measure_republication_delay(
+    directory: &Path,
+    restored_parties: &[Party],
+    restarted_parties: &[Party],
+    attestation_delay_seconds: u64,
+) -> u64 {
     let mut scenario = Scenario::start(directory, Options::default());
-    start_servers(&mut scenario.world, Role::Coordinator, |endpoint, call| {
+    start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
         let is_exchange = call.method_name == ExchangeStatus::NAME;
         let is_publication = call.method_name == Cosign::NAME
             && borsh::from_slice::<Cosign>(&call.request).unwrap().proposal.body.publication.is_some();
@@ -82,13 +83,13 @@ pub fn measure_republication_delay(directory: &Path, restored_parties: &[Party],
             let response = endpoint.send(Message::Rpc(call)).await?;
             // The leader gets the attestation only once the end of the epoch is due too.
             let is_dropped = match get_time().as_secs() {
-                15..35 => {
+                35..38 => is_publication,
+                seconds if (15..38 + attestation_delay_seconds).contains(&seconds) => {
                     is_exchange && {
                         let status: <ExchangeStatus as Method>::Response = borsh::from_slice(&response).unwrap();
                         status.is_some_and(|status| status.attestation.is_some())
                     }
                 }
-                35..38 => is_publication,
                 _ => false,
             };
             if is_dropped { Err(RpcError::NoAnswer("timed out".into())) } else { Ok(response) }
@@ -117,7 +118,7 @@ pub fn measure_republication_delay(directory: &Path, restored_parties: &[Party],
     if !restored_parties.is_empty() {
         world.checkers.lock().discard_publishing_block();
     }
-    if restored_parties == PARTIES {
+    if restored_parties == PARTIES || !restarted_parties.is_empty() {
         // This administrator has seen the version that neither ledger has any more.
         let admin = world.nodes.get_mut(&NodeId::new(Party::Helper, Role::Admin, 0)).unwrap();
         (admin.process, admin.conditions.is_down) = (None, true);

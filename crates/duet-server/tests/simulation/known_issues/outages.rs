@@ -136,12 +136,33 @@ fn rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers
     });
 }
 
+/// The restored helper objects to a block that it has signed before. The next attestation is late, so the helper's
+/// administrator polls before the version is published again. The control restores no ledger.
+#[test]
+#[ignore = "known issue"]
+#[should_panic(expected = "P2: the Helper went back from")]
+fn the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, if has_trigger { &[Party::Helper] } else { &[] }, &[], 10)
+    });
+}
+
+/// The helper's workers have only the version of a block that is then voided. In the control they do not restart.
+#[test]
+#[ignore = "known issue"]
+#[should_panic(expected = "seconds until the leader has two more versions")]
+fn restarted_workers_return_from_a_voided_version() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, &[Party::Helper], if has_trigger { &[Party::Helper] } else { &[] }, 0)
+    });
+}
+
 /// The helper's workers have only the version of a block that both ledgers then lose. In the control they do not restart.
 #[test]
 #[ignore = "known issue"]
 #[should_panic(expected = "seconds until the leader has two more versions")]
 fn restarted_workers_return_from_a_version_that_both_ledgers_have_lost() {
     assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, &PARTIES, if has_trigger { &[Party::Helper] } else { &[] })
+        measure_republication_delay(directory, &PARTIES, if has_trigger { &[Party::Helper] } else { &[] }, 0)
     });
 }
