@@ -198,7 +198,7 @@ fn restores_that_start_in_an_outage_delay_no_round_after_it() {
 }
 
 /// Stops `nodes`, or lets them start again.
-fn set_down(scenario: &mut Scenario, nodes: &[NodeId], is_down: bool) {
+pub fn set_down(scenario: &mut Scenario, nodes: &[NodeId], is_down: bool) {
     for id in nodes {
         let node = scenario.world.nodes.get_mut(id).unwrap();
         node.set_conditions(Conditions { is_down, ..node.conditions });

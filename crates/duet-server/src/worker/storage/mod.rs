@@ -34,7 +34,8 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
-/// For each source of a restore. Sources share no permits, so one that hangs delays only the restores that need it.
+/// For each source of a restore. Sources share no permits, but a restore that waits for one that hangs keeps its repair
+/// slot at the scheduler. Enough of them delay all other repairs of their class.
 const MAX_RESTORES: usize = 4;
 /// Each reads whole files from the devices of other workers.
 const MAX_SURPLUS_DELETIONS: usize = 2;
