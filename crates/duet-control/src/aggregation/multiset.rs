@@ -38,8 +38,11 @@ impl From<&Batch> for UploadSet {
 /// Every partial sum carries this hash of its uploads, so that a missing, repeated or unlisted one is detected.
 ///
 /// Collisions in a sum of known values are easy to find, and the leader chooses the segments. So each operator has a secret key.
+///
+/// It holds the little-endian bytes of a `u128`. That type would align the enums that hold it to 16 bytes, and LLVM 22.1 can
+/// copy those with aligned instructions to an unaligned stack slot (<https://github.com/llvm/llvm-project/issues/208092>).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MultisetHash(u128);
+pub struct MultisetHash([u8; 16]);
 
 impl MultisetHash {
     /// Returns the hash of all of `sets` under `key`.
@@ -54,17 +57,18 @@ impl MultisetHash {
         for index in uploads.list_indices() {
             let digest = Digest(key.derive(Domain::SumElement, &(uploads.segment, index as u8)).0);
             let element = u128::from_le_bytes(digest.truncate());
-            self.0 = match sign {
-                Sign::Plus => self.0.wrapping_add(element),
-                Sign::Minus => self.0.wrapping_sub(element),
+            let sum = match sign {
+                Sign::Plus => u128::from_le_bytes(self.0).wrapping_add(element),
+                Sign::Minus => u128::from_le_bytes(self.0).wrapping_sub(element),
             };
+            self.0 = sum.to_le_bytes();
         }
     }
 }
 
 impl AddAssign for MultisetHash {
     fn add_assign(&mut self, other: Self) {
-        self.0 = self.0.wrapping_add(other.0);
+        self.0 = u128::from_le_bytes(self.0).wrapping_add(u128::from_le_bytes(other.0)).to_le_bytes();
     }
 }
 
