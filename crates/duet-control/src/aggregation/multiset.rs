@@ -84,8 +84,9 @@ mod tests {
     /// Returns two disjoint sets of segments that have the same hash under `key`.
     fn find_collision(key: &Secret) -> (Vec<u64>, Vec<u64>) {
         // Each entry has two disjoint sets and the difference of their hashes. Subtracting neighbors shrinks the differences.
-        let mut entries =
-            Vec::from_iter((0..1 << 18).map(|epoch| (compute_hash(key, &[epoch]).0, vec![epoch], vec![])));
+        let mut entries = Vec::from_iter(
+            (0..1 << 18).map(|epoch| (u128::from_le_bytes(compute_hash(key, &[epoch]).0), vec![epoch], vec![])),
+        );
         loop {
             entries.sort_unstable();
             if let (0, left, right) = &entries[0] {
