@@ -2,13 +2,16 @@
 
 import asyncio
 import json
+import operator
 import os
 import re
 import shutil
 import socket
 import subprocess
 import sys
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Cluster
@@ -176,6 +179,39 @@ def test_iterator_with_a_negative_row_is_refused(cluster: Cluster, tmp_path: Pat
     enroll_phone(cluster, phone)
     with pytest.raises(TypeError, match="ratings must be a list"):
         asyncio.run(phone.run_session(iter([Rating(row=-1, value=3.0), *RATINGS])))  # type: ignore[arg-type]
+
+
+def create_sized_iterable(items: Iterable[object]) -> Any:
+    """Returns an object that has a length and can be read once, like a progress bar around an iterator."""
+    iterator = iter(items)
+
+    class SizedIterable:
+        def __len__(self) -> int:
+            return operator.length_hint(iterator)
+
+        def __iter__(self) -> Iterator[object]:
+            yield from iterator
+
+    return SizedIterable()
+
+
+def test_iterable_with_a_length_loses_no_items(cluster: Cluster, tmp_path: Path) -> None:
+    phone = open_phone(cluster, tmp_path)
+    enroll_phone(cluster, phone)
+    with pytest.raises(TypeError, match="ratings must be a list"):
+        asyncio.run(phone.run_session(create_sized_iterable(RATINGS)))
+    with pytest.raises(TypeError, match="ratings must be a list"):
+        asyncio.run(phone.recommend(create_sized_iterable(RATINGS), [1, 2], 2))
+    recommendations = asyncio.run(phone.recommend(RATINGS, create_sized_iterable([1, 2]), 2))
+    assert {rating.row for rating in recommendations} == {1, 2}
+
+
+@pytest.mark.parametrize("ratings", [iter(RATINGS), [(1, 3.0)], [Rating(row=1, value=None)]])  # type: ignore[arg-type]
+def test_session_with_a_wrong_type_sets_the_delay(cluster: Cluster, tmp_path: Path, ratings: Any) -> None:
+    phone = open_phone(cluster, tmp_path)
+    with pytest.raises((TypeError, AttributeError)):
+        asyncio.run(phone.run_session(ratings))
+    assert 60_000 <= phone.get_next_session_delay_ms() <= 960_000
 
 
 @pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="known issue")

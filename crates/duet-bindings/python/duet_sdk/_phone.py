@@ -8,7 +8,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sized
+from collections.abc import Awaitable, Callable, Iterator, Sequence, ValuesView
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
@@ -20,8 +20,7 @@ if TYPE_CHECKING:
 
 EXIT_TIMEOUT_SECONDS = 5
 EXIT_POLL_INTERVAL_SECONDS = 0.005
-MAX_UINT32 = 2**32 - 1
-MAX_FLOAT32 = (2 - 2**-23) * 2**127
+INVALID_RATING = Rating(row=2**32 - 1, value=math.inf)
 
 Result = TypeVar("Result")
 
@@ -65,17 +64,18 @@ class Phone(generated.Phone):
         self, ratings: list[Rating], candidates: list[int], count: int, cancellation: Cancellation | None = None
     ) -> list[Rating]:
         """Returns the best `count` of the `candidates` that are not in `ratings`, best first."""
-        return await self._run_call(super().recommend, ratings, candidates, count, cancellation)
+        _check_ratings_type(ratings)
+        return await self._run_call(super().recommend, ratings, list(candidates), count, cancellation)
 
     async def _run_limited_session(self, ratings: list[Rating], cancellation: Cancellation | None) -> SessionReport:
-        """Lets the SDK refuse a number that UniFFI cannot convert, because only the SDK sets the delay."""
-        if not isinstance(ratings, Sized):
-            raise TypeError(f"ratings must be a list, not {type(ratings).__name__}, which a failed call would consume")
+        """Lets the SDK refuse a session whose `ratings` UniFFI cannot convert, because only the SDK sets the delay."""
         try:
+            _check_ratings_type(ratings)
             return await super().run_session(ratings, cancellation)
-        except (ValueError, OverflowError):
-            ratings = [_limit_rating(rating) for rating in ratings]
-        return await super().run_session(ratings, cancellation)
+        except (AttributeError, TypeError, ValueError, OverflowError):
+            with suppress(ERROR_CLASSES["InvalidArgument"]):
+                return await super().run_session([INVALID_RATING], cancellation)
+            raise
 
     async def _run_call(self, method: Callable[..., Awaitable[Result]], *arguments: object) -> Result:
         key, loop = object(), asyncio.get_running_loop()
@@ -94,10 +94,10 @@ class Phone(generated.Phone):
                 threading.Event().wait()
 
 
-def _limit_rating(rating: Rating) -> Rating:
-    """Replaces a number that UniFFI cannot convert by one that the SDK refuses."""
-    row = rating.row if 0 <= rating.row <= MAX_UINT32 else MAX_UINT32
-    return Rating(row=row, value=rating.value if abs(rating.value) <= MAX_FLOAT32 else math.inf)
+def _check_ratings_type(ratings: object) -> None:
+    """Refuses `ratings` that may be readable only once: UniFFI iterates twice, and a repeated call does so again."""
+    if not isinstance(ratings, (Sequence, ValuesView)):
+        raise TypeError(f"ratings must be a list, not {type(ratings).__name__}")
 
 
 @contextmanager
