@@ -38,6 +38,8 @@ const RATING_PREFIXES: [&str; 16] = [
     "user", "listener", "customer", "my", "review", "star", "overall", "num", "n", "total", "track", "song", "item",
     "movie", "product", "book",
 ];
+/// The rank of `play` in [`RATING`]. The nouns before it name explicit ratings.
+const PLAY_NOUN_RANK: usize = 2;
 /// The rank of `count` in [`RATING`]. From there on the nouns are generic, and a prefix changes their meaning.
 const GENERIC_NOUN_RANK: usize = 3;
 const RATING: Vocabulary = Vocabulary {
@@ -53,7 +55,10 @@ const RATING: Vocabulary = Vocabulary {
         noun_rank < GENERIC_NOUN_RANK && words.iter().all(|word| RATING_PREFIXES.contains(&&**word))
     },
 };
-const ARTIST: Vocabulary = Vocabulary { nouns: &[&["artist"]], suffixes: ID_SUFFIXES, allows_prefix: |_, _| true };
+/// Words that mark a statistic over many users.
+const AGGREGATE_WORDS: [&str; 5] = ["avg", "average", "mean", "median", "global"];
+/// Names that describe a track, but do not select its column.
+const TRACK_ATTRIBUTE_NAMES: [&str; 2] = ["title", "isrc"];
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
@@ -114,15 +119,30 @@ impl ColumnNames {
             return Ok(Columns(named.map(Option::unwrap_or_default)));
         };
         let candidates: Vec<usize> = (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect();
+        let fits_role = |(role, &column): (usize, &usize)| {
+            named[role].map_or_else(|| self.list_possible_roles(column)[role], |named| named == column)
+        };
         match candidates.first_chunk() {
             Some(columns)
-                if (candidates.len() == 3 || named == [None; 3])
-                    && named.iter().zip(columns).all(|(named, column)| named.is_none_or(|named| named == *column)) =>
+                if (candidates.len() == 3 || named == [None; 3]) && columns.iter().enumerate().all(fits_role) =>
             {
                 Ok(Columns(*columns))
             }
             _ => Err(format!("the header does not name a {} column", ROLE_NAMES[missing_role])),
         }
+    }
+
+    /// Returns whether the name of `column` allows it to be taken by position for the user, the track and the rating.
+    fn list_possible_roles(&self, column: usize) -> [bool; 3] {
+        let words = &self.0[column];
+        let describes_user = USER.has_noun(words);
+        let describes_track = TRACK.has_noun(words) || TRACK_ATTRIBUTE_NAMES.contains(&&*words.concat());
+        let describes_rating = RATING.has_noun(words);
+        [
+            !(describes_track || describes_rating),
+            !(describes_user || describes_rating),
+            !(describes_user || describes_track || is_id_or_aggregate(words)),
+        ]
     }
 
     fn is_row_number_or_time(&self, column: usize) -> bool {
@@ -133,16 +153,11 @@ impl ColumnNames {
     /// Refuses a named column that can hold something else, if another column can take its role.
     fn check_alternatives(&self, [user, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
-        let title = self.0.iter().position(|words| words == &["title"] || words == &["name"]);
-        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks, unless another role needs it.
+        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks.
         let unknown_column = (0..self.0.len()).find(|&column| {
-            user.and(rating).is_some()
-                && !self.is_row_number_or_time(column)
+            !self.is_row_number_or_time(column)
                 && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
         });
-        // Beside `plays`, `track_rating` can be the track's mean.
-        let has_prefix = |column: usize| RATING.rank_name(&self.0[column]).map(|(_, _, has_prefix)| has_prefix);
-        let plain_rating = (0..self.0.len()).find(|&column| has_prefix(column) == Some(false));
         // Beside `listener_id`, `is_premium_user` is an attribute.
         let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
             let rank_column = |column: usize| {
@@ -162,8 +177,8 @@ impl ColumnNames {
         let conflicts = [
             ("user", user.and_then(|column| find_id_conflict(&USER, column))),
             ("track", track.and_then(|column| find_id_conflict(&TRACK, column))),
-            ("track", track.filter(is_album_or_artist).zip(title.or(unknown_column))),
-            ("rating", rating.filter(|&column| has_prefix(column) == Some(true)).zip(plain_rating)),
+            ("track", track.filter(is_album_or_artist).zip(unknown_column)),
+            ("rating", rating.and_then(|column| Some((column, self.find_second_rating(column)?)))),
         ];
         match conflicts.into_iter().find_map(|(role, columns)| Some((role, columns?))) {
             Some((role, (first, second))) => {
@@ -173,11 +188,37 @@ impl ColumnNames {
         }
     }
 
-    /// Returns the artist column, if there is one and the name of `track_column` does not say that it holds IDs.
-    pub fn find_artist_column(&self, track_column: usize) -> Option<usize> {
-        let (_, suffix_rank, _) = TRACK.rank_name(&self.0[track_column])?;
-        let may_hold_titles = suffix_rank >= ID_SUFFIXES.iter().position(|group| group == &[""])?;
-        self.find_columns(&ARTIST).into_iter().find(|&column| may_hold_titles && column != track_column)
+    /// Returns another column that can hold the user's rating. Of `rating` and `user_rating`, or of `plays` and
+    /// `track_rating`, either can describe the track. Only a plain `rating` is preferred, to a plain name such as `plays`.
+    fn find_second_rating(&self, rating_column: usize) -> Option<usize> {
+        let is_plain_rating = matches!(RATING.rank_name(&self.0[rating_column]), Some((0, _, false)));
+        (0..self.0.len()).filter(|&column| column != rating_column).find(|&column| {
+            let words = &self.0[column];
+            match RATING.rank_name(words) {
+                Some((PLAY_NOUN_RANK.., _, false)) => !is_plain_rating,
+                Some(_) => true,
+                None => RATING.has_noun(words) && !is_id_or_aggregate(words) && !self.is_row_number_or_time(column),
+            }
+        })
+    }
+
+    /// Returns the columns that can distinguish two tracks with the same title. There are none if the track column is
+    /// named as an ID. If it is named as a title or its values have spaces, they are all columns that can describe a
+    /// track, and otherwise those that describe the artist.
+    pub fn list_track_attributes(&self, columns: Columns, track_has_spaces: bool) -> Vec<usize> {
+        let has_titles = match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {
+            None | Some([""]) => track_has_spaces,
+            Some(suffixes) if suffixes.contains(&"title") => true,
+            Some(_) => return Vec::new(),
+        };
+        let is_attribute = |&column: &usize| {
+            let words = &self.0[column];
+            !columns.0.contains(&column)
+                && !self.is_row_number_or_time(column)
+                && self.list_possible_roles(column)[1]
+                && (has_titles || words.concat().contains("artist"))
+        };
+        (0..self.0.len()).filter(is_attribute).collect()
     }
 
     /// Returns the columns whose names have the best rank.
@@ -189,6 +230,14 @@ impl ColumnNames {
 }
 
 impl Vocabulary {
+    /// Returns whether any of `words` is a noun that is not generic, as in `artist_credit` and `userplaycount`.
+    fn has_noun(&self, words: &[String]) -> bool {
+        let is_noun = |word: &str| self.rank_name(&[word.into()]).is_some_and(|(rank, _, _)| rank < GENERIC_NOUN_RANK);
+        words.iter().any(|word| {
+            is_noun(word) || RATING_PREFIXES.iter().filter_map(|prefix| word.strip_prefix(prefix)).any(is_noun)
+        })
+    }
+
     /// Returns the rank of the noun, the rank of the suffix, and whether other words precede them. Lower is better. The
     /// noun and the suffix must end the name, so `user_rating` is a rating and `rating_date` is not.
     fn rank_name(&self, words: &[String]) -> Option<(usize, usize, bool)> {
@@ -212,6 +261,13 @@ impl Vocabulary {
         });
         ranks.min()
     }
+}
+
+/// Returns whether a name is like `playlist_id`, `avg_rating` or `rating_count`, none of which is one user's rating.
+fn is_id_or_aggregate(words: &[String]) -> bool {
+    words.last().is_some_and(|word| ID_SUFFIXES.iter().any(|group| group.contains(&&**word)))
+        || words.iter().any(|word| AGGREGATE_WORDS.contains(&&**word))
+        || matches!(words, [.., noun, suffix] if noun.starts_with("rating") && suffix == "count")
 }
 
 /// Returns whether all of `field` is a name of the user or track column, unlike the IDs `test_user` and `user:7`.

@@ -1,7 +1,7 @@
 //! Decides which lines of a table hold data, and which of their fields to read.
 
 use super::columns::{ColumnNames, ROLE_NAMES, is_id_name};
-use super::records::{Record, SAMPLE_RECORD_COUNT, Table, is_number};
+use super::records::{COMMENT_MARKERS, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, Table, is_number};
 use super::{Columns, ParseError, ReadOptions};
 
 /// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
@@ -14,8 +14,8 @@ const MIN_NAMED_MATRIX_NUMBER_COUNT: usize = 100;
 /// The structure of a table.
 pub(super) struct Layout {
     pub first_data_line: usize,
-    /// Set if the track column may hold titles, which are not unique across artists.
-    pub artist_column: Option<usize>,
+    /// The columns that must have one value for each track, because the track column may hold titles.
+    pub track_attributes: Vec<usize>,
     header: Option<Record>,
     pub columns: Columns,
     /// The record whose number of fields every data line must have. `None` if the caller chose the columns.
@@ -32,26 +32,29 @@ impl Layout {
             (None, Some(entry_count), line)
         } else {
             let header = find_header(&sample, options.has_header, table.dialect.delimiter)?;
+            check_commented_header(&sample, header.as_ref(), options, table.dialect.delimiter)?;
             let line = header.as_ref().map_or(0, |header| header.line);
             (header, None, line)
         };
         if options.columns.is_none() {
             check_list_format(&sample, header.as_ref())?;
         }
-        let (columns, artist_column) = match (options.columns, &header) {
+        let (columns, track_attributes) = match (options.columns, &header) {
             (None, Some(header)) => {
                 let names = ColumnNames::new(&header.fields);
                 let columns = names.choose_columns().map_err(|reason| {
                     ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
                 })?;
-                (columns, names.find_artist_column(columns.0[1]))
+                let rows = sample.iter().filter(|record| !record.is_comment && record.has_number());
+                let has_spaces = rows.filter_map(|row| row.fields.get(columns.0[1])).any(|track| track.contains(' '));
+                (columns, names.list_track_attributes(columns, has_spaces))
             }
-            (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), None),
+            (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), Vec::new()),
         };
         let first_data = sample.iter().find(|record| record.line > preamble_end && !record.is_comment);
         let first_data_line = first_data.map_or(preamble_end + 1, |record| record.line);
         let reference = header.as_ref().or(first_data).filter(|_| options.columns.is_none()).cloned();
-        Ok(Self { first_data_line, artist_column, header, columns, reference, declared_count })
+        Ok(Self { first_data_line, track_attributes, header, columns, reference, declared_count })
     }
 
     /// Concatenated files repeat the header.
@@ -160,6 +163,56 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
         }
         _ => Ok(header.cloned()),
     }
+}
+
+/// Refuses a comment above the data that can be the header, if the table would then give other ratings.
+fn check_commented_header(
+    sample: &[Record],
+    header: Option<&Record>,
+    options: ReadOptions,
+    delimiter: u8,
+) -> Result<(), ParseError> {
+    let first_row = sample.iter().find(|record| !record.is_comment && !record.has_few_fields());
+    let Some(row) = first_row.filter(|row| row.has_number()) else { return Ok(()) };
+    let assumes_columns = header.is_none() && options.has_header.is_none() && options.columns.is_none();
+    for comment in sample.iter().filter(|record| record.is_comment && record.line < row.line) {
+        let Some(names) = parse_commented_names(comment, row, delimiter) else { continue };
+        if options.has_header == Some(true) {
+            let reason = format!(
+                "the header can be this comment or line {0}; omit --header if line {0} is a rating, or remove the comment",
+                row.line
+            );
+            return Err(ParseError::Line(comment.line, reason));
+        }
+        if assumes_columns && names.count_named_roles() > 0 && names.choose_columns() != Ok(Columns::FIRST_THREE) {
+            let reason = "the comment can be a header, and does not name columns 1,2,3 as the user, track and rating; \
+                          select them with --columns, or pass --header false if it is no header";
+            return Err(ParseError::Line(comment.line, reason.into()));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the names in `comment`, if it has the form of a header for `row`. `numpy.savetxt` writes a header as it is
+/// given, so its separator can differ from `delimiter`.
+fn parse_commented_names(comment: &Record, row: &Record, delimiter: u8) -> Option<ColumnNames> {
+    let delimiter = char::from(delimiter).to_string();
+    let text = Vec::from_iter(&comment.fields).join(&delimiter);
+    [&*delimiter, ",", "\t", ";", "|", "::", " "].into_iter().find_map(|separator| {
+        let fields = text.trim_start_matches(COMMENT_MARKERS).split(separator).map(str::trim);
+        let fields = Vec::from_iter(fields.filter(|field| separator != " " || !field.is_empty()));
+        if fields.len() < MIN_FIELD_COUNT || fields.iter().any(|field| is_number(field)) {
+            return None;
+        }
+        let fits_row = (row.count_used_fields()..=row.fields.len()).contains(&fields.len());
+        let names = ColumnNames::new(fields);
+        let is_header = match names.count_named_roles() {
+            0 | 1 => fits_row && separator == delimiter,
+            // Spaces also split a sentence, such as `ratings by each user`.
+            _ => fits_row || separator != " ",
+        };
+        is_header.then_some(names)
+    })
 }
 
 /// Refuses a matrix of users and tracks, whose first three columns would read as ratings.

@@ -130,7 +130,7 @@ fn parse_table(
 ) -> Result<FileSummary, ParseError> {
     let layout = Layout::detect(table, options)?;
     let mut numbers = NumberParser::new(options.decimal_separator);
-    let mut artists_by_track = HashMap::new();
+    let mut attributes_by_track = HashMap::new();
     let (mut rating_count, mut range) = (0, [f32::INFINITY, f32::NEG_INFINITY]);
     for record in table.split_records() {
         let record = record?;
@@ -141,9 +141,7 @@ fn parse_table(
             let [user, track, rating] = layout.select_fields(&record)?;
             let value = numbers.parse_rating(rating, record.line)?;
             layout.check_record(&record)?;
-            if let Some(column) = layout.artist_column {
-                check_artist(&mut artists_by_track, track, &record, column)?;
-            }
+            check_track_attributes(&mut attributes_by_track, track, &record, &layout.track_attributes)?;
             if options.log_transform && value <= 0.0 {
                 return Err(format!("the play count {value} has no logarithm; remove the line or --log-transform"));
             }
@@ -177,22 +175,27 @@ fn parse_table(
     })
 }
 
-/// Refuses a track that appears with two artists: the track column then holds titles, which would merge tracks.
-fn check_artist(
-    artists_by_track: &mut HashMap<String, String>,
+/// Refuses a track that has two values in one of `columns`: it can be the title of two tracks, which would be merged.
+fn check_track_attributes(
+    attributes_by_track: &mut HashMap<String, Vec<String>>,
     track: &str,
     record: &Record,
-    artist_column: usize,
+    columns: &[usize],
 ) -> Result<(), String> {
-    let artist = record.fields.get(artist_column).unwrap_or_default();
-    let first_artist = artists_by_track.entry(track.to_owned()).or_insert_with(|| artist.to_owned());
-    if first_artist == artist {
+    if columns.is_empty() {
         return Ok(());
     }
-    Err(format!(
-        "the track {track:?} is by {artist:?} here and by {first_artist:?} above, so that column holds titles; \
-         select a column of unique track IDs with --columns"
-    ))
+    let values = columns.iter().map(|&column| record.fields.get(column).unwrap_or_default());
+    let first_values =
+        attributes_by_track.entry(track.to_owned()).or_insert_with(|| values.clone().map(str::to_owned).collect());
+    match values.zip(first_values.iter()).zip(columns).find(|((value, first_value), _)| value != first_value) {
+        Some(((value, first_value), column)) => Err(format!(
+            "the track {track:?} has {value:?} in column {} here and {first_value:?} above, so it can be the title of \
+             two tracks; select a column of unique track IDs, or confirm this one, with --columns",
+            column + 1
+        )),
+        None => Ok(()),
+    }
 }
 
 impl FileSummary {

@@ -345,8 +345,135 @@ fn a_matrix_of_users_and_tracks_is_refused() {
     }
 }
 
+/// Asserts that `text` is refused with `expected` and the advice to pass `--columns`, and is read with that option.
+fn assert_columns_required(text: &str, expected: &str, columns: &str) {
+    let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().expect(text).to_string();
+    assert!(message.contains(expected) && message.contains("--columns"), "{text:?}: {message}");
+    describe_ratings(text, ReadOptions { columns: columns.parse().ok(), ..ReadOptions::default() });
+}
+
+#[test]
+fn a_header_with_two_ratings_is_refused() {
+    for names in [
+        "rating,user_rating",
+        "score,my_score",
+        "playcount,user_playcount",
+        "playcount,userplaycount",
+        "rating,user_plays",
+        "Rating,Your Rating",
+        "rating,rating_given",
+        "rating,score",
+        "plays,count",
+    ] {
+        let text = format!("user_id,track_id,{names}\na,7,3.5,4\n");
+        assert_columns_required(&text, "line 1: the rating can be in column 3 or 4", "1,2,4");
+    }
+    for names in [
+        "rating,play_count",
+        "rating,label",
+        "rating,ratings_count",
+        "my_score,mean_score",
+        "user_playcount,global_playcount",
+        "plays,display_name",
+        "rating,rating_id",
+    ] {
+        assert_eq!(describe_ratings(format!("user_id,track_id,{names}\na,7,4,9\n"), ReadOptions::default()), "a/7=4");
+    }
+}
+
+#[test]
+fn a_comment_that_can_be_a_header_with_other_columns_is_refused() {
+    for text in [
+        "# track,user,liked\n7,a,4\n",
+        "# title,user,rating\n7,a,4\n",
+        "%track,account,liked\n% note\n7,a,4\n",
+        "# track,user,liked\n7,a,4,x\n",
+        "# track user liked\n7 a 4\n",
+        "# track user rating\n7,a,4\n",
+        "# track id, user id, rating\n7\ta\t4\n",
+    ] {
+        assert_columns_required(text, "line 1: the comment can be a header", "2,1,3");
+        assert_eq!(describe_ratings(text, ReadOptions { has_header: Some(false), ..ReadOptions::default() }), "7/a=4");
+    }
+    for comment in ["# user,track,liked", "# user track rating", "# Ratings of May", "# x,y,z"] {
+        assert_eq!(describe_ratings(format!("{comment}\na,7,4\n"), ReadOptions::default()), "a/7=4");
+    }
+}
+
+#[test]
+fn the_header_option_does_not_skip_a_rating_below_a_commented_header() {
+    let options = ReadOptions { has_header: Some(true), ..ReadOptions::default() };
+    for text in ["# track,user,rating\n7,a,4\n8,b,2\n", "# x,y,z\na,7,4\nb,8,2\n", "# x y z\na 7 4\nb 8 2\n"] {
+        for columns in [None, "2,1,3".parse().ok()] {
+            let error = read_dataset(text.as_bytes(), None, ReadOptions { columns, ..options }).err().expect(text);
+            assert!(error.to_string().contains("line 1: the header can be this comment or line 2"), "{error}");
+        }
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4 b/8=2");
+    }
+    for text in ["# saved by pandas\n0,1,2\na,7,4\n", "# x,y,z\ntrack,user,rating\n7,a,4\n"] {
+        assert_eq!(describe_ratings(text, options), "a/7=4");
+    }
+}
+
+#[test]
+fn equal_titles_are_refused_if_another_column_distinguishes_them() {
+    for (names, title) in [
+        ("track_name,artist_names", "Home"),
+        ("track_name,artist_credit_name", "Home"),
+        ("track_name,isrc", "Home"),
+        ("track_name,album", "Home"),
+        ("track,albumartist", "Home"),
+        ("song,singer", "Hold On"),
+    ] {
+        let create_text = |value| format!("user,{names},rating\na,{title},x,4\nb,{title},{value},2\n");
+        assert_columns_required(&create_text("y"), &format!("line 3: the track {title:?} has \"y\""), "1,2,4");
+        assert_eq!(describe_ratings(create_text("x"), ReadOptions::default()), format!("a/{title}=4 b/{title}=2"));
+    }
+    for names in ["track_name,user_country", "track_name,date", "track,country", "track_id,artist"] {
+        let text = format!("user,{names},rating\na,t,x,4\nb,t,y,2\n");
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/t=4 b/t=2");
+    }
+}
+
+#[test]
+fn a_missing_role_is_not_given_to_a_column_with_another_meaning() {
+    for (header, expected) in [
+        ("isrc,artist,rating", "the track can be in column 2 or 1"),
+        ("isrc,track_name,rating", "does not name a user column"),
+        ("artist,track,plays", "does not name a user column"),
+        ("artist_names,track,plays", "does not name a user column"),
+        ("title,track_id,plays", "does not name a user column"),
+        ("user_id,user_country,rating", "does not name a track column"),
+        ("user_id,track_id,artist_id", "does not name a rating column"),
+        ("user_id,track_id,playlist_id", "does not name a rating column"),
+        ("user_id,track_id,user_age", "does not name a rating column"),
+        ("user_id,track_id,avg_rating", "does not name a rating column"),
+    ] {
+        assert_columns_required(&format!("{header}\na,7,4\n"), expected, "1,2,3");
+    }
+    for header in
+        ["user,title,rating", "account_id,song_code,rating", "user,track,scaled_rating", "person,track_name,plays"]
+    {
+        assert_eq!(describe_ratings(format!("{header}\na,7,4\n"), ReadOptions::default()), "a/7=4");
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "3 of 3 files are misread")]
+    fn a_column_with_an_unknown_name_is_not_misread() {
+        let texts = [
+            "genre,track_id,rating\nrock,7,4\n",
+            "user,track,liked,rating\na,7,1,3.85\n",
+            "user,song,singer,rating\na,Home,x,4\na,Home,y,2\n",
+        ];
+        let count =
+            texts.iter().filter(|text| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_ok()).count();
+        assert!(count == 0, "{count} of {} files are misread", texts.len());
+    }
 
     #[test]
     #[ignore = "known issue"]

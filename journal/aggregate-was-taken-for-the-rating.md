@@ -1,0 +1,15 @@
+# A track's aggregate was taken for the user's rating
+
+**Found by** a tester, a language model, with `duet train`.
+
+**How it showed.** With the header `user_id,track_id,rating,user_rating`, the model was trained on the tracks' means, and the exit status was 0.
+
+**Cause.** The name without a prefix won, and a second rating was reported only if the name with a prefix had won.
+
+**Fix.** Any second column with a rating's noun in its name makes the header ambiguous, unless it is named as an aggregate, an ID or a time. One preference
+remains: a plain `rating` to a plain name such as `plays` or `label`. A rating with an unknown name, as in `user,track,liked,rating`, still goes unnoticed,
+because refusing every unknown column would refuse most files with more than three.
+
+**Cost.** A header with `rating,score`, `rating,total_plays` or `plays,label` needs `--columns`.
+
+**Test.** `a_header_with_two_ratings_is_refused`.
