@@ -11,7 +11,7 @@ and signed X, so the upload was acked. Both operators were then restored to thei
 
 **Fix.** The change was undone, because a silent loss is worse than a stall. A replacement is empty again and has no `AckedBlock`. In this case the deployment stops and reports the acked block that it lacks.
 
-**Cost.** A publication can be voided again. The helper's latest version then goes back by one, and publication stops if its [workers have restarted](workers-do-not-return-from-a-lost-version.md).
+**Cost.** A publication can be voided again. The helper's latest version then goes back by one, and publication stops if [either operator's workers have lost their builds](workers-do-not-return-from-a-lost-version.md).
 
 **Untried idea.** A replacement could keep the publication if it had another `term_id` than its original. Giving it no `AckedBlock` is not enough, because the workers must record its publication.
 

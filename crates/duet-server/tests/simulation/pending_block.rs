@@ -66,8 +66,8 @@ fn an_empty_block_replaces_a_refused_publication() {
 
 /// Has the helper sign a block that publishes a version and ends the epoch, and drops the signature. Then restores the
 /// coordinators of `restored_parties`: the leader's to the block before it, and the helper's to an earlier version.
-/// The workers of `restarted_parties` restart before the restore, and the leader gets no attestation for
-/// `attestation_delay_seconds` after it.
+/// The workers of `restarted_parties` restart before the restore, the leader's together with its coordinators.
+/// The leader gets no attestation for `attestation_delay_seconds` after the restore.
 pub fn measure_republication_delay(
     directory: &Path,
     restored_parties: &[Party],
@@ -109,6 +109,11 @@ pub fn measure_republication_delay(
     assert_eq!(read_position(&scenario, Party::Helper), (epoch + 1, next_version + 1), "the helper lacks the block");
 
     let world = &mut scenario.world;
+    if restarted_parties.contains(&Party::Leader) {
+        for id in world.topology.list_nodes(Party::Leader, Role::Coordinator) {
+            world.stop_process(id, false);
+        }
+    }
     for &party in restored_parties {
         for id in world.topology.list_nodes(party, Role::Coordinator) {
             world.stop_process(id, false);

@@ -157,6 +157,17 @@ fn restarted_workers_return_from_a_voided_version() {
     });
 }
 
+/// The leader's nodes restart, and forget their builds of a version that is then voided. The helper's workers run
+/// throughout, but have dropped the totals of its round. In the control the leader does not restart.
+#[test]
+#[ignore = "known issue"]
+#[should_panic(expected = "seconds until the leader has two more versions")]
+fn a_restarted_leader_builds_a_voided_version_again() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, &[Party::Helper], if has_trigger { &[Party::Leader] } else { &[] }, 0)
+    });
+}
+
 /// The helper's workers have only the version of a block that both ledgers then lose. In the control they do not restart.
 #[test]
 #[ignore = "known issue"]
