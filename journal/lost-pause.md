@@ -7,8 +7,8 @@ dropped a pause and drains too.
 
 **Cause.** Blocks come back from the other operator. The settings were in the operator's own Raft log only.
 
-**Fix.** The pause, the drains, the approval and the choice of HPKE key have a revision, and every worker stores them. A command waits for `copy_count` workers, if
-that many answer. The primary commits the [changes that its ledger lacks](old-record-undid-a-pause.md)
+**Fix.** The pause, the drains, the approval and the choice of HPKE key have a revision, and every worker stores them. A command waits for `copy_count` workers, and
+[fails without them](unstored-setting-was-confirmed.md). The primary commits the [changes that its ledger lacks](old-record-undid-a-pause.md)
 before it registers the worker. Starting paused after a recovery was rejected, because a
 wipe beside a restore is not noticed, and an outage would need an administrator to end.
 

@@ -2,26 +2,31 @@
 //!
 //! The other operator does not have them, so after a restore or a recovery only that copy can bring them back.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use duet_control::{LedgerRecord, TIMING};
 use duet_ledger::{Change, Command, CosignedChange, Settings};
 use duet_model::Rule;
 use duet_transport::Side;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
 
 use super::term::PrimaryState;
 use crate::api::StoreLedgerRecord;
 
-/// The workers that are asked to store a change before it is confirmed. The others get it with their next status.
+/// The workers that are asked to store a change at one time. Those that are not asked get it with their next status.
 const MAX_DIRECT_COPY_COUNT: usize = 16;
+/// With an election and the registration period, this stays below the 10 s for which an administrator awaits the answer.
+const STORE_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl PrimaryState {
-    /// Commits `change`, and returns once `copy_count` workers have stored the result, or all that can.
+    /// Commits `change`, and returns once `copy_count` workers have stored the result.
+    ///
+    /// If too few do, it fails although `change` stays in the ledger. The same `change` can then be repeated.
     pub(super) async fn change_recorded_settings(&self, change: Change) -> Result<()> {
         // An approval is judged by the settings that the workers bring back, and a drain by those workers.
         let deadline = self.scheduler.lock().get_registration_deadline();
@@ -29,9 +34,13 @@ impl PrimaryState {
         if let Change::SetApproval(Some(approval)) = &change {
             self.check_worker_memory(&approval.change)?;
         }
-        self.commit_command(Command::ChangeSetting(change, self.term_id)).await?;
-        self.store_settings(self.coordinator.read_ledger(|ledger| ledger.get_settings().clone())).await;
-        Ok(())
+        if self.coordinator.read_ledger(|ledger| is_already_reset(ledger.get_settings(), &change)) {
+            // A restored ledger may lack a later approval or drain. The workers that store the settings have merged theirs.
+            self.store_settings(&change).await?;
+            self.coordinator.read_ledger(|ledger| check_reset(ledger.get_settings(), &change))?;
+        }
+        self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await?;
+        self.store_settings(&change).await
     }
 
     /// Returns whether a worker has brought its copy of the settings, or none is running.
@@ -70,19 +79,80 @@ impl PrimaryState {
         Ok(())
     }
 
-    async fn store_settings(&self, settings: Settings) {
-        let request = StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
-        let mut workers = self.scheduler.lock().list_workers();
-        workers.sort_by_key(|worker| worker.is_draining || worker.state.get_fault().is_some());
-        let client = &self.coordinator.client;
-        let calls: FuturesUnordered<_> = (workers.iter().take(MAX_DIRECT_COPY_COUNT))
-            .map(|worker| client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout))
-            .collect();
-        let copy_count = self.coordinator.policy.copy_count;
-        let stored_count =
-            calls.filter(|result| std::future::ready(matches!(result, Ok(Ok(()))))).take(copy_count).count().await;
-        if stored_count < copy_count {
-            tracing::warn!(stored_count, copy_count, "too few workers have stored the settings so far");
+    /// Fails unless `copy_count` workers store the ledger's settings within [`STORE_TIMEOUT`]. The error describes `change`.
+    async fn store_settings(&self, change: &Change) -> Result<()> {
+        let (client, copy_count) = (&self.coordinator.client, self.coordinator.policy.copy_count);
+        let mut stored_addresses = BTreeSet::new();
+        let store = async {
+            loop {
+                let mut workers = self.scheduler.lock().list_workers();
+                workers.retain(|worker| !stored_addresses.contains(&worker.info.address));
+                workers.sort_by_key(|worker| worker.is_draining || worker.state.get_fault().is_some());
+                // The settings are read after `workers`, so that they cover the copies with which those have registered.
+                let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
+                let request = &StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
+                let calls = Vec::from_iter(workers.into_iter().map(|worker| async move {
+                    let result =
+                        client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout).await;
+                    matches!(result, Ok(Ok(()))).then_some(worker.info.address)
+                }));
+                let mut results = stream::iter(calls).buffer_unordered(MAX_DIRECT_COPY_COUNT);
+                while let Some(address) = results.next().await {
+                    stored_addresses.extend(address);
+                    if stored_addresses.len() >= copy_count {
+                        return;
+                    }
+                }
+                sleep(TIMING.retry_delay).await;
+            }
+        };
+        let is_stored = timeout(STORE_TIMEOUT, store).await.is_ok();
+        ensure!(
+            is_stored,
+            "{} in this operator's ledger, but that may not outlast a restore of the coordinators, because only {} of \
+             copy_count={copy_count} workers have stored it; repeat the command when enough workers run and can write \
+             to their disks{}",
+            describe_effect(change),
+            stored_addresses.len(),
+            match change {
+                Change::SetApproval(Some(_)) => ", unless both operators have agreed on the change by then",
+                _ => "",
+            }
+        );
+        Ok(())
+    }
+}
+
+/// Returns whether `change` withdraws an approval or ends a drain that `settings` does not have.
+fn is_already_reset(settings: &Settings, change: &Change) -> bool {
+    match change {
+        Change::SetApproval(None) => settings.approval.is_none(),
+        Change::SetDraining { address, is_draining: false } => !settings.draining_addresses.contains(address),
+        _ => false,
+    }
+}
+
+/// Fails if `change` withdraws an approval or ends a drain of which `settings` has no record. A repetition passes.
+fn check_reset(settings: &Settings, change: &Change) -> Result<()> {
+    match change {
+        Change::SetApproval(None) => ensure!(settings.has_approval_revision(), "this operator has no pending approval"),
+        Change::SetDraining { address, is_draining: false } => {
+            ensure!(settings.has_drain_revision(address), "{address} is not being drained")
         }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn describe_effect(change: &Change) -> String {
+    match change {
+        Change::SetPaused(true) => "the pause is in effect".into(),
+        Change::SetPaused(false) => "no pause is in effect".into(),
+        Change::SetApproval(Some(approval)) => format!("the approval ({}) is in effect", approval.change),
+        Change::SetApproval(None) => "the withdrawal is in effect".into(),
+        Change::SetDraining { address, is_draining: true } => format!("the drain of {address} is in effect"),
+        Change::SetDraining { address, is_draining: false } => format!("no drain of {address} is in effect"),
+        Change::RotateSealingKey(_) => "the new sealing key is in effect".into(),
+        Change::DeleteSealingKeys(_) => "root.key is unchanged; the deletion of the keys is in effect".into(),
     }
 }

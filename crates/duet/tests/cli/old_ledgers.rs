@@ -22,6 +22,7 @@ use crate::support::{TEST_TIMEOUT, assert_failure, collect_output, run_duet, sta
 
 const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 const OUT_OF_DATE: &str = "the ledger may be out of date";
+const NOT_STORED: &str = "may not outlast a restore of the coordinators";
 /// All running workers record an ack within about a second.
 const RECORD_DELAY: Duration = Duration::from_secs(5);
 
@@ -315,7 +316,8 @@ async fn restored_settings_do_not_undo_a_later_pause() {
         .await;
 
     kill_nodes(&cluster, &workers);
-    admin.configure(Change::SetPaused(true)).await.unwrap();
+    let error = admin.configure(Change::SetPaused(true)).await.unwrap_err();
+    assert!(error.to_string().contains(NOT_STORED), "{error}");
     kill_nodes(&cluster, &coordinators);
     start_nodes(&cluster, &[&coordinators[..], &workers].concat());
     wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == workers.len())
@@ -357,6 +359,88 @@ async fn a_restored_approval_is_not_used_before_the_workers_show_its_withdrawal(
 }
 
 #[tokio::test]
+async fn a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let directory = directory.path();
+    for party in PARTIES {
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[party], role));
+        let nodes = [&workers[..], &coordinators].concat();
+        let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
+        let [approval, commands @ ..] = ["parameters --rounds-per-epoch 300", "withdraw", "pause"]
+            .map(|command| format!("{command} --config {}/duet.toml", get_party_name(party)));
+        wait_for_status(&cluster, party, "the operator is ready", is_ready).await;
+        run_duet(directory, &approval).await;
+        cluster.pause(coordinators[0].id).unwrap();
+        back_up_nodes(&coordinators, "old");
+        cluster.resume(coordinators[0].id).unwrap();
+        let assert_settings = async || {
+            let status = cluster.get_admin(party).unwrap().get_ledger_status().await.unwrap();
+            assert!(status.is_paused && status.changes.own_approval.is_none(), "{status:?}");
+        };
+
+        kill_nodes(&cluster, &workers);
+        for command in &commands {
+            assert_failure(directory, command, NOT_STORED).await;
+        }
+        assert_settings().await;
+        start_nodes(&cluster, &workers);
+        wait_for_status(&cluster, party, "the workers register", is_ready).await;
+        for command in &commands {
+            run_duet(directory, command).await;
+        }
+
+        kill_nodes(&cluster, &nodes);
+        restore_nodes(&coordinators, "old");
+        start_nodes(&cluster, &nodes);
+        wait_for_status(&cluster, party, "the operator has recovered", is_ready).await;
+        assert_settings().await;
+    }
+}
+
+#[tokio::test]
+async fn a_setting_with_fewer_than_copy_count_copies_fails_and_can_be_repeated() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 4);
+    })
+    .await;
+    let (directory, admin) = (directory.path(), cluster.get_admin(Party::Leader).unwrap());
+    let workers = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker);
+    let [cancelled_address, removed_address] = [0, 1].map(|index| workers[index].rpc.advertised.to_string());
+    for address in [cancelled_address.clone(), removed_address.clone()] {
+        admin.configure(Change::SetDraining { address, is_draining: true }).await.unwrap();
+    }
+    admin.configure(Change::SetPaused(true)).await.unwrap();
+    let commands = [
+        "resume",
+        "rotate sealing-key",
+        "parameters --rounds-per-epoch 300",
+        &format!("drain --cancel {cancelled_address}"),
+        &format!("remove {removed_address}"),
+    ]
+    .map(|command| format!("{command} --config leader/duet.toml"));
+
+    kill_nodes(&cluster, &workers[..3]);
+    for command in &commands {
+        assert_failure(directory, command, "only 1 of copy_count=2 workers").await;
+    }
+    start_nodes(&cluster, &workers[..1]);
+    wait_for_status(&cluster, Party::Leader, "a second worker registers", |status| status.workers.len() == 2).await;
+    for command in &commands {
+        run_duet(directory, command).await;
+    }
+    for worker in [workers[0], workers[3]] {
+        let settings = read_record(worker).settings;
+        assert!(!settings.is_paused && settings.draining_addresses.is_empty(), "{settings:?}");
+        assert!(settings.approval.is_some() && settings.sealing_key_id != Default::default(), "{settings:?}");
+    }
+    for command in ["drain --cancel", "remove"] {
+        let command = format!("{command} typo:7400 --config leader/duet.toml");
+        assert_failure(directory, &command, "typo:7400 is not being drained").await;
+    }
+}
+
+#[tokio::test]
 async fn a_worker_that_missed_a_recovery_does_not_undo_a_later_pause() {
     let (directory, cluster) = start_cluster(1, 2).await;
     let admin = cluster.get_admin(Party::Helper).unwrap();
@@ -393,7 +477,10 @@ async fn a_command_before_the_workers_register_keeps_the_settings_that_they_stor
     wipe_nodes(&cluster, &coordinators);
     run_duet(directory.path(), &format_recovery(coordinators[0])).await;
     start_nodes(&cluster, &coordinators);
-    wait_until("the pause succeeds", async || admin.configure(Change::SetPaused(true)).await.is_ok()).await;
+    wait_until("the pause is in the ledger", async || {
+        admin.configure(Change::SetPaused(true)).await.is_err_and(|error| error.to_string().contains(NOT_STORED))
+    })
+    .await;
     start_nodes(&cluster, &workers);
     let has_workers = |status: &LedgerStatus| status.workers.len() == workers.len();
     wait_for_status(&cluster, Party::Helper, "the workers register", has_workers).await;
