@@ -35,6 +35,7 @@ pub use row::{
     SATURATION, Track, convert_to_max_unit, generate_initial_rows,
 };
 pub use rule::{
-    MAX_RATING_COUNT, Rating, SessionInput, Update, compute_rare_update_norm, compute_step_decay, select_ratings, train,
+    MAX_RATING_COUNT, Rating, SessionInput, Update, compute_rare_update_norm, compute_step_decay,
+    select_prediction_ratings, select_ratings, train,
 };
 pub use settings::{DEFAULT_MAX_STALENESS, DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Rule, Settings};

@@ -4,8 +4,9 @@
 //! expectation-maximization for every row, whatever its popularity. `docs/learning.md` has the formulas.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::rngs::ChaCha12Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngExt};
+use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
 use crate::disclosure::{Disclosure, choose_disclosures};
@@ -87,6 +88,15 @@ pub fn select_ratings(ratings: &[Rating], rng: &mut impl Rng) -> Vec<Rating> {
         return ratings.to_vec();
     }
     ratings.sample(rng, MAX_RATING_COUNT).copied().collect()
+}
+
+/// Samples at most [`MAX_RATING_COUNT`] ratings for [`Listener::fit`](crate::Listener::fit). The rows must be distinct.
+/// The result depends only on the set of `ratings`.
+pub fn select_prediction_ratings(ratings: &[Rating]) -> Vec<Rating> {
+    let mut sorted_ratings = ratings.to_vec();
+    sorted_ratings.sort_unstable_by_key(|rating| rating.row);
+    // The sample needs no secret seed, because no update is computed from it.
+    select_ratings(&sorted_ratings, &mut ChaCha12Rng::seed_from_u64(0))
 }
 
 /// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.

@@ -1,9 +1,9 @@
-//! Recommendation quality on held-out ratings.
+//! Recommendation quality on held-out ratings, from the ratings that a phone samples and the rows that it fetches.
 
 use std::collections::BTreeSet;
 
 use duet_dpf::serve_row;
-use duet_model::{Listener, MARK_LANE, Rating, Row, Settings};
+use duet_model::{Listener, Rating, Row, Settings, select_prediction_ratings};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -27,7 +27,7 @@ pub struct RankingQuality {
 /// Returns the root mean squared error over all held-out ratings, or `None` if there are none. An unseen
 /// user is a listener with no ratings, and an unseen track is a row of zeros.
 pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<f64> {
-    let rows = &clear_spare_lanes(rows);
+    let rows = &serve_rows(rows);
     // Summed in a fixed order, so that the result does not depend on thread scheduling.
     let squared_errors: Vec<f64> = (dataset.test_ratings.par_iter())
         .map(|(user, held_out)| {
@@ -46,7 +46,7 @@ pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Opt
 /// Scores the model's recommendations and a popularity baseline. Returns `None` if no known user has a
 /// relevant held-out rating.
 pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<RankingQuality> {
-    let rows = &clear_spare_lanes(rows);
+    let rows = &serve_rows(rows);
     let rows_by_popularity = dataset.list_rows_by_popularity();
     let users = dataset.test_ratings.iter().filter_map(|(user, held_out)| {
         let liked = held_out.iter().filter(|test| f64::from(test.value) >= settings.rating_mean);
@@ -74,16 +74,16 @@ pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> 
         .then(|| RankingQuality { ndcg_at_10: average_column(0), popularity_ndcg_at_10: average_column(1) })
 }
 
-/// Phones never fetch the spare lane, and a [`Listener`] would take what a faulty phone has added to it for a mark.
-fn clear_spare_lanes(rows: &[Row]) -> Vec<Row> {
-    let mut rows = rows.to_vec();
-    rows.iter_mut().for_each(|row| row[MARK_LANE] = 0);
-    rows
+/// Returns `rows` as phones fetch them: with rounded embeddings, and without the spare lane. A [`Listener`] would take
+/// what a faulty phone has added to that lane for a mark.
+fn serve_rows(rows: &[Row]) -> Vec<Row> {
+    rows.par_iter().map(serve_row).collect()
 }
 
-fn fit_listener(settings: &Settings, ratings: &[Rating], rows: &[Row]) -> Listener {
-    let fetched = Vec::from_iter(ratings.iter().map(|rating| serve_row(&rows[rating.row as usize])));
-    Listener::fit(settings, ratings, &fetched)
+fn fit_listener(settings: &Settings, ratings: &[Rating], served_rows: &[Row]) -> Listener {
+    let selected_ratings = select_prediction_ratings(ratings);
+    let fetched = Vec::from_iter(selected_ratings.iter().map(|rating| served_rows[rating.row as usize]));
+    Listener::fit(settings, &selected_ratings, &fetched)
 }
 
 fn compute_ndcg(ranked_rows: impl Iterator<Item = u32>, relevant_rows: &[Option<u32>]) -> f64 {

@@ -4,9 +4,8 @@ use std::collections::{HashSet, VecDeque};
 use std::iter;
 use std::time::Duration;
 
-use duet_model::{Listener, SessionInput, select_cover_rows, select_ratings, train};
+use duet_model::{Listener, SessionInput, select_cover_rows, select_prediction_ratings, select_ratings, train};
 use duet_protocol::{MutableParameters, Version};
-use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 
 use super::outbox::Draft;
@@ -224,10 +223,7 @@ impl Phone {
         }
         self.validate_row_indices(candidates.iter().copied())?;
         let mut excluded_rows = self.validate_ratings(ratings)?;
-        let mut sorted_ratings = ratings.to_vec();
-        sorted_ratings.sort_unstable_by_key(|rating| rating.row);
-        // The sample needs no secret seed, because no update is computed from it.
-        let selected_ratings = select_ratings(&sorted_ratings, &mut ChaCha12Rng::seed_from_u64(0));
+        let selected_ratings = select_prediction_ratings(ratings);
         let rated_indices = Vec::from_iter(selected_ratings.iter().map(|rating| rating.row));
         // Candidates are filtered only after the last fetch, so that no fetch depends on the ratings.
         let batches = Vec::from_iter(iter::once(&rated_indices[..]).chain(candidates.chunks(duet_dpf::MAX_ROWS)));

@@ -1,9 +1,12 @@
 use std::ops::RangeInclusive;
 
-use duet_model::{BIAS_LANE, COUNT_LANE, MAX_UNIT, NoiseSettings, Rating, Row, Settings, Track};
+use duet_dpf::serve_row;
+use duet_model::{
+    BIAS_LANE, COUNT_LANE, Listener, MAX_UNIT, NoiseSettings, Rating, Row, Settings, Track, select_prediction_ratings,
+};
 use duet_training::{
-    CurvePoint, Dataset, GeneratorOptions, PlaintextBackend, Plan, PlanOptions, ReadOptions, measure_ranking,
-    measure_rmse, render_learning_curve,
+    CurvePoint, Dataset, GeneratorOptions, PlaintextBackend, Plan, PlanOptions, ReadOptions, TestRating,
+    measure_ranking, measure_rmse, render_learning_curve,
 };
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -145,6 +148,41 @@ fn ndcg_does_not_depend_on_the_order_or_the_repeats_of_lines() {
     assert_eq!(measure_ndcg(&training_lines, &test_lines), expected);
 }
 
+/// Holds out each listener's 10 recommendations with their predicted values, computed as in `Phone::recommend`. Metrics
+/// that make the same predictions report an RMSE of 0 and an NDCG of 1.
+fn assert_metrics_match_phones(rating_count: u32) {
+    let ratings_per_user = rating_count..=rating_count;
+    let options =
+        GeneratorOptions { seed: 1, user_count: 100, track_count: 1_500, ratings_per_user, zipf_exponent: 1.0 };
+    let plan = create_plan(Dataset::generate(&options), 100, 5);
+    let (_, rows) = train_plan(&plan, 0);
+    let served_rows = Vec::from_iter(rows.iter().map(serve_row));
+    let Plan { mut dataset, settings, .. } = plan;
+    for (user, ratings) in (0..).zip(&dataset.ratings) {
+        let selected_ratings = select_prediction_ratings(ratings);
+        let rated_rows = Vec::from_iter(selected_ratings.iter().map(|rating| served_rows[rating.row as usize]));
+        let unrated = (0..).zip(&served_rows).filter(|(row, _)| ratings.iter().all(|rating| rating.row != *row));
+        let ranked = Listener::fit(&settings, &selected_ratings, &rated_rows).rank(unrated, 10);
+        // NDCG is 1 only if the relevant tracks are a prefix of the list.
+        let relevant = ranked.into_iter().take_while(|rating| f64::from(rating.value) >= settings.rating_mean);
+        let held_out =
+            relevant.map(|Rating { row, value }| TestRating { row: Some(row), unseen_track_id: None, value });
+        dataset.test_ratings.insert(Some(user), held_out.collect());
+    }
+    let rmse = measure_rmse(&dataset, &settings, &rows).unwrap();
+    assert_eq!((rmse, measure_ranking(&dataset, &settings, &rows).unwrap().ndcg_at_10), (0.0, 1.0));
+}
+
+#[test]
+fn metrics_sample_a_large_library_as_a_phone_does() {
+    assert_metrics_match_phones(1_000);
+}
+
+#[test]
+fn metrics_predict_from_served_rows() {
+    assert_metrics_match_phones(200);
+}
+
 fn generate_large_libraries() -> Dataset {
     Dataset::generate(&GeneratorOptions {
         seed: 1,
@@ -230,6 +268,32 @@ mod known_issues {
     fn training_with_200_rounds_an_epoch_beats_biases_alone() {
         let ratio = measure_rmse_ratio_to_biases(&create_plan(generate_large_libraries(), 5, 10));
         assert!(ratio < 1.0, "biases alone predict better: the ratio of test RMSE is {ratio}");
+    }
+
+    /// The baseline has the same rows, but fits each listener to all ratings, as centralized training does.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a fit to all ratings predicts better")]
+    fn predictions_for_large_libraries_are_within_1_percent_of_a_fit_to_all_ratings() {
+        let options = GeneratorOptions {
+            seed: 1,
+            user_count: 300,
+            track_count: 1_500,
+            ratings_per_user: 1_000..=1_000,
+            zipf_exponent: 1.0,
+        };
+        let plan = create_plan(Dataset::generate(&options), 300, 10);
+        let (curve, rows) = train_plan(&plan, 0);
+        let mut squared_error = 0.0;
+        for (ratings, held_out) in plan.dataset.ratings.iter().zip(plan.dataset.test_ratings.values()) {
+            let rated_rows = Vec::from_iter(ratings.iter().map(|rating| rows[rating.row as usize]));
+            let listener = Listener::fit(&plan.settings, ratings, &rated_rows);
+            for test in held_out {
+                squared_error += f64::from(listener.predict(&rows[test.row.unwrap() as usize]) - test.value).powi(2);
+            }
+        }
+        let ratio = curve[10].test_rmse / (squared_error / plan.dataset.count_test_ratings() as f64).sqrt();
+        assert!(ratio < 1.01, "a fit to all ratings predicts better: the ratio of test RMSE is {ratio}");
     }
 
     /// A forgery in every round confirms itself, as a real hit does.
