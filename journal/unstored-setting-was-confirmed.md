@@ -11,12 +11,11 @@ withdrawn restore was published. A pause ended in the same way, and uploads were
 restore. This covers `pause`, `resume`, `drain`, `remove`, `rotate sealing-key`, `model restore`, `parameters` and `withdraw`. Refusing before the commit was rejected, because an administrator
 must be able to pause or withdraw during an outage.
 
-`withdraw`, `drain --cancel` and `remove` refused to run twice, so they could not have been repeated. They now succeed if the ledger records that the approval or the drain has ended.
+The first version let `withdraw`, `drain --cancel` and `remove` be repeated. A second tester found that `withdraw` could then succeed after the change was published, or claim an effect
+without a commit, and that `remove` accepted a worker whose drain had been cancelled. That part is undone: the next command that succeeds confirms all the settings.
 
-**Cost.** While fewer than `copy_count` workers can write to their disks, these commands take 4 s and fail, although the setting applies. They must be repeated later.
-Until then `duet drain` does not wait for its worker, and `--delete-expired` does not rewrite `root.key`.
+**Cost.** While fewer than `copy_count` workers can write to their disks, these commands take 4 s and fail, although the setting applies.
+`duet drain` then does not wait for its worker, and `--delete-expired` does not rewrite `root.key`.
 
-**Limit.** The ledger records at most 16 ended drains. A repeated `remove` or `drain --cancel` whose record is gone stores the settings, and then fails with `is not being drained`.
-
-**Tests.** `a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore` and `a_setting_with_fewer_than_copy_count_copies_fails_and_can_be_repeated` in
-`crates/duet/tests/cli/old_ledgers.rs`. Two tests in that file pause while no worker runs. They now require this error, and keep their other assertions.
+**Tests.** `a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore` and `a_setting_with_fewer_than_copy_count_copies_fails_until_a_later_command_confirms_it` in
+`crates/duet/tests/cli/old_ledgers.rs`. Two tests in that file pause while no worker runs. They now require this error, and keep their other assertions. The second tester judged both as strict as before.

@@ -206,11 +206,14 @@ def test_iterable_with_a_length_loses_no_items(cluster: Cluster, tmp_path: Path)
     assert {rating.row for rating in recommendations} == {1, 2}
 
 
-@pytest.mark.parametrize("ratings", [iter(RATINGS), [(1, 3.0)], [Rating(row=1, value=None)]])  # type: ignore[arg-type]
-def test_session_with_a_wrong_type_sets_the_delay(cluster: Cluster, tmp_path: Path, ratings: Any) -> None:
+@pytest.mark.parametrize(
+    "arguments",
+    [[iter(RATINGS)], [[(1, 3.0)]], [[Rating(row=1, value=None)]], [RATINGS, object()]],  # type: ignore[arg-type]
+)
+def test_session_with_a_wrong_type_sets_the_delay(cluster: Cluster, tmp_path: Path, arguments: list[Any]) -> None:
     phone = open_phone(cluster, tmp_path)
     with pytest.raises((TypeError, AttributeError)):
-        asyncio.run(phone.run_session(ratings))
+        asyncio.run(phone.run_session(*arguments))
     assert 60_000 <= phone.get_next_session_delay_ms() <= 960_000
 
 

@@ -63,16 +63,6 @@ impl Settings {
             && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision { term_id, number }))
     }
 
-    /// Returns whether this copy records an approval or its withdrawal.
-    pub fn has_approval_revision(&self) -> bool {
-        self.revisions.contains_key(&SettingKey::Approval)
-    }
-
-    /// Returns whether this copy records a drain of `address` or its end.
-    pub fn has_drain_revision(&self, address: &str) -> bool {
-        self.revisions.contains_key(&SettingKey::Drain(address.into()))
-    }
-
     /// Takes each later value of `other`. If two changes of a setting were each made without the other, this copy's wins:
     /// the ledger that is in use has replaced the one in which the other was made.
     pub fn merge(&mut self, other: &Self) {

@@ -68,11 +68,12 @@ class Phone(generated.Phone):
         return await self._run_call(super().recommend, ratings, list(candidates), count, cancellation)
 
     async def _run_limited_session(self, ratings: list[Rating], cancellation: Cancellation | None) -> SessionReport:
-        """Lets the SDK refuse a session whose `ratings` UniFFI cannot convert, because only the SDK sets the delay."""
+        """Lets the SDK refuse a session whose arguments UniFFI cannot convert, because only the SDK sets the delay."""
         try:
             _check_ratings_type(ratings)
             return await super().run_session(ratings, cancellation)
         except (AttributeError, TypeError, ValueError, OverflowError):
+            cancellation = cancellation if isinstance(cancellation, Cancellation) else None
             with suppress(ERROR_CLASSES["InvalidArgument"]):
                 return await super().run_session([INVALID_RATING], cancellation)
             raise

@@ -26,18 +26,14 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(4);
 impl PrimaryState {
     /// Commits `change`, and returns once `copy_count` workers have stored the result.
     ///
-    /// If too few do, it fails although `change` stays in the ledger. The same `change` can then be repeated.
+    /// If too few do, it fails although `change` stays in the ledger. Workers store all the settings together, so
+    /// the next change that succeeds confirms it.
     pub(super) async fn change_recorded_settings(&self, change: Change) -> Result<()> {
         // An approval is judged by the settings that the workers bring back, and a drain by those workers.
         let deadline = self.scheduler.lock().get_registration_deadline();
         sleep(deadline.saturating_sub(self.get_time())).await;
         if let Change::SetApproval(Some(approval)) = &change {
             self.check_worker_memory(&approval.change)?;
-        }
-        if self.coordinator.read_ledger(|ledger| is_already_reset(ledger.get_settings(), &change)) {
-            // A restored ledger may lack a later approval or drain. The workers that store the settings have merged theirs.
-            self.store_settings(&change).await?;
-            self.coordinator.read_ledger(|ledger| check_reset(ledger.get_settings(), &change))?;
         }
         self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await?;
         self.store_settings(&change).await
@@ -86,10 +82,12 @@ impl PrimaryState {
         let store = async {
             loop {
                 let mut workers = self.scheduler.lock().list_workers();
-                workers.retain(|worker| !stored_addresses.contains(&worker.info.address));
-                workers.sort_by_key(|worker| worker.is_draining || worker.state.get_fault().is_some());
                 // The settings are read after `workers`, so that they cover the copies with which those have registered.
                 let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
+                workers.retain(|worker| !stored_addresses.contains(&worker.info.address));
+                // The disk of a draining worker may be erased.
+                workers.retain(|worker| !settings.draining_addresses.contains(&worker.info.address));
+                workers.sort_by_key(|worker| worker.state.get_fault().is_some());
                 let request = &StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
                 let calls = Vec::from_iter(workers.into_iter().map(|worker| async move {
                     let result =
@@ -110,38 +108,13 @@ impl PrimaryState {
         ensure!(
             is_stored,
             "{} in this operator's ledger, but that may not outlast a restore of the coordinators, because only {} of \
-             copy_count={copy_count} workers have stored it; repeat the command when enough workers run and can write \
-             to their disks{}",
+             copy_count={copy_count} workers have stored it; when enough workers run, are not draining and can write to \
+             their disks, confirm it with `duet pause` if this operator is paused, and otherwise with `duet resume`",
             describe_effect(change),
-            stored_addresses.len(),
-            match change {
-                Change::SetApproval(Some(_)) => ", unless both operators have agreed on the change by then",
-                _ => "",
-            }
+            stored_addresses.len()
         );
         Ok(())
     }
-}
-
-/// Returns whether `change` withdraws an approval or ends a drain that `settings` does not have.
-fn is_already_reset(settings: &Settings, change: &Change) -> bool {
-    match change {
-        Change::SetApproval(None) => settings.approval.is_none(),
-        Change::SetDraining { address, is_draining: false } => !settings.draining_addresses.contains(address),
-        _ => false,
-    }
-}
-
-/// Fails if `change` withdraws an approval or ends a drain of which `settings` has no record. A repetition passes.
-fn check_reset(settings: &Settings, change: &Change) -> Result<()> {
-    match change {
-        Change::SetApproval(None) => ensure!(settings.has_approval_revision(), "this operator has no pending approval"),
-        Change::SetDraining { address, is_draining: false } => {
-            ensure!(settings.has_drain_revision(address), "{address} is not being drained")
-        }
-        _ => {}
-    }
-    Ok(())
 }
 
 fn describe_effect(change: &Change) -> String {
@@ -153,6 +126,8 @@ fn describe_effect(change: &Change) -> String {
         Change::SetDraining { address, is_draining: true } => format!("the drain of {address} is in effect"),
         Change::SetDraining { address, is_draining: false } => format!("no drain of {address} is in effect"),
         Change::RotateSealingKey(_) => "the new sealing key is in effect".into(),
-        Change::DeleteSealingKeys(_) => "root.key is unchanged; the deletion of the keys is in effect".into(),
+        Change::DeleteSealingKeys(_) => {
+            "root.key is unchanged until this command succeeds; the deletion of the keys is in effect".into()
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_control::WorkerStatus;
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
@@ -38,6 +38,7 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
     runtime::block_on(async {
         let admin = config.open_admin()?;
         if cancel {
+            check_draining(&admin, &address).await?;
             return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
         admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await?;
@@ -48,6 +49,13 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
     } else {
         println!("{address} is drained. Stop it, then run `duet remove {address}`.");
     }
+    Ok(())
+}
+
+/// Fails unless `address` has the mark of `duet drain`.
+pub async fn check_draining(admin: &Admin, address: &str) -> Result<()> {
+    let draining_addresses = admin.get_ledger_status().await?.draining_addresses;
+    ensure!(draining_addresses.iter().any(|other| other == address), "{address} is not being drained");
     Ok(())
 }
 

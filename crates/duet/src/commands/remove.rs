@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 
+use super::drain::check_draining;
 use crate::operator::ConfigArgument;
 use crate::runtime;
 
@@ -31,6 +32,7 @@ pub fn run(Arguments { address, config }: Arguments) -> Result<()> {
         let workers = admin.get_ledger_status().await?.workers;
         let message = format!("{address} is still running; run `duet drain {address}` and stop it first");
         ensure!(workers.iter().all(|worker| worker.info.address != address || worker.is_draining), message);
+        check_draining(&admin, &address).await?;
         let deadline = Instant::now() + (WORKER_TIMEOUT_COUNT * worker_timeout).max(MIN_TIMEOUT);
         while !admin.remove_worker(&address).await? {
             ensure!(Instant::now() < deadline, message);

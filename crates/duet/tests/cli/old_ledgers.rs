@@ -386,9 +386,9 @@ async fn a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore() {
         assert_settings().await;
         start_nodes(&cluster, &workers);
         wait_for_status(&cluster, party, "the workers register", is_ready).await;
-        for command in &commands {
-            run_duet(directory, command).await;
-        }
+        let [withdrawal, pause] = &commands;
+        assert_failure(directory, withdrawal, "no pending approval").await;
+        run_duet(directory, pause).await;
 
         kill_nodes(&cluster, &nodes);
         restore_nodes(&coordinators, "old");
@@ -399,7 +399,7 @@ async fn a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore() {
 }
 
 #[tokio::test]
-async fn a_setting_with_fewer_than_copy_count_copies_fails_and_can_be_repeated() {
+async fn a_setting_with_fewer_than_copy_count_copies_fails_until_a_later_command_confirms_it() {
     let (directory, cluster) = start_cluster_with(|options| {
         (options.coordinators_per_operator, options.workers_per_operator) = (1, 4);
     })
@@ -426,18 +426,33 @@ async fn a_setting_with_fewer_than_copy_count_copies_fails_and_can_be_repeated()
     }
     start_nodes(&cluster, &workers[..1]);
     wait_for_status(&cluster, Party::Leader, "a second worker registers", |status| status.workers.len() == 2).await;
-    for command in &commands {
-        run_duet(directory, command).await;
-    }
+    run_duet(directory, "resume --config leader/duet.toml").await;
     for worker in [workers[0], workers[3]] {
         let settings = read_record(worker).settings;
         assert!(!settings.is_paused && settings.draining_addresses.is_empty(), "{settings:?}");
         assert!(settings.approval.is_some() && settings.sealing_key_id != Default::default(), "{settings:?}");
     }
     for command in ["drain --cancel", "remove"] {
-        let command = format!("{command} typo:7400 --config leader/duet.toml");
-        assert_failure(directory, &command, "typo:7400 is not being drained").await;
+        let command = format!("{command} {removed_address} --config leader/duet.toml");
+        assert_failure(directory, &command, "is not being drained").await;
     }
+}
+
+#[tokio::test]
+async fn draining_workers_do_not_count_as_copies_of_a_setting() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 4);
+    })
+    .await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let workers = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker);
+    let (draining_workers, active_workers) = workers.split_at(2);
+    for worker in draining_workers {
+        let address = worker.rpc.advertised.to_string();
+        admin.configure(Change::SetDraining { address, is_draining: true }).await.unwrap();
+    }
+    kill_nodes(&cluster, active_workers);
+    assert_failure(directory.path(), "pause --config leader/duet.toml", "only 0 of copy_count=2 workers").await;
 }
 
 #[tokio::test]
@@ -485,6 +500,7 @@ async fn a_command_before_the_workers_register_keeps_the_settings_that_they_stor
     let has_workers = |status: &LedgerStatus| status.workers.len() == workers.len();
     wait_for_status(&cluster, Party::Helper, "the workers register", has_workers).await;
     assert!(!admin.get_ledger_status().await.unwrap().draining_addresses.is_empty(), "the drain is lost");
+    assert!(admin.get_ledger_status().await.unwrap().is_paused, "the pause is lost");
 }
 
 /// Has the helper sign the seal of round 0, and gives `workers` the time to sum it. Then stops those, restores the helper's
@@ -872,5 +888,68 @@ mod known_issues {
     #[should_panic(expected = "a round is sealed during the pause")]
     async fn a_restored_leader_seals_no_round_if_a_worker_that_missed_the_pause_starts_first() {
         assert_restored_leader_keeps_pause(1).await;
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the withdrawn change is agreed")]
+    async fn a_withdrawal_outlasts_a_restore_if_workers_that_missed_it_start_first() {
+        const OBSERVATION_DURATION: Duration = Duration::from_secs(15);
+        let (directory, cluster) = start_cluster_with(|options| {
+            (options.coordinators_per_operator, options.workers_per_operator) = (1, 4);
+        })
+        .await;
+        let directory = directory.path();
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+        let (stale_workers, current_workers) = workers.split_at(2);
+        run_duet(directory, "parameters --rounds-per-epoch 300 --config helper/duet.toml").await;
+        kill_nodes(&cluster, stale_workers);
+        cluster.pause(coordinators[0].id).unwrap();
+        back_up_nodes(&coordinators, "old");
+        cluster.resume(coordinators[0].id).unwrap();
+        run_duet(directory, "withdraw --config helper/duet.toml").await;
+        run_duet(directory, "parameters --rounds-per-epoch 300 --config leader/duet.toml").await;
+
+        kill_nodes(&cluster, &[&coordinators, current_workers].concat());
+        restore_nodes(&coordinators, "old");
+        start_nodes(&cluster, &[stale_workers, &coordinators].concat());
+        let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == stale_workers.len();
+        wait_for_status(&cluster, Party::Helper, "the helper has caught up", is_ready).await;
+        tokio::time::sleep(OBSERVATION_DURATION).await;
+        let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+        assert_eq!(status.changes.agreed_count, 0, "the withdrawn change is agreed");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the pause is undone")]
+    async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
+        let (directory, cluster) = start_cluster(1, 2).await;
+        let directory = directory.path();
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+        let nodes = [&workers[..], &coordinators].concat();
+        let restore_helper = async |name| {
+            restore_nodes(&coordinators, name);
+            start_nodes(&cluster, &nodes);
+            let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
+            wait_for_status(&cluster, Party::Helper, "the helper has caught up", is_ready).await;
+        };
+        run_duet(directory, "pause --config helper/duet.toml").await;
+        cluster.pause(coordinators[0].id).unwrap();
+        back_up_nodes(&coordinators, "paused");
+        cluster.resume(coordinators[0].id).unwrap();
+        kill_nodes(&cluster, &workers);
+        assert_failure(directory, "resume --config helper/duet.toml", NOT_STORED).await;
+        kill_nodes(&cluster, &coordinators);
+        back_up_nodes(&coordinators, "resumed");
+
+        restore_helper("paused").await;
+        run_duet(directory, "pause --config helper/duet.toml").await;
+        kill_nodes(&cluster, &nodes);
+        restore_helper("resumed").await;
+        let status = cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap();
+        assert!(status.is_paused, "the pause is undone");
     }
 }
