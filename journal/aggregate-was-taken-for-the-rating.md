@@ -10,6 +10,6 @@
 remains: a plain `rating` to a plain name such as `plays` or `label`. A rating with an unknown name, as in `user,track,liked,rating`, still goes unnoticed,
 because refusing every unknown column would refuse most files with more than three.
 
-**Cost.** A header with `rating,score`, `rating,total_plays` or `plays,label` needs `--columns`.
+**Cost.** A header with `rating,score` or `stars,plays` needs `--columns`.
 
 **Test.** `a_header_with_two_ratings_is_refused`.

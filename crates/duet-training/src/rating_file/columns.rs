@@ -57,6 +57,8 @@ const RATING: Vocabulary = Vocabulary {
 };
 /// Words that mark a statistic over many users.
 const AGGREGATE_WORDS: [&str; 5] = ["avg", "average", "mean", "median", "global"];
+/// Words that start the name of a count, as in `num_plays`.
+const COUNT_WORDS: [&str; 4] = ["n", "num", "number", "total"];
 /// Names that describe a track, but do not select its column.
 const TRACK_ATTRIBUTE_NAMES: [&str; 2] = ["title", "isrc"];
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
@@ -105,8 +107,8 @@ impl ColumnNames {
     }
 
     /// Returns the named columns. Otherwise it returns the first three that hold neither row numbers nor times, if no
-    /// name contradicts that order.
-    pub fn choose_columns(&self) -> Result<Columns, String> {
+    /// name contradicts that order. `text_columns` are the columns that are known to hold no numbers.
+    pub fn choose_columns(&self, text_columns: &[usize]) -> Result<Columns, String> {
         let matches = [USER, TRACK, RATING].map(|vocabulary| self.find_columns(&vocabulary));
         for (role, columns) in ROLE_NAMES.iter().zip(&matches) {
             if let [first, second, ..] = columns[..] {
@@ -114,7 +116,7 @@ impl ColumnNames {
             }
         }
         let named = matches.map(|columns| columns.first().copied());
-        self.check_alternatives(named)?;
+        self.check_alternatives(named, text_columns)?;
         let Some(missing_role) = named.iter().position(Option::is_none) else {
             return Ok(Columns(named.map(Option::unwrap_or_default)));
         };
@@ -147,16 +149,23 @@ impl ColumnNames {
 
     fn is_row_number_or_time(&self, column: usize) -> bool {
         let words = &self.0[column];
-        ROW_NUMBER_NAMES.contains(&&*words.concat()) || words.iter().any(|word| TIME_WORDS.contains(&&**word))
+        ROW_NUMBER_NAMES.contains(&&*words.concat()) || is_time_name(words)
     }
 
     /// Refuses a named column that can hold something else, if another column can take its role.
-    fn check_alternatives(&self, [user, track, rating]: [Option<usize>; 3]) -> Result<(), String> {
+    fn check_alternatives(
+        &self,
+        [user, track, rating]: [Option<usize>; 3],
+        text_columns: &[usize],
+    ) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
-        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks.
+        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks, unless it has the noun of a
+        // role that needs it.
         let unknown_column = (0..self.0.len()).find(|&column| {
             !self.is_row_number_or_time(column)
                 && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
+                && (user.is_some() || !USER.has_noun(&self.0[column]))
+                && (rating.is_some() || !RATING.has_noun(&self.0[column]))
         });
         // Beside `listener_id`, `is_premium_user` is an attribute.
         let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
@@ -178,7 +187,7 @@ impl ColumnNames {
             ("user", user.and_then(|column| find_id_conflict(&USER, column))),
             ("track", track.and_then(|column| find_id_conflict(&TRACK, column))),
             ("track", track.filter(is_album_or_artist).zip(unknown_column)),
-            ("rating", rating.and_then(|column| Some((column, self.find_second_rating(column)?)))),
+            ("rating", rating.and_then(|column| Some((column, self.find_second_rating(column, text_columns)?)))),
         ];
         match conflicts.into_iter().find_map(|(role, columns)| Some((role, columns?))) {
             Some((role, (first, second))) => {
@@ -190,14 +199,20 @@ impl ColumnNames {
 
     /// Returns another column that can hold the user's rating. Of `rating` and `user_rating`, or of `plays` and
     /// `track_rating`, either can describe the track. Only a plain `rating` is preferred, to a plain name such as `plays`.
-    fn find_second_rating(&self, rating_column: usize) -> Option<usize> {
+    fn find_second_rating(&self, rating_column: usize, text_columns: &[usize]) -> Option<usize> {
         let is_plain_rating = matches!(RATING.rank_name(&self.0[rating_column]), Some((0, _, false)));
         (0..self.0.len()).filter(|&column| column != rating_column).find(|&column| {
             let words = &self.0[column];
+            // Text in `user_rating` can be a rating such as `good`, unlike text in `rating_source`.
+            let is_description = text_columns.contains(&column) && !RATING.has_noun(&words[words.len() - 1..]);
             match RATING.rank_name(words) {
+                _ if is_description || is_id_or_aggregate(words) => false,
                 Some((PLAY_NOUN_RANK.., _, false)) => !is_plain_rating,
+                Some((PLAY_NOUN_RANK, _, _)) if words.len() == 2 && COUNT_WORDS.contains(&&*words[0]) => {
+                    !is_plain_rating
+                }
                 Some(_) => true,
-                None => RATING.has_noun(words) && !is_id_or_aggregate(words) && !self.is_row_number_or_time(column),
+                None => RATING.has_noun(words) && !self.is_row_number_or_time(column),
             }
         })
     }
@@ -205,7 +220,12 @@ impl ColumnNames {
     /// Returns the columns that can distinguish two tracks with the same title. There are none if the track column is
     /// named as an ID. If it is named as a title or its values have spaces, they are all columns that can describe a
     /// track, and otherwise those that describe the artist.
-    pub fn list_track_attributes(&self, columns: Columns, track_has_spaces: bool) -> Vec<usize> {
+    pub fn list_track_attributes(
+        &self,
+        columns: Columns,
+        track_has_spaces: bool,
+        text_columns: &[usize],
+    ) -> Vec<usize> {
         let has_titles = match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {
             None | Some([""]) => track_has_spaces,
             Some(suffixes) if suffixes.contains(&"title") => true,
@@ -213,9 +233,10 @@ impl ColumnNames {
         };
         let is_attribute = |&column: &usize| {
             let words = &self.0[column];
+            let can_describe_track = self.list_possible_roles(column)[1]
+                || text_columns.contains(&column) && !USER.has_noun(words) && !is_id_or_aggregate(words);
             !columns.0.contains(&column)
-                && !self.is_row_number_or_time(column)
-                && self.list_possible_roles(column)[1]
+                && (TRACK.rank_name(words).is_some() || can_describe_track && !self.is_row_number_or_time(column))
                 && (has_titles || words.concat().contains("artist"))
         };
         (0..self.0.len()).filter(is_attribute).collect()
@@ -268,6 +289,17 @@ fn is_id_or_aggregate(words: &[String]) -> bool {
     words.last().is_some_and(|word| ID_SUFFIXES.iter().any(|group| group.contains(&&**word)))
         || words.iter().any(|word| AGGREGATE_WORDS.contains(&&**word))
         || matches!(words, [.., noun, suffix] if noun.starts_with("rating") && suffix == "count")
+        || matches!(words, [prefix, .., noun] if COUNT_WORDS.contains(&&**prefix) && noun == "ratings")
+}
+
+/// Returns whether a name is like `rating_date`, `last_played` or `rated_on`.
+fn is_time_name(words: &[String]) -> bool {
+    match Vec::from_iter(words.iter().map(String::as_str)).as_slice() {
+        ["created" | "updated" | "unixtime"]
+        | ["created" | "updated" | "added" | "rated" | "played", "on"]
+        | ["first" | "last", "play" | "played" | "listen" | "listened"] => true,
+        words => words.iter().any(|word| TIME_WORDS.contains(word)),
+    }
 }
 
 /// Returns whether all of `field` is a name of the user or track column, unlike the IDs `test_user` and `user:7`.

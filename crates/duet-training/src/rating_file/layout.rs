@@ -42,12 +42,24 @@ impl Layout {
         let (columns, track_attributes) = match (options.columns, &header) {
             (None, Some(header)) => {
                 let names = ColumnNames::new(&header.fields);
-                let columns = names.choose_columns().map_err(|reason| {
+                let is_row = |record: &Record| record.line > header.line && !record.is_comment && record.has_number();
+                let list_values =
+                    |column| sample.iter().filter(|row| is_row(row)).filter_map(move |row| row.fields.get(column));
+                let text_columns =
+                    Vec::from_iter((0..header.fields.len()).filter(|&column| is_text(list_values(column))));
+                let columns = names.choose_columns(&text_columns).map_err(|reason| {
                     ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
                 })?;
-                let rows = sample.iter().filter(|record| !record.is_comment && record.has_number());
-                let has_spaces = rows.filter_map(|row| row.fields.get(columns.0[1])).any(|track| track.contains(' '));
-                (columns, names.list_track_attributes(columns, has_spaces))
+                let has_spaces = list_values(columns.0[1]).any(|track| track.contains(' '));
+                // Sorted track IDs can increase throughout the sample, so only the whole table identifies row IDs.
+                let has_row_ids = || {
+                    let ids =
+                        table.split_records().flatten().filter(is_row).map(|row| row.fields[0].parse::<u64>().ok());
+                    !is_id_name(&header.fields[0]) && ids.is_sorted_by(|left, right| left.is_some() && left < right)
+                };
+                let mut attributes = names.list_track_attributes(columns, has_spaces, &text_columns);
+                attributes.retain(|&column| column > 0 || !has_row_ids());
+                (columns, attributes)
             }
             (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), Vec::new()),
         };
@@ -174,7 +186,7 @@ fn check_commented_header(
 ) -> Result<(), ParseError> {
     let first_row = sample.iter().find(|record| !record.is_comment && !record.has_few_fields());
     let Some(row) = first_row.filter(|row| row.has_number()) else { return Ok(()) };
-    let assumes_columns = header.is_none() && options.has_header.is_none() && options.columns.is_none();
+    let assumes_columns = options.has_header.is_none() && options.columns.is_none();
     for comment in sample.iter().filter(|record| record.is_comment && record.line < row.line) {
         let Some(names) = parse_commented_names(comment, row, delimiter) else { continue };
         if options.has_header == Some(true) {
@@ -184,7 +196,16 @@ fn check_commented_header(
             );
             return Err(ParseError::Line(comment.line, reason));
         }
-        if assumes_columns && names.count_named_roles() > 0 && names.choose_columns() != Ok(Columns::FIRST_THREE) {
+        // Counts are skipped, unless they also have the form of annotated names, as in `tracks: 30`.
+        let is_ambiguous = match has_counts(comment, delimiter) {
+            true => header.is_some_and(|header| header.line == comment.line),
+            false => header.is_none(),
+        };
+        if assumes_columns
+            && is_ambiguous
+            && names.count_named_roles() > 0
+            && names.choose_columns(&[]) != Ok(Columns::FIRST_THREE)
+        {
             let reason = "the comment can be a header, and does not name columns 1,2,3 as the user, track and rating; \
                           select them with --columns, or pass --header false if it is no header";
             return Err(ParseError::Line(comment.line, reason.into()));
@@ -198,8 +219,12 @@ fn check_commented_header(
 fn parse_commented_names(comment: &Record, row: &Record, delimiter: u8) -> Option<ColumnNames> {
     let delimiter = char::from(delimiter).to_string();
     let text = Vec::from_iter(&comment.fields).join(&delimiter);
-    [&*delimiter, ",", "\t", ";", "|", "::", " "].into_iter().find_map(|separator| {
-        let fields = text.trim_start_matches(COMMENT_MARKERS).split(separator).map(str::trim);
+    let text = text.trim_start_matches(COMMENT_MARKERS).trim_start();
+    let is_label =
+        |word: &str| word.chars().all(char::is_alphabetic) && ColumnNames::new([word]).count_named_roles() == 0;
+    let text = text.split_once(": ").filter(|(word, _)| is_label(word)).map_or(text, |(_, names)| names);
+    let names = [&*delimiter, ",", "\t", ";", "|", "::", " "].into_iter().find_map(|separator| {
+        let fields = text.split(separator).map(str::trim);
         let fields = Vec::from_iter(fields.filter(|field| separator != " " || !field.is_empty()));
         if fields.len() < MIN_FIELD_COUNT || fields.iter().any(|field| is_number(field)) {
             return None;
@@ -212,7 +237,33 @@ fn parse_commented_names(comment: &Record, row: &Record, delimiter: u8) -> Optio
             _ => fits_row || separator != " ",
         };
         is_header.then_some(names)
-    })
+    });
+    names.or_else(|| find_consecutive_names(text))
+}
+
+/// Returns three consecutive words of `text` that name the user, the track and the rating, in any order.
+fn find_consecutive_names(text: &str) -> Option<ColumnNames> {
+    let is_name = |word: &&str| word.matches(char::is_alphabetic).count() > 1 && !word.eq_ignore_ascii_case("id");
+    let words = Vec::from_iter(text.split_whitespace().filter(is_name));
+    let mut candidates = words.windows(ROLE_NAMES.len()).map(|words| ColumnNames::new(words.iter().copied()));
+    candidates.find(|names| names.count_named_roles() == ROLE_NAMES.len())
+}
+
+/// Returns whether `comment` has two items such as `20 users` or `tracks: 30`. A single digit can be a column number.
+fn has_counts(comment: &Record, delimiter: u8) -> bool {
+    let is_count = |item: &&str| {
+        let words = Vec::from_iter(item.split([' ', ':', '#', '%']).filter(|word| !word.is_empty()));
+        words.len() == 2 && words.iter().any(|word| word.len() > 1 && word.parse::<u64>().is_ok())
+    };
+    let text = Vec::from_iter(&comment.fields).join(&char::from(delimiter).to_string());
+    text.split([',', ';', '\t', '|']).filter(is_count).count() > 1
+}
+
+/// Returns whether `values` has a value that is not missing, and none that resembles a rating, as `4/5` does.
+fn is_text<'a>(values: impl Iterator<Item = &'a str>) -> bool {
+    let mut values =
+        values.filter(|value| !value.is_empty() && !MISSING_VALUES.contains(&&*value.to_lowercase())).peekable();
+    values.peek().is_some() && values.all(|value| !is_number(value) && !value.starts_with(char::is_numeric))
 }
 
 /// Refuses a matrix of users and tracks, whose first three columns would read as ratings.

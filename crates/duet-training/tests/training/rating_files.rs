@@ -458,8 +458,123 @@ fn a_missing_role_is_not_given_to_a_column_with_another_meaning() {
     }
 }
 
+#[test]
+fn an_artist_column_with_any_prefix_distinguishes_equal_titles() {
+    for names in [
+        "listen_track_name,listen_artist_name,listen_count",
+        "stream.track_name,stream.artist_id,rating",
+        "user_track,user_artist,user_playcount",
+        "track_name,stream_artist_names,rating",
+    ] {
+        let create_text = |artist| format!("user_id,{names}\na,Home,x,4\nb,Home,{artist},2\n");
+        assert_columns_required(&create_text("y"), "line 3: the track \"Home\" has \"y\"", "1,2,4");
+        assert_eq!(describe_ratings(create_text("x"), ReadOptions::default()), "a/Home=4 b/Home=2");
+    }
+}
+
+#[test]
+fn a_comment_with_a_label_or_counts_is_skipped() {
+    for comment in
+        ["# Format: user,track,rating,source", "# Columns: user,artist,plays", "# 30 tracks, 20 users, 200 ratings"]
+    {
+        for row in ["a,7,4", "a\t7\t4", "a 7 4"] {
+            assert_eq!(describe_ratings(format!("{comment}\n{row}\n"), ReadOptions::default()), "a/7=4");
+        }
+    }
+    for comment in ["# Format: track,user,rating", "# 1 track, 2 user, 3 rating", "# track: ID, who: ID, liked: flag"] {
+        assert_columns_required(&format!("{comment}\n7,a,4\n"), "line 1: the comment can be a header", "2,1,3");
+    }
+}
+
+#[test]
+fn a_column_that_cannot_take_a_role_is_no_alternative() {
+    for text in [
+        "user_id,track_id,rating,rating_source\na,7,4,radio\n",
+        "user_id,track_id,plays,label\na,7,4,Motown\n",
+        "user_id,track_id,rating,num_ratings\na,7,4,90\n",
+        "user_id,track_id,rating,num_plays\na,7,4,90\n",
+        "user_id,artist_id,number_of_plays\na,7,4\n",
+    ] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4");
+    }
+    for (name, value) in
+        [("Your Rating", "good"), ("rating_given", "4/5"), ("rating_given", "NA"), ("rating_given", "")]
+    {
+        let text = format!("user_id,track_id,rating,{name}\na,7,3.5,{value}\n");
+        assert_columns_required(&text, "the rating can be in column 3 or 4", "1,2,3");
+    }
+    assert_columns_required(
+        "user,artist,listen_title,plays\na,x,Home,4\n",
+        "the track can be in column 2 or 3",
+        "1,3,4",
+    );
+}
+
+#[test]
+fn row_ids_and_times_do_not_distinguish_equal_titles() {
+    let texts =
+        ["last_played", "rated_on", "created"].map(|name| format!("user,track_name,rating,{name}\na,t,4,8\nb,t,2,9\n"));
+    let text_with_ids = "id,user,track_name,rating\n1,a,t,4\n2,b,t,2\n";
+    for text in texts.iter().map(String::as_str).chain([text_with_ids]) {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/t=4 b/t=2");
+    }
+    assert_columns_required(&format!("{text_with_ids}2,c,t,5\n"), "line 3: the track \"t\" has \"2\"", "2,1,4");
+}
+
+#[test]
+fn a_comment_with_counts_does_not_select_columns() {
+    for comment in ["# tracks: 30, users: 20, ratings: 200", "# ratings: 200, users: 20, tracks: 30"] {
+        assert_columns_required(&format!("{comment}\n1,7,4\n"), "line 1: the comment can be a header", "1,2,3");
+    }
+    for text in ["# users: 20, tracks: 30, ratings: 200\na,7,4\n", "# track: 1 to 30, user: 1 to 20, rating\n7,a,4\n"] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4");
+    }
+}
+
+#[test]
+fn three_consecutive_names_in_a_comment_can_be_a_header() {
+    for (comment, row) in [("# columns: {}", "7\ta\t4"), ("# {} (1-5)", "7,a,4"), ("# {}", "7\ta\t4\t9")] {
+        let create_text = |names| format!("{}\n{row}\n", comment.replace("{}", names));
+        for names in ["track user rating", "item id \\t user id \\t rating"] {
+            assert_columns_required(&create_text(names), "line 1: the comment can be a header", "2,1,3");
+        }
+        for names in ["user track rating", "ratings of tracks by users"] {
+            assert_eq!(describe_ratings(create_text(names), ReadOptions::default()), "7/a=4");
+        }
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "8 of 8 files are refused")]
+    fn a_file_with_one_plausible_reading_is_not_refused() {
+        let cases = [
+            ("user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n", None),
+            ("id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n", None),
+            ("user_id,artist_id,cnt\na,7,4\n", None),
+            ("user_id,track_id,user_preference\na,7,4\n", None),
+            ("user_id,track_id,stars,plays\na,7,4,90\n", None),
+            ("# Music ratings dataset\na 7 4\n", None),
+            ("# Play counts, one line per user and track, no header\na,7,4\n", None),
+            ("# exported with pandas\n0 1 2\na 7 4\n", Some(true)),
+        ];
+        let is_refused = |&(text, has_header): &(&str, _)| {
+            read_dataset(text.as_bytes(), None, ReadOptions { has_header, ..ReadOptions::default() }).is_err()
+        };
+        let count = cases.into_iter().filter(is_refused).count();
+        assert!(count == 0, "{count} of {} files are refused", cases.len());
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the two tracks are merged")]
+    fn equal_titles_with_different_durations_are_not_merged() {
+        let text = b"user,track_name,duration_ms,rating\na,Home,201000,4\na,Home,185000,2\n";
+        assert!(read_dataset(text, None, ReadOptions::default()).is_err(), "the two tracks are merged");
+    }
 
     #[test]
     #[ignore = "known issue"]
