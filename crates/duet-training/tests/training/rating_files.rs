@@ -585,9 +585,25 @@ mod known_issues {
             "user,track,liked,rating\na,7,1,3.85\n",
             "user,song,singer,rating\na,Home,x,4\na,Home,y,2\n",
         ];
+        assert_all_refused(&texts);
+    }
+
+    fn assert_all_refused(texts: &[&str]) {
         let count =
             texts.iter().filter(|text| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_ok()).count();
         assert!(count == 0, "{count} of {} files are misread", texts.len());
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "3 of 3 files are misread")]
+    fn a_file_without_a_rating_column_is_refused() {
+        let texts = [
+            "user_id,track_id,last_played,skip_count\na,7,1700000000,4\n",
+            "user_id,track_id,timestamp,skip_count\na,7,1700000000,4\n",
+            "user_id,artist_id,play_rank\na,7,4\n",
+        ];
+        assert_all_refused(&texts);
     }
 
     #[test]
