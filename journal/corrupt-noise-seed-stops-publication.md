@@ -9,7 +9,9 @@ No data was lost, and no answer was wrong.
 **Cause.** A worker keeps the secrets of its first registration, and derives the multiset key from `noise_seed`. Each of its accumulators then fails `verify_accumulator`.
 The primary frees the batches on `AccumulatorLost` and counts no failure. `find_shortest_queue` breaks ties by ID, so the same worker gets them again, and it is never late.
 
-**Not fixed.** No fix was tried.
+**Fix.** `WorkerSecrets` has a checksum, which the worker verifies at each use and before each report. Damaged secrets end its session, and the next registration replaces them.
 
-**Test.** `a_worker_with_a_corrupt_noise_seed_does_not_stop_publication` in the seeded simulation is expected to fail. It flips the bit in the response to the first registration.
-With seeds 0 to 19, a sealed round waited for 93 to 114 s of a run of 120 s, against less than 1 s without the flip.
+**Cost.** Four hashes for each use.
+
+**Test.** `a_worker_with_a_corrupt_noise_seed_does_not_stop_publication` flips the bit in the response to the first registration. Without the fix, a sealed round waited
+for 93 to 114 s of a run of 120 s with seeds 0 to 19.

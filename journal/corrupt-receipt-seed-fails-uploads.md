@@ -8,7 +8,7 @@
 **Cause.** A worker keeps the secrets of its first registration, so it signs every receipt with a wrong key. The leader's worker submits a receipt without verifying its signature.
 The ledger declines the segment as `VoidSegment`, and nothing reports the signer.
 
-**Not fixed.** No fix was tried.
+**Fix.** The [checksum of the secrets](corrupt-noise-seed-stops-publication.md) covers this seed too.
 
-**Test.** `a_worker_with_a_corrupt_receipt_seed_does_not_keep_failing_uploads` in the seeded simulation is expected to fail. It flips the bit in the response to the first registration.
-With seeds 0 to 19, the ledger declined 42 to 86 attempts between 40 and 70 s, against none without the flip.
+**Test.** `a_worker_with_a_corrupt_receipt_seed_does_not_keep_failing_uploads` flips the bit in the response to the first registration. Without the fix, the ledger declined
+42 to 86 attempts between 40 and 70 s with seeds 0 to 19.

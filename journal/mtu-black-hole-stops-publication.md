@@ -8,7 +8,10 @@ refused, and every worker stayed active. No data was lost. A complete cut of the
 **Cause.** `check_link` ends when a small `BulkPing` is answered, and takes the link for congested as long as a small `Ping` is, so no proxy is used.
 An owner must read every accumulator, and a sum has no deadline that moves one.
 
-**Still open.** No fix was tried. Larger pings would have to tell such a link from a congested one, and a
-[probe of the bandwidth](slow-link-delayed-every-round.md) failed at that.
+**Fix.** The pings of a check carry 9,216 bytes in both directions, except the periodic probe of an unused link. A link counts as congested only if a small and then
+a padded ping pass on the control connection. The padded one gets five times as long, and nobody compares its time with other workers', because a
+[probe of the bandwidth](slow-link-delayed-every-round.md) had cordoned healthy workers in that way.
 
-**Test.** `a_link_that_drops_large_packets_delays_no_round`, which is expected to fail.
+**Cost.** 18 KB for each check of a link with a call in progress.
+
+**Test.** `a_link_that_drops_large_packets_delays_no_round`.

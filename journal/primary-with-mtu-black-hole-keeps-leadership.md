@@ -8,7 +8,9 @@
 **Cause.** Heartbeats use the control connection, and `AppendEntries` the bulk one. The small heartbeats arrive, so `resign_without_quorum` sees a quorum and no follower
 campaigns, while no entry commits. Nothing watches whether the commit index advances.
 
-**Still open.** No fix was tried. A primary could resign when an entry stays uncommitted, but that must not depose one whose entries are large, or whose followers have
-slow disks. [A link between workers](mtu-black-hole-stops-publication.md) has the same symptom from another cause.
+**Fix.** Heartbeats to a member that has confirmed no entries for 500 ms are padded to a packet of full size, and so is every request for a vote. Such a link then fails like
+one that is cut. A slow disk or a large entry only causes padding, where a resignation after a late commit would have deposed a healthy primary.
 
-**Test.** `a_primary_whose_links_drop_large_packets_is_replaced`, which is expected to fail.
+**Cost.** 9 KB for each such message.
+
+**Test.** `a_primary_whose_links_drop_large_packets_is_replaced`. Its fault had passed control calls of any size, which no link with a wrong MTU does. It now also drops those above 1,400 bytes.

@@ -1,12 +1,13 @@
 //! Raft's messages, and the side that sends them.
 
 use std::{
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_transport::{Client, Method, RpcError, Side};
+use duet_transport::{Client, Method, Padding, RpcError, Side};
 use openraft::{
     RaftNetworkFactory,
     alias::SnapshotOf,
@@ -17,6 +18,7 @@ use openraft::{
         TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
+use parking_lot::Mutex;
 
 use crate::{
     storage::Snapshot,
@@ -27,6 +29,9 @@ use crate::{
 pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// No heartbeat is sent while one is unanswered, and an answer later than this no longer renews the primary's lease.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Heartbeats are padded once a member has confirmed no entries for this long, so that they stop on a link that passes
+/// no entries because it drops large packets.
+const PADDING_DELAY: Duration = Duration::from_millis(500);
 /// Covers the largest command at 1 MB/s. Pings detect a dead peer much sooner.
 pub(crate) const BULK_TIMEOUT: Duration = Duration::from_secs(300);
 /// Replication requests share the connection, and wait behind at most this much of a snapshot.
@@ -65,7 +70,7 @@ pub(crate) struct AppendEntries {
 
 /// An [`AppendEntries`] without entries. It uses the control connection.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Heartbeat(pub(crate) AppendEntries);
+pub(crate) struct Heartbeat(pub(crate) AppendEntries, pub(crate) Padding);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum AppendReply {
@@ -106,6 +111,8 @@ pub(crate) struct RequestVote {
     pub(crate) last_log_id: Encoded<Option<LogId>>,
     /// The vote of the primary that has asked the candidate to succeed it.
     pub(crate) transfer_from: Encoded<Option<Vote>>,
+    /// Keeps a candidate from winning over links that would not pass its entries.
+    padding: Padding,
 }
 
 /// Ends the lease of the primary with `vote`, and asks `successor` to campaign once it has stored `last_log_id`.
@@ -144,14 +151,20 @@ pub(crate) struct Network {
     pub(crate) client: Client,
     pub(crate) addresses: Arc<[String]>,
     pub(crate) identity: Identity,
+    /// openraft uses several [`Peer`]s for one member, which share its entry.
+    pub(crate) append_times: HashMap<NodeId, AppendTime>,
 }
+
+/// The start of the first [`AppendEntries`] to a member since its last reply to one.
+type AppendTime = Arc<Mutex<Option<Instant>>>;
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     async fn new_client(&mut self, node_id: NodeId, address_index: &usize) -> Peer {
         let recipient = Recipient { group: self.identity.group, node_id };
-        Peer { client: self.client.clone(), address: self.addresses[*address_index].clone(), recipient }
+        let append_time = self.append_times.entry(node_id).or_default().clone();
+        Peer { client: self.client.clone(), address: self.addresses[*address_index].clone(), recipient, append_time }
     }
 }
 
@@ -159,6 +172,7 @@ pub(crate) struct Peer {
     client: Client,
     address: String,
     recipient: Recipient,
+    append_time: AppendTime,
 }
 
 impl Peer {
@@ -184,6 +198,7 @@ impl Peer {
             vote,
             last_log_id,
             transfer_from: Encoded(request.leadership_transfer_from),
+            padding: Padding::new(true),
         };
         let reply = self.call(request, VOTE_TIMEOUT).await?;
         Ok(VoteResponse::new(reply.vote.0, reply.last_log_id.0, reply.is_granted))
@@ -224,9 +239,13 @@ impl RaftNetworkV2<Types> for Peer {
             committed: Encoded(request.leader_commit),
         };
         let reply = if request.entries.0.is_empty() {
-            self.call(Heartbeat(request), HEARTBEAT_TIMEOUT).await?
+            let is_append_late = self.append_time.lock().is_some_and(|time| time.elapsed() > PADDING_DELAY);
+            self.call(Heartbeat(request, Padding::new(is_append_late)), HEARTBEAT_TIMEOUT).await?
         } else {
-            self.call(request, BULK_TIMEOUT).await?
+            self.append_time.lock().get_or_insert_with(Instant::now);
+            let reply = self.call(request, BULK_TIMEOUT).await?;
+            *self.append_time.lock() = None;
+            reply
         };
         Ok(reply.into())
     }

@@ -98,7 +98,7 @@ impl Node {
         let router = self.route(router, |node, request: AppendEntries| async move {
             node.get_recipient(request.recipient)?.handle_append(request).await
         });
-        let router = self.route(router, |node, Heartbeat(request)| async move {
+        let router = self.route(router, |node, Heartbeat(request, _)| async move {
             node.get_recipient(request.recipient)?.handle_append(request).await
         });
         let router = self.route(router, |node, request: RequestVote| async move {

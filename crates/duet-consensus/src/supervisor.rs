@@ -1,6 +1,7 @@
 //! Moves a replica through its phases, on the reports that it keeps collecting from its peers.
 
 use std::{
+    collections::HashMap,
     mem,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
@@ -200,8 +201,12 @@ impl Supervisor {
         let node = &self.node;
         let _guard = node.term_lock.lock().await;
         store.log.raise_term(term).await?;
-        let network =
-            Network { client: node.client.clone(), addresses: node.addresses.clone(), identity: store.identity };
+        let network = Network {
+            client: node.client.clone(),
+            addresses: node.addresses.clone(),
+            identity: store.identity,
+            append_times: HashMap::new(),
+        };
         let member = Member::start(store, network, self.application.clone(), log_floor).await?;
         tracing::info!(node_id = member.store.identity.node_id, term, "taking part in the group");
         *node.phase.write() = Phase::Running(Arc::new(member));

@@ -6,7 +6,7 @@ use x25519_dalek::StaticSecret;
 
 use crate::{
     Day, Deployment, Digest, Domain, OpeningKey, OperatorKeys, Party, Round, SealingKey, SealingKeyId, Secret, Signed,
-    SigningKey, Version,
+    SigningKey, Version, hash_bytes,
 };
 
 /// Each verify key costs a table of 8 bytes a row, so many versions share one. An upload names its base version and is
@@ -99,11 +99,13 @@ impl OperatorSecret {
     /// Returns what the workers of `party` need, which excludes the identity key.
     pub fn derive_worker_secrets(&self, deployment: &Deployment, party: Party) -> WorkerSecrets {
         let peer_key = deployment.get_peer_profile(party).keys.exchange.into();
-        WorkerSecrets {
+        let secrets = WorkerSecrets {
             receipt_seed: self.receipt_seed.clone(),
             shared_secret: Secret(self.derive_exchange_key().diffie_hellman(&peer_key).to_bytes()),
             noise_seed: self.noise_seed.clone(),
-        }
+            checksum: Digest::default(),
+        };
+        WorkerSecrets { checksum: secrets.compute_checksum(), ..secrets }
     }
 
     fn derive_exchange_key(&self) -> StaticSecret {
@@ -122,9 +124,15 @@ pub struct WorkerSecrets {
     receipt_seed: Secret,
     shared_secret: Secret,
     noise_seed: Secret,
+    checksum: Digest,
 }
 
 impl WorkerSecrets {
+    /// Returns whether no memory error has changed the secrets since the coordinator derived them.
+    pub fn is_intact(&self) -> bool {
+        self.checksum == self.compute_checksum()
+    }
+
     /// Returns the key that signs storage receipts.
     pub fn derive_receipt_key(&self) -> SigningKey {
         SigningKey::from_seed(&self.receipt_seed)
@@ -148,5 +156,10 @@ impl WorkerSecrets {
     /// Returns the seed of the noise in one shard of a round's total. A repeated release thus repeats the same noise.
     pub fn derive_noise_seed(&self, deployment: &Deployment, round: Round, shard_index: u32) -> Secret {
         self.noise_seed.derive(Domain::NoiseSeed, &(deployment.get_id(), round, shard_index))
+    }
+
+    fn compute_checksum(&self) -> Digest {
+        let secrets = [&self.receipt_seed, &self.shared_secret, &self.noise_seed];
+        hash_bytes(secrets.map(|secret| secret.derive(Domain::OperatorKey, &"checksum").0).as_flattened())
     }
 }

@@ -23,7 +23,7 @@ use duet_protocol::{
     Day, Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret,
     Signed, SignedVersion, UploadId, Version, WorkerSecrets, hash_bytes,
 };
-use duet_transport::{Method, Role, RpcError, Side};
+use duet_transport::{Method, Padding, Role, RpcError, Side};
 use serde::Serialize;
 
 pub use crate::gateway::{Call, Replies, Reply};
@@ -145,10 +145,10 @@ define_methods! {
 
     /// Passes a call to the primary in this worker's next batch.
     Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
-    /// Returns the [`Registration::incarnation`] of the process at an address.
-    Worker Ping {} -> u64, callers: [WORKER, COORDINATOR, PEER_WORKER];
-    /// Tests the connection that blobs and sums use.
-    Worker BulkPing {} -> (), callers: [WORKER, PEER_WORKER], bulk: true;
+    /// Returns the [`Registration::incarnation`] of the process at an address, and `padding`.
+    Worker Ping { padding: Padding } -> (u64, Padding), callers: [WORKER, COORDINATOR, PEER_WORKER];
+    /// Tests the connection that blobs and sums use. Returns `padding`.
+    Worker BulkPing { padding: Padding } -> Padding, callers: [WORKER, PEER_WORKER], bulk: true;
     /// Sends an encoded request to a worker of this operator or the other, for a caller whose own link to it is broken.
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }

@@ -110,6 +110,11 @@ impl RouteSelector {
         self.links.entry(id).or_default().call_count -= 1;
     }
 
+    /// Returns whether a call to `id` is in progress.
+    pub fn has_calls(&self, id: WorkerId) -> bool {
+        self.get_link(id).call_count > 0
+    }
+
     /// Records that `id` has answered a call or a ping.
     pub fn record_answer(&mut self, now: Duration, id: WorkerId) {
         self.links.entry(id).or_default().answer_time = Some(now);

@@ -1,7 +1,7 @@
 //! Authenticates requests and opens their shares, with secrets that the primary supplies.
 
 use std::num::NonZero;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,7 +60,7 @@ pub(crate) struct Keyring {
     clock: Arc<Clock>,
     view: Arc<View>,
     lookups: Mutex<KeyLookups>,
-    secrets: OnceLock<WorkerSecrets>,
+    secrets: Mutex<Option<WorkerSecrets>>,
     opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
 }
 
@@ -80,18 +80,22 @@ impl Keyring {
             clock,
             view,
             lookups: Mutex::default(),
-            secrets: OnceLock::new(),
+            secrets: Mutex::default(),
             opening_keys,
         }
     }
 
-    /// The secrets are the same in every session.
     pub(super) fn set_secrets(&self, secrets: WorkerSecrets) {
-        let _ = self.secrets.set(secrets);
+        *self.secrets.lock() = Some(secrets);
     }
 
-    pub(super) fn get_secrets(&self) -> Result<&WorkerSecrets, Failure> {
-        self.secrets.get().ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))
+    /// Fails if the secrets are damaged. The next registration replaces them.
+    pub(super) fn get_secrets(&self) -> Result<WorkerSecrets, Failure> {
+        match self.secrets.lock().clone() {
+            Some(secrets) if secrets.is_intact() => Ok(secrets),
+            Some(_) => Err(Failure::new(ErrorCode::Unavailable, "a memory error has damaged a worker's secrets")),
+            None => Err(Failure::new(ErrorCode::Unavailable, "a worker is starting")),
+        }
     }
 
     /// Verifies this operator's part of `bearer_token`.

@@ -175,6 +175,8 @@ impl PrimarySession {
         let mut reported_round = None;
         loop {
             self.events.wait_until_due(self.view.get_batch_interval()).await;
+            // Damaged secrets end the session.
+            self.keyring.get_secrets()?;
             if let Some(round) = self.releases.get_durable_round().filter(|round| Some(*round) != reported_round) {
                 reported_round = Some(round);
                 self.events.push(Event::ReleaseRecorded(round), false);

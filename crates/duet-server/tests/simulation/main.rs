@@ -18,6 +18,7 @@ mod endpoint;
 mod faults;
 mod faulty_workers;
 mod known_issues;
+mod mtu;
 mod network;
 mod node;
 mod overload;
@@ -30,6 +31,7 @@ mod system;
 mod topology;
 mod trace;
 mod updates;
+mod worker_secrets;
 mod world;
 
 use std::collections::BTreeMap;

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use duet_control::{Fault, LinkState, Member, Route, TIMING, WorkerId, WorkerInfo, WorkerState};
-use duet_transport::{Method, Side};
+use duet_transport::{Method, Padding, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
@@ -19,6 +19,8 @@ use crate::worker::view::wait_for_value;
 
 /// Each proxy that is asked opens a connection to the target, so a search asks only the best few neighbors.
 const PROXY_CANDIDATE_COUNT: usize = 3;
+/// A padded ping may take this many times the delay of a small one, because a congested link drops some of its packets.
+const PADDED_PING_FACTOR: u32 = 5;
 
 /// What the neighbors say about a worker.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +73,8 @@ impl Network {
     /// Asks `proxies` at once to ping the target of `link`.
     pub(super) async fn search_proxies(&self, link: Link, proxies: impl IntoIterator<Item = WorkerId>) -> ProxySearch {
         let ping_timeout = 3 * self.get_ping_delay(link.0);
-        let ping = async |proxy| (proxy, self.send_to_proxy(link, proxy, &BulkPing {}, ping_timeout).await);
+        let request = BulkPing { padding: Padding::new(true) };
+        let ping = async |proxy| (proxy, self.send_to_proxy(link, proxy, &request, ping_timeout).await);
         let mut pings: FuturesUnordered<_> = proxies.into_iter().map(ping).collect();
         let mut result = ProxySearch::NoAnswer;
         while let Some((proxy, answer)) = pings.next().await {
@@ -109,14 +112,23 @@ impl Network {
     async fn check_link(&self, link @ (side, id): Link) {
         let failure_signal = Notify::new();
         let wait_for_repair = async {
-            while !self.ping(link, Route::Direct, BulkPing {}, TIMING.ping_timeout).await {
+            // The periodic probe of an unused link is small.
+            let mut is_padded = self.get_routes(side).borrow().has_calls(id);
+            while !self
+                .ping(link, Route::Direct, BulkPing { padding: Padding::new(is_padded) }, TIMING.ping_timeout)
+                .await
+            {
+                is_padded = true;
                 failure_signal.notify_one();
                 sleep(TIMING.link_retry_delay).await;
             }
         };
         let find_other_routes = async {
             let _ = timeout(self.get_ping_delay(side), failure_signal.notified()).await;
-            if !self.ping(link, Route::Direct, Ping {}, self.get_ping_delay(side)).await {
+            let ping =
+                |is_padded, timeout| self.ping(link, Route::Direct, Ping { padding: Padding::new(is_padded) }, timeout);
+            let delay = self.get_ping_delay(side);
+            if !(ping(false, delay).await && ping(true, PADDED_PING_FACTOR * delay).await) {
                 match self.maintain_route(link).await {}
             }
         };
@@ -140,7 +152,8 @@ impl Network {
         self.set_state(link, LinkState::Late);
         loop {
             let next_time = Instant::now() + TIMING.link_retry_delay;
-            let state = if self.ping(link, Route::Socket, BulkPing {}, self.get_ping_delay(side)).await {
+            let request = BulkPing { padding: Padding::new(true) };
+            let state = if self.ping(link, Route::Socket, request, self.get_ping_delay(side)).await {
                 LinkState::Rerouted(Route::Socket)
             } else {
                 match self.find_proxy(link).await {

@@ -71,8 +71,8 @@ impl Network {
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let incarnation = self.identity.incarnation;
         route(self, Self::handle_proxy_call)
-            .route(move |Ping {}| std::future::ready(Ok(incarnation)))
-            .route(|BulkPing {}| std::future::ready(Ok(())))
+            .route(move |Ping { padding }| std::future::ready(Ok((incarnation, padding))))
+            .route(|BulkPing { padding }| std::future::ready(Ok(padding)))
     }
 
     /// Returns this worker's active neighbors in the operator `side` that satisfy `filter`, best first. Within its own

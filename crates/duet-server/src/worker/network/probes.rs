@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use duet_control::{AddressInUse, Fault, LinkState, Route, TIMING, WorkerState};
 use duet_protocol::http::ErrorCode;
-use duet_transport::Side;
+use duet_transport::{Padding, Side};
 use tokio::time::sleep;
 
 use super::Network;
@@ -58,8 +58,8 @@ impl Network {
     /// a machine call its own address.
     pub(crate) async fn check_own_address(&self) -> Result<(), AddressInUse> {
         let address = &self.identity.info.address;
-        match self.client.call(Side::Own, address, Ping {}, TIMING.min_hedge_delay).await {
-            Ok(incarnation) if incarnation != self.identity.incarnation => Err(AddressInUse(address.clone())),
+        match self.client.call(Side::Own, address, Ping { padding: Padding::default() }, TIMING.min_hedge_delay).await {
+            Ok((incarnation, _)) if incarnation != self.identity.incarnation => Err(AddressInUse(address.clone())),
             _ => Ok(()),
         }
     }

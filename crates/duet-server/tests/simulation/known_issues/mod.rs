@@ -3,7 +3,6 @@
 mod hung_disks;
 mod links;
 mod outages;
-mod worker_secrets;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! A flipped bit in the secrets that one worker's process keeps from its first registration.
+//! A flipped bit in the secrets that one worker gets in its first registration.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,8 +24,6 @@ const CORDON_TIMEOUT_SECONDS: u64 = 40;
 
 /// The worker has the leader's lowest ID, so it gets each batch for which the queues are equally short.
 #[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds from a seal to its publication")]
 fn a_worker_with_a_corrupt_noise_seed_does_not_stop_publication() {
     assert_within_limit(PUBLICATION_DELAY, CORDON_TIMEOUT_SECONDS, |directory, has_trigger| {
         let get_id = |worker: &NodeId| {
@@ -41,8 +39,6 @@ fn a_worker_with_a_corrupt_noise_seed_does_not_stop_publication() {
 }
 
 #[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "uploads declined as void after the cordon timeout")]
 fn a_worker_with_a_corrupt_receipt_seed_does_not_keep_failing_uploads() {
     assert_within_limit("uploads declined as void after the cordon timeout", 0, |directory, has_trigger| {
         let decline_count = Arc::<AtomicU64>::default();
