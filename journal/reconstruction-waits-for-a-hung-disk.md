@@ -8,7 +8,6 @@ against 10 s without hung disks. With one hung disk they took 22 to 29 s. Every 
 **Cause.** By the code, a restore waits 4 s for its read from the cordoned holder, and then 15 s in `collect_damaged_copies`, which awaits every holder even if the other copies
 suffice. It holds one of the worker's four permits for that source meanwhile.
 
-**Status.** Open. A reconstruction would have to try the copies that have arrived before it waits for those of cordoned workers.
+**Fix.** A worker with a hung disk [fails both reads](hung-restores-block-drains.md).
 
-**Test.** `a_reconstruction_does_not_wait_for_a_cordoned_worker`, which is expected to fail. Three new versions take more than the 120 s that it observes, and 10 s with the two workers
-stopped. With hung disks and no damaged copies it stays within its limit of 30 s.
+**Test.** `a_reconstruction_does_not_wait_for_a_cordoned_worker`. Without the fix, three new versions take more than the 120 s that it observes.

@@ -6,6 +6,7 @@
 
 **Cause.** UniFFI iterates twice over a list argument. The fix of [iterator-lost-its-ratings](iterator-lost-its-ratings.md) took a length as proof that this is possible, and left `recommend` out.
 
-**Fix.** Both calls require a sequence or a dictionary's values as `ratings`. The candidates, which are often a NumPy array, are copied once.
+**Fix.** Both calls require `ratings` that can be indexed, or a dictionary's values. A first version required a `Sequence`, and so refused NumPy arrays and pandas series, which 0.3.0 took.
+The candidates, which are often a NumPy array, are copied once.
 
-**Test.** `test_iterable_with_a_length_loses_no_items`.
+**Test.** `test_iterable_with_a_length_loses_no_items` and `test_ratings_in_a_numpy_array_equal_those_in_a_list`.

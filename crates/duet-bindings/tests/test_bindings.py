@@ -13,6 +13,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
+import numpy
 import pytest
 from conftest import Cluster
 from duet_sdk import (
@@ -204,6 +205,13 @@ def test_iterable_with_a_length_loses_no_items(cluster: Cluster, tmp_path: Path)
         asyncio.run(phone.recommend(create_sized_iterable(RATINGS), [1, 2], 2))
     recommendations = asyncio.run(phone.recommend(RATINGS, create_sized_iterable([1, 2]), 2))
     assert {rating.row for rating in recommendations} == {1, 2}
+
+
+def test_ratings_in_a_numpy_array_equal_those_in_a_list(cluster: Cluster, tmp_path: Path) -> None:
+    phone = open_phone(cluster, tmp_path)
+    enroll_phone(cluster, phone)
+    ratings: Any = numpy.array(RATINGS)
+    assert asyncio.run(phone.recommend(ratings, [1, 2], 2)) == asyncio.run(phone.recommend(RATINGS, [1, 2], 2))
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
@@ -33,8 +33,8 @@ pub(crate) struct Recorder {
     pub open_round: watch::Sender<Round>,
     /// The highest version that is known to be published.
     pub published_version: watch::Sender<Version>,
-    /// While this is set, the load adds a round whenever it is about to end.
-    pub is_series_running: AtomicBool,
+    /// The faults and series that need more rounds. While there is one, the load adds a round whenever it is about to end.
+    pub waiting_fault_count: AtomicUsize,
     /// Describes the first limit of the system that kept a phone from connecting.
     pub exhausted_limit: OnceLock<String>,
 }
@@ -53,7 +53,7 @@ impl Recorder {
             acked_count: watch::Sender::default(),
             open_round: watch::Sender::default(),
             published_version: watch::Sender::default(),
-            is_series_running: AtomicBool::new(false),
+            waiting_fault_count: AtomicUsize::new(0),
             exhausted_limit: OnceLock::new(),
         }
     }

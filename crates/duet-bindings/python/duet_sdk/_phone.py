@@ -8,7 +8,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence, ValuesView
+from collections.abc import Awaitable, Callable, Iterator, ValuesView
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
@@ -97,7 +97,7 @@ class Phone(generated.Phone):
 
 def _check_ratings_type(ratings: object) -> None:
     """Refuses `ratings` that may be readable only once: UniFFI iterates twice, and a repeated call does so again."""
-    if not isinstance(ratings, (Sequence, ValuesView)):
+    if not (hasattr(ratings, "__getitem__") or isinstance(ratings, ValuesView)):
         raise TypeError(f"ratings must be a list, not {type(ratings).__name__}")
 
 

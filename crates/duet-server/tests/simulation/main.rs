@@ -17,6 +17,7 @@ mod disk;
 mod endpoint;
 mod faults;
 mod faulty_workers;
+mod hung_disks;
 mod known_issues;
 mod mtu;
 mod network;

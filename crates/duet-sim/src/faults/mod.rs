@@ -36,6 +36,8 @@ use crate::recorder::{Recorder, wait_until};
 use crate::scenario::{Action, Fault, FaultSeries, Phase, Scenario};
 
 const FLIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A fault that polls for its phase prolongs the run until it has seen this many rounds.
+const MAX_POLLED_ROUND_COUNT: u64 = 30;
 
 pub(crate) struct Injector<'a> {
     scenario: &'a Scenario,
@@ -58,6 +60,11 @@ struct StartedFault {
     bit_flip: Option<BitFlip>,
 }
 
+/// Returns 0 or 1, because all series and the random faults run as one.
+fn count_series(scenario: &Scenario) -> usize {
+    (!scenario.fault_series.is_empty() || scenario.random_faults.is_some()).into()
+}
+
 impl<'a> Injector<'a> {
     pub fn new(
         scenario: &'a Scenario,
@@ -68,8 +75,7 @@ impl<'a> Injector<'a> {
         recorder: &'a Recorder,
     ) -> Self {
         let unfired_count = watch::Sender::new(scenario.faults.iter().filter(|fault| fault.at_phase.is_none()).count());
-        let has_series = !scenario.fault_series.is_empty() || scenario.random_faults.is_some();
-        recorder.is_series_running.store(has_series, Ordering::Relaxed);
+        recorder.waiting_fault_count.store(count_series(scenario), Ordering::Relaxed);
         let is_run_finished = watch::Sender::new(false);
         Self {
             scenario,
@@ -110,7 +116,7 @@ impl<'a> Injector<'a> {
             None => self.resolve_nodes(fault).await?,
             Some(phase) => tokio::select! {
                 nodes = self.wait_for_phase(fault, phase) => nodes?,
-                () = wait_until(&self.is_run_finished, |is_finished| *is_finished) => bail!("it never fired"),
+                () = self.wait_for_last_round(phase) => bail!("it never fired"),
             },
         };
         let started = self.start_fault(fault, &nodes, snapshot).await?;
@@ -118,6 +124,24 @@ impl<'a> Injector<'a> {
         self.end_fault(fault, &nodes, started).await?;
         // Listed faults may overlap, so even the wipe of one coordinator can lose a quorum.
         self.recover_lost_quorums(fault, &nodes.targets).await
+    }
+
+    /// Returns when the run has finished. Polling can miss `phase`, and the run then gets more rounds.
+    async fn wait_for_last_round(&self, phase: Phase) {
+        let extend_run = async {
+            if matches!(phase, Phase::Reduce | Phase::Exchange) {
+                let Recorder { waiting_fault_count, published_version, .. } = self.recorder;
+                waiting_fault_count.fetch_add(1, Ordering::Relaxed);
+                scopeguard::defer! { waiting_fault_count.fetch_sub(1, Ordering::Relaxed); }
+                let last_version = published_version.borrow().0 + MAX_POLLED_ROUND_COUNT;
+                wait_until(published_version, |version| version.0 >= last_version).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = extend_run => {}
+            () = wait_until(&self.is_run_finished, |is_finished| *is_finished) => {}
+        }
     }
 
     /// Runs the series and then the random faults, one at a time.
@@ -141,7 +165,7 @@ impl<'a> Injector<'a> {
             // Disks that are lost faster than they are refilled exceed what any cluster survives.
             self.cluster.wait_until_ready().await?;
         }
-        self.recorder.is_series_running.store(false, Ordering::Relaxed);
+        self.recorder.waiting_fault_count.fetch_sub(count_series(self.scenario), Ordering::Relaxed);
         Ok(())
     }
 
@@ -216,8 +240,8 @@ impl<'a> Injector<'a> {
         let started_at = Instant::now();
         loop {
             // A series would otherwise add rounds for ever.
-            let is_series_stuck =
-                self.recorder.is_series_running.load(Ordering::Relaxed) && started_at.elapsed() >= PROGRESS_TIMEOUT;
+            let is_series_stuck = self.recorder.waiting_fault_count.load(Ordering::Relaxed) > 0
+                && started_at.elapsed() >= PROGRESS_TIMEOUT;
             let is_last_query = *self.is_run_finished.borrow() || is_series_stuck;
             if bit_flip.has_fired().await? {
                 return Ok(());

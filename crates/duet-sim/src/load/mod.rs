@@ -163,7 +163,9 @@ impl Load {
             let round_size = self.scenario.phones_per_round.into();
             // The run grows only while the cluster keeps up, so a slow machine builds no backlog.
             let has_capacity = sessions.len() <= self.scenario.arrival.concurrency as usize;
-            if has_capacity && unassigned_count <= round_size && self.recorder.is_series_running.load(Ordering::Relaxed)
+            if has_capacity
+                && unassigned_count <= round_size
+                && self.recorder.waiting_fault_count.load(Ordering::Relaxed) > 0
             {
                 self.quota.fetch_add(round_size, Ordering::Relaxed);
                 unassigned_count += round_size;

@@ -46,6 +46,18 @@ fn the_record_holds_every_version_and_every_kind_of_event() {
     assert_eq!((&fault["nodes"][0], &fault["end_us"]), (&"helper.worker.3".into(), &Value::Null));
 }
 
+/// One shard is never partly built, so the phase is missed in every round.
+#[test]
+fn a_polled_phase_prolongs_the_run() {
+    let directory = TempDir::new().unwrap();
+    let fault = "[[faults]]\nat_progress = 0.0\nat_phase = 'reduce'\naction = 'kill'\ntarget = 'leader.worker.0'";
+    let output = run_simulation(&write_scenario(directory.path(), fault), directory.path(), &["--record"]);
+    assert!(describe_output(&output).contains("never fired"), "{}", describe_output(&output));
+    let history = fs::read(directory.path().join("history.jsonl")).unwrap();
+    let mut events = serde_json::Deserializer::from_slice(&history).into_iter::<Value>().map(Result::unwrap);
+    assert!(events.any(|event| event["type"] == "head" && event["version"].as_u64() >= Some(30)));
+}
+
 #[test]
 fn a_fault_that_never_fires_fails_the_run() {
     let directory = TempDir::new().unwrap();

@@ -34,8 +34,7 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
-/// For each source of a restore. Sources share no permits, but a restore that waits for one that hangs keeps its repair
-/// slot at the scheduler. Enough of them delay all other repairs of their class.
+/// For each source of a restore. Sources share no permits.
 const MAX_RESTORES: usize = 4;
 /// Each reads whole files from the devices of other workers.
 const MAX_SURPLUS_DELETIONS: usize = 2;
@@ -123,7 +122,7 @@ impl Storage {
         ReadBlob { id, searches_operator }: ReadBlob,
     ) -> Result<Payload> {
         if !searches_operator {
-            return self.store.read(id).await;
+            return self.store.serve_read(move |store| async move { store.read(id).await }).await?;
         }
         let mut cordoned_holders = BTreeSet::new();
         match self.search_operator(id, &[], &mut cordoned_holders).await {

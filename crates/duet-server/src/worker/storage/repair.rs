@@ -115,7 +115,7 @@ impl Storage {
     ) -> Result<Vec<Payload>> {
         Ok(match searches_operator {
             true => self.collect_damaged_copies(id).await,
-            false => self.store.salvage(id).await.into_iter().collect(),
+            false => Vec::from_iter(self.store.serve_read(move |store| async move { store.salvage(id).await }).await?),
         })
     }
 

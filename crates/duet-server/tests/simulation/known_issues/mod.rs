@@ -1,6 +1,5 @@
 //! Open bugs, whose tests are expected to fail. Each also has a control run without the trigger, which must pass.
 
-mod hung_disks;
 mod links;
 mod outages;
 

@@ -1,4 +1,4 @@
-//! Work that waits for a hung disk although it needs no file from it. Each control stops those workers instead.
+//! Work that must not wait for a hung disk, because it needs no file from it. Each control stops those workers instead.
 
 use std::time::Duration;
 
@@ -20,8 +20,6 @@ use crate::topology::{NodeId, PARTIES};
 /// Only two of the leader's five workers store the first 100 lists, and the helper sends none of them, as with a shorter
 /// retention. Those two disks hang, and a third worker is drained.
 #[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds of the drain")]
 fn a_drain_does_not_wait_for_restores_from_hung_disks() {
     const DELETED_LIST_COUNT: u64 = 100;
     assert_within_limit("seconds of the drain", 30, |directory, has_trigger| {
@@ -55,8 +53,6 @@ fn a_drain_does_not_wait_for_restores_from_hung_disks() {
 
 /// Every copy of the shards and the segments has one flipped bit, and one disk of each operator hangs.
 #[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds until three new versions")]
 fn a_reconstruction_does_not_wait_for_a_cordoned_worker() {
     assert_within_limit("seconds until three new versions", 30, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options { catalog_rows: 60_000, ..Options::default() });
@@ -82,8 +78,6 @@ fn a_reconstruction_does_not_wait_for_a_cordoned_worker() {
 
 /// One of the leader's two disks hangs. `copy_count` needs its worker, so the cordon is deferred.
 #[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds of the download")]
 fn an_administrators_download_does_not_wait_for_a_worker_whose_cordon_is_deferred() {
     assert_within_limit("seconds of the download", 2, |directory, has_trigger| {
         let options = Options { worker_count: 2, phone_count: 0, catalog_rows: 30_000, ..Options::default() };
