@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::Round;
 
-use crate::TermId;
+use crate::{Chain, Rules, TermId};
 
 /// Each block hashes 16 bytes for each term.
 const MAX_TERM_COUNT: usize = 256;
@@ -40,6 +41,21 @@ impl AckedBlocks {
     /// Returns the highest block.
     pub fn get_latest(&self) -> Option<AckedBlock> {
         self.iter().max()
+    }
+}
+
+impl Chain {
+    /// Returns whether this chain holds the uploads and versions that `block` stands for.
+    pub fn covers_block(&self, block: AckedBlock) -> bool {
+        self.get_acked_blocks().covers(block) || AckedBlocks::from_iter(self.get_upgrade_block()).covers(block)
+    }
+
+    /// Returns what the first block of [`Rules::V3`] records for the earlier uploads, if it is the next block. The value
+    /// does not name the proposer's term, so an upgrade that is repeated after a rollback covers the first.
+    pub(crate) fn get_upgrade_block(&self) -> Option<AckedBlock> {
+        let has_uploads = self.get_open_round() > Round(0) || self.get_open_upload_count() > 0;
+        (self.get_rules() < Rules::V3 && has_uploads)
+            .then(|| AckedBlock { height: self.get_height() + 1, term_id: TermId::LEGACY })
     }
 }
 

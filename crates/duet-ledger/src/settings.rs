@@ -4,12 +4,15 @@
 //! Those arrive in any order, and may be older or newer than the ledger in each setting. Every change therefore has a
 //! unique [`Revision`], and every copy has a version vector of the changes that it includes. No clock is involved.
 
+mod witnesses;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Day, SealingKeyId, encode, hash_bytes};
 
+use self::witnesses::WitnessSet;
 use crate::{Approval, Change};
 
 /// Bounds the revisions of ended drains, because every status carries the settings. Without its revision, the version
@@ -19,6 +22,11 @@ const MAX_ENDED_DRAIN_COUNT: usize = 16;
 /// A random number that identifies one term of a primary. A restored ledger repeats Raft's term numbers, but not these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct TermId(pub u64);
+
+impl TermId {
+    /// Stands for all terms of the releases that had no term IDs. The chain's height orders their states.
+    pub(crate) const LEGACY: Self = Self(0);
+}
 
 /// The settings that an administrator changes at run time. The other operator does not sign them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -31,6 +39,8 @@ pub struct Settings {
     pub draining_addresses: BTreeSet<String>,
     /// The latest approval, which may have been used. See [`Ledger::get_approval`](crate::Ledger::get_approval).
     pub approval: Option<Arc<Approval>>,
+    /// The witnesses of the latest approval, also after its withdrawal. A backup can hold any prefix of the list.
+    pub(crate) witness_sets: Vec<WitnessSet>,
     /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
     pub first_key_expiry: Day,
     /// The change that gave each setting its value. A drain that has ended may have no entry.
@@ -52,7 +62,7 @@ pub(crate) enum SettingKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Revision {
     term_id: TermId,
-    /// Counts the term's changes from 1. It is 0 for a value from a release without revisions.
+    /// Counts the term's changes from 1. For [`TermId::LEGACY`] it is the chain's height plus 1.
     number: u64,
 }
 
@@ -63,19 +73,29 @@ impl Settings {
             && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision { term_id, number }))
     }
 
-    /// Takes each later value of `other`. If two changes of a setting were each made without the other, this copy's wins:
-    /// the ledger that is in use has replaced the one in which the other was made.
+    /// Takes each later value of `other`. Of two concurrent changes, each made without the other, this copy's wins.
     pub fn merge(&mut self, other: &Self) {
+        // An earlier release can change a setting between two blocks. A ledger that lacks the hash of the values at the
+        // upgrade is a backup from before it.
+        let has_later_legacy_values = self.get_legacy_height() == other.get_legacy_height()
+            && other.version_vector.iter().any(|(id, number)| *number == 0 && !self.version_vector.contains_key(id));
         let keys: BTreeSet<_> = self.revisions.keys().chain(other.revisions.keys()).cloned().collect();
         for key in keys {
-            let other_revision = other.revisions.get(&key).copied();
-            let is_superseded = match (self.revisions.get(&key).copied(), other_revision) {
+            let (own_revision, other_revision) =
+                (self.revisions.get(&key).copied(), other.revisions.get(&key).copied());
+            let is_legacy =
+                own_revision.iter().chain(&other_revision).all(|revision| revision.term_id == TermId::LEGACY);
+            let is_superseded = match (own_revision, other_revision) {
+                _ if is_legacy && has_later_legacy_values => true,
                 (_, Some(revision)) if self.has_revision(revision) => false,
-                (Some(own), _) => other.has_revision(own) || own.number == 0 && other_revision.is_some(),
+                (Some(own), _) => other.has_revision(own),
                 (None, _) => true,
             };
             if is_superseded {
                 self.set_value(other.get_value(&key));
+                if key == SettingKey::Approval {
+                    self.witness_sets.clone_from(&other.witness_sets);
+                }
                 match other_revision {
                     Some(revision) => self.revisions.insert(key, revision),
                     None => self.revisions.remove(&key),
@@ -86,6 +106,24 @@ impl Settings {
         for (&term_id, &number) in &other.version_vector {
             let own_number = self.version_vector.entry(term_id).or_default();
             *own_number = number.max(*own_number);
+        }
+    }
+
+    /// Merges a worker's copy `other` for the primary of `term_id`. A change of that term is later than any concurrent one.
+    /// Other concurrent changes have no known order, and resolve to the safe value.
+    pub fn reconcile_copy(&mut self, other: &Self, term_id: TermId) {
+        let conflicts = Vec::from_iter(self.revisions.clone().into_iter().filter(|(key, own)| {
+            !other.has_revision(*own) && other.revisions.get(key).is_some_and(|revision| !self.has_revision(*revision))
+        }));
+        self.merge(other);
+        for (key, _) in conflicts.into_iter().filter(|(_, own)| own.term_id != term_id) {
+            let own_sets = self.witness_sets.clone();
+            self.set_value(self.select_safe_value(other, &key));
+            if key == SettingKey::Approval {
+                let other_sets = other.witness_sets.iter().filter(|set| !own_sets.contains(set));
+                self.witness_sets = other_sets.chain(&own_sets).cloned().collect();
+            }
+            self.derive_revision(key);
         }
     }
 
@@ -105,22 +143,45 @@ impl Settings {
     /// Applies a `change` that a release without revisions has logged.
     pub(crate) fn apply_legacy_change(&mut self, change: Change) {
         self.set_value(change);
-        *self = std::mem::take(self).with_legacy_revisions();
+        self.set_legacy_revisions(self.get_legacy_height().unwrap_or_default());
     }
 
-    /// Derives each revision from its value alone, so that replicas agree wherever their snapshots were taken.
-    pub(crate) fn with_legacy_revisions(mut self) -> Self {
+    /// Marks all values, including defaults, as those that a release without revisions had at the chain's `height`. The
+    /// result depends on nothing else, so replicas agree wherever their snapshots were taken.
+    pub(crate) fn set_legacy_revisions(&mut self, height: u64) {
         let drains = self.draining_addresses.iter().cloned().map(SettingKey::Drain);
         let keys = [SettingKey::Pause, SettingKey::SealingKey, SettingKey::Approval].into_iter().chain(drains);
-        let derive_revision = |key| {
-            let hash = hash_bytes(&encode(&self.get_value(&key)));
-            let term_id = TermId(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index])));
-            (key, Revision { term_id, number: 0 })
-        };
-        self.revisions =
-            keys.filter(|key| self.get_value(key) != Self::default().get_value(key)).map(derive_revision).collect();
-        self.version_vector = self.revisions.values().map(|revision| (revision.term_id, revision.number)).collect();
-        self
+        let revision = Revision { term_id: TermId::LEGACY, number: height + 1 };
+        self.revisions = keys.map(|key| (key, revision)).collect();
+        self.version_vector = [(revision.term_id, revision.number)].into();
+        self.version_vector.insert(self.derive_term_id(), 0);
+    }
+
+    fn get_legacy_height(&self) -> Option<u64> {
+        self.version_vector.get(&TermId::LEGACY)?.checked_sub(1)
+    }
+
+    /// Gives `key` a new revision that no command has, so that this copy can be merged into a ledger that has moved on.
+    fn derive_revision(&mut self, key: SettingKey) {
+        let revision = Revision { term_id: self.derive_term_id(), number: 1 };
+        self.version_vector.insert(revision.term_id, revision.number);
+        self.revisions.insert(key, revision);
+    }
+
+    fn derive_term_id(&self) -> TermId {
+        TermId(u64::from_le_bytes(hash_bytes(&encode(self)).truncate()))
+    }
+
+    /// Returns a value of `key` that undoes no pause, drain or withdrawal of this copy or of `other`.
+    fn select_safe_value(&self, other: &Self, key: &SettingKey) -> Change {
+        match key {
+            SettingKey::Pause if other.is_paused => other.get_value(key),
+            SettingKey::Drain(address) if other.draining_addresses.contains(address) => other.get_value(key),
+            SettingKey::SealingKey if self.sealing_key_id == SealingKeyId::default() => other.get_value(key),
+            // Either of two different approvals can have followed the withdrawal of the other.
+            SettingKey::Approval if self.approval != other.approval => Change::SetApproval(None),
+            _ => self.get_value(key),
+        }
     }
 
     fn has_revision(&self, Revision { term_id, number }: Revision) -> bool {
@@ -151,6 +212,9 @@ impl Settings {
                 Some(SettingKey::SealingKey)
             }
             Change::SetApproval(approval) => {
+                if approval.is_some() && approval != self.approval {
+                    self.witness_sets.clear();
+                }
                 self.approval = approval;
                 Some(SettingKey::Approval)
             }

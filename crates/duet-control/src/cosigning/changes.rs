@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Agreement, Approval, Endorsement, Ledger};
+use duet_ledger::{Agreement, Approval, Endorsement, Ledger, TermId};
 use duet_protocol::{Digest, MutableParameters, Round, Signed};
 use serde::Serialize;
 
 use super::Cosigner;
 use super::pending::find_proposed_change;
 use crate::Scheduler;
+
+const MISSING_WITNESSES: &str = "too few of the workers that stored this operator's approval are running to show that it \
+    was not withdrawn; start them, or repeat the command that gave the approval";
 
 /// One operator's pending approval.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -48,9 +51,11 @@ pub struct ChangeStatus {
 }
 
 impl ChangeStatus {
-    /// Returns whether the change with `sequence_number` is the next, and this operator's approval or its rows are missing.
+    /// Returns whether the change with `sequence_number` is the next, and this operator's approval is missing,
+    /// deferred or without its rows.
     pub fn lacks_approval(&self, sequence_number: u64) -> bool {
-        self.agreed_count == sequence_number && !self.own_approval.as_ref().is_some_and(|own| own.is_stored)
+        let is_stored = self.own_approval.as_ref().is_some_and(|own| own.is_stored);
+        self.agreed_count == sequence_number && (!is_stored || self.deferral_reason.is_some())
     }
 
     /// Returns whether the change with `sequence_number` is published.
@@ -73,6 +78,15 @@ impl Cosigner {
     pub fn find_endorsement(&self, ledger: &Ledger, scheduler: &Scheduler) -> Option<Endorsement> {
         let approval = ApprovalSummary::find(ledger, scheduler).filter(|own| own.is_stored && self.is_synchronized)?;
         Some(Endorsement { approval_hash: approval.hash, epoch: ledger.get_chain().get_epoch() })
+    }
+
+    /// Returns whether the primary of `term_id` knows that the pending approval in `ledger` has no confirmed withdrawal.
+    pub fn is_approval_current(&self, ledger: &Ledger, scheduler: &Scheduler, term_id: Option<TermId>) -> bool {
+        let Some(approval) = ledger.get_approval() else { return false };
+        let list_ids = || scheduler.list_workers().iter().map(|worker| worker.info.get_id().0).collect();
+        // An endorsement shows that the quorum had registered earlier in this term.
+        self.get_endorsement().is_some_and(|endorsement| endorsement.approval_hash == approval.compute_hash())
+            || ledger.get_settings().has_witness_quorum(term_id, &list_ids())
     }
 
     /// Records the result of [`Self::find_endorsement`], with this operator's signature.
@@ -100,9 +114,12 @@ impl Cosigner {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
             own_approval: ApprovalSummary::find(ledger, scheduler),
-            deferral_reason: ledger
-                .get_approval()
-                .and_then(|approval| Some(chain.check_max_round_size(&approval.change).err()?.to_string())),
+            deferral_reason: ledger.get_approval().and_then(|approval| {
+                let lacks_witnesses =
+                    now >= scheduler.get_registration_deadline() && !self.is_approval_current(ledger, scheduler, None);
+                let error = chain.check_max_round_size(&approval.change).err();
+                error.map(|error| error.to_string()).or(lacks_witnesses.then(|| MISSING_WITNESSES.into()))
+            }),
             is_proposed: find_proposed_change(ledger).is_some(),
             latest_approval_hash: ledger.get_settings().approval.as_ref().map(|approval| approval.compute_hash()),
             peer_approval: peer

@@ -76,6 +76,9 @@ impl Chain {
         if body.advances_epoch {
             execution.advance_epoch();
         }
+        if body.rules >= Rules::V3 {
+            execution.delta.summary.extension_v3.acked_blocks.extend(self.get_upgrade_block());
+        }
         if body.rules >= Rules::V3 && execution.has_changed_rounds() {
             let block = AckedBlock { height: self.get_height() + 1, term_id: body.term_id };
             execution.delta.summary.extension_v3.acked_blocks.extend([block]);
@@ -145,11 +148,8 @@ impl Execution<'_> {
     }
 
     /// Returns whether an upload was listed, or a round was sealed or published. Version 0 is the same in every chain.
-    /// Earlier rules have no [`AckedBlock`], so the block that leaves them stands for all their uploads.
     fn has_changed_rounds(&self) -> bool {
-        let has_uploads = self.chain.get_open_round() > Round(0) || self.chain.get_open_upload_count() > 0;
-        self.chain.get_rules() < Rules::V3 && has_uploads
-            || !self.delta.batches.is_empty()
+        !self.delta.batches.is_empty()
             || self.delta.summary.counters.open_round != self.chain.get_open_round()
             || self.delta.publication.as_ref().is_some_and(|(record, _)| record.version > Version(0))
     }

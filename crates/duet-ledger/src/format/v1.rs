@@ -82,10 +82,11 @@ impl From<Checkpoint> for crate::Checkpoint {
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
         let Settings { is_paused, sealing_key_id, draining_addresses } = settings;
-        let settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() }
-            .with_legacy_revisions();
+        let checkpoint = crate::Checkpoint::from(checkpoint);
+        let mut settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() };
+        settings.set_legacy_revisions(checkpoint.get_height());
         Self {
-            checkpoint: checkpoint.into(),
+            checkpoint,
             pending: pending.map(|body| (body.into(), None)),
             settings,
             round_age: Default::default(),

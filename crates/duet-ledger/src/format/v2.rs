@@ -26,9 +26,9 @@ struct Settings {
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
         let Settings { is_paused, sealing_key_id, draining_addresses, approval } = settings;
-        let settings =
-            crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() }
-                .with_legacy_revisions();
+        let mut settings =
+            crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() };
+        settings.set_legacy_revisions(checkpoint.get_height());
         Self { checkpoint, pending, settings, round_age: Default::default(), retention: Default::default() }
     }
 }

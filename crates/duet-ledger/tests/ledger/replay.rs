@@ -273,6 +273,29 @@ fn record_the_latest_rules() {
         .unwrap();
 }
 
+#[test]
+fn an_upgrade_can_be_repeated_after_a_rollback_that_lost_no_ack() {
+    let [first, second] = [1, 2].map(|number| {
+        let mut pair = replay_recording(&read_recording(Rules::V2));
+        pair.commit_block(BlockBody { term_id: TermId(number), ..pair.create_body() });
+        pair.get_chain().get_acked_blocks().clone()
+    });
+    assert!(first.iter().all(|block| second.covers(block)), "the workers' record stops the second upgrade");
+}
+
+#[test]
+fn a_chain_of_an_earlier_release_covers_the_upgrade_only_from_its_height_on() {
+    let recording = read_recording(Rules::V2);
+    let mut pair = replay_recording(&recording);
+    let (latest_backup, mut old_backup) = (pair.leader.clone(), create_empty_pair().leader);
+    let entries = &recording.logs[0].entries;
+    replay_entries(&mut old_backup, &entries[..entries.len() / 2]).unwrap();
+    pair.commit_block(BlockBody { term_id: TermId(1), ..pair.create_body() });
+    let block = pair.get_chain().get_acked_blocks().get_latest().unwrap();
+    assert!(latest_backup.get_chain().covers_block(block));
+    assert!(!old_backup.get_chain().covers_block(block));
+}
+
 mod known_issues {
     use super::*;
 
@@ -302,17 +325,5 @@ mod known_issues {
         let index = log.entries.iter().position(|(bytes, has_succeeded)| *has_succeeded && bytes[0] == COMMIT_TAG);
         let result = replay_entries(&mut ledger, &log.entries[index.unwrap()..][..1]);
         assert!(result.is_ok(), "a repeated commit stops the leader");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the workers' record stops the second upgrade")]
-    fn an_upgrade_can_be_repeated_after_a_rollback_that_lost_no_ack() {
-        let [first, second] = [1, 2].map(|number| {
-            let mut pair = replay_recording(&read_recording(Rules::V2));
-            pair.commit_block(BlockBody { term_id: TermId(number), ..pair.create_body() });
-            pair.get_chain().get_acked_blocks().clone()
-        });
-        assert!(first.iter().all(|block| second.covers(block)), "the workers' record stops the second upgrade");
     }
 }

@@ -1,5 +1,7 @@
 //! Copies of the settings merge to the latest confirmed values, in whichever order they arrive.
 
+use std::collections::BTreeSet;
+
 use duet_ledger::{Change, Command, Ledger, Settings, TermId};
 use duet_protocol::{Day, SealingKeyId};
 use rand::rngs::ChaCha8Rng;
@@ -84,18 +86,49 @@ fn ended_drains_take_bounded_space_and_do_not_return() {
     assert!(borsh::object_length(ledger.get_settings()).unwrap() < 1000);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_setting_that_an_earlier_release_has_reset_outlasts_a_restore() {
+    let mut backup = LedgerPair::with_initial_version(2).leader;
+    backup.apply(Command::Configure(Change::SetPaused(true))).unwrap();
+    let mut ledger = backup.clone();
+    ledger.apply(Command::Configure(Change::SetPaused(false))).unwrap();
+    merge_settings(&mut backup, ledger.get_settings());
+    assert!(get_values(&backup) == get_values(&ledger), "the restore undoes the change");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the restore undoes the change")]
-    fn a_setting_that_an_earlier_release_has_reset_outlasts_a_restore() {
-        let mut backup = LedgerPair::with_initial_version(2).leader;
-        backup.apply(Command::Configure(Change::SetPaused(true))).unwrap();
-        let mut ledger = backup.clone();
-        ledger.apply(Command::Configure(Change::SetPaused(false))).unwrap();
-        merge_settings(&mut backup, ledger.get_settings());
-        assert!(get_values(&backup) == get_values(&ledger), "the restore undoes the change");
+#[test]
+fn concurrent_changes_resolve_to_a_pause_and_a_drain_unless_the_primary_made_one() {
+    let [mut active, mut stopped] = [(); 2].map(|()| LedgerPair::with_initial_version(2).leader);
+    for (ledger, is_set, term_id) in [(&mut active, false, TermId(1)), (&mut stopped, true, TermId(2))] {
+        for change in [Change::SetPaused(is_set), create_drain(0, is_set)] {
+            ledger.apply(Command::ChangeSetting(change, term_id)).unwrap();
+        }
+    }
+    for (own, other, term, expected) in
+        [(&active, &stopped, 3, true), (&stopped, &active, 3, true), (&active, &stopped, 1, false)]
+    {
+        let (mut ledger, mut settings) = (own.clone(), own.get_settings().clone());
+        settings.reconcile_copy(other.get_settings(), TermId(term));
+        merge_settings(&mut ledger, &settings);
+        assert_eq!(*ledger.get_settings(), settings);
+        assert_eq!((settings.is_paused, !settings.draining_addresses.is_empty()), (expected, expected));
+    }
+}
+
+#[test]
+fn every_quorum_of_witnesses_includes_a_worker_with_the_withdrawal() {
+    let list_ids = |mask: u32| BTreeSet::from_iter((0..7).filter(|id| mask >> id & 1 == 1));
+    for (worker_count, copy_count) in [(1, 1), (3, 1), (2, 2), (3, 2), (4, 2), (6, 2), (4, 3), (6, 3)] {
+        let mut backup = Settings::default();
+        backup.add_witnesses(TermId(1), 0..worker_count, copy_count);
+        assert!(backup.intersects_witness_quorums(&(0..copy_count as u64).collect()));
+        assert!(backup.has_witness_quorum(None, &(0..worker_count).collect()));
+        let mut settings = backup.clone();
+        settings.add_witnesses(TermId(2), 4..7, copy_count);
+        for stored_mask in (0..128).filter(|mask| settings.intersects_witness_quorums(&list_ids(*mask))) {
+            for copy in [&backup, &settings] {
+                assert!(!copy.has_witness_quorum(Some(TermId(3)), &list_ids(!stored_mask)));
+            }
+        }
     }
 }

@@ -32,7 +32,16 @@ impl PrimaryState {
         if !self.has_releases() {
             return Ok(());
         }
-        self.coordinator.read_ledger(|ledger| check_consent(ledger, body))
+        let (scheduler, cosigner) = (self.scheduler.lock(), self.cosigner.lock());
+        self.coordinator.read_ledger(|ledger| {
+            check_consent(ledger, body)?;
+            let uses_approval =
+                body.agreement.as_ref().is_some_and(|agreement| Some(&agreement.approval) == ledger.get_approval());
+            if uses_approval && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
+                return Err(Objection::Unapproved);
+            }
+            Ok(())
+        })
     }
 
     pub(super) async fn handle_remove_worker(self: Arc<Self>, RemoveWorker { address }: RemoveWorker) -> Result<bool> {

@@ -1,7 +1,6 @@
 //! Keeps an operator from signing a block before its workers have brought their records, and the helper from signing one
 //! whose files they lack.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -23,7 +22,11 @@ impl PrimaryState {
         if body.agreement.is_some() {
             self.wait_for_worker_records().await?;
         }
-        wait_for_workers(|| body.seal.is_none() || self.has_registration.load(Ordering::Relaxed)).await
+        let has_copy_count_records = || {
+            let scheduler = self.scheduler.lock();
+            scheduler.count_workers() >= self.coordinator.policy.copy_count || self.has_worker_records(&scheduler)
+        };
+        wait_for_workers(|| body.seal.is_none() || has_copy_count_records()).await
     }
 
     /// Returns once [`Self::has_worker_records`] holds.

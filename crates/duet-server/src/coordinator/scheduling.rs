@@ -63,7 +63,7 @@ impl PrimaryState {
         request: Register,
     ) -> Result<Result<(Admission, WorkerSecrets), AddressInUse>> {
         self.handle_worker_blocks(&request.record.acked_blocks);
-        self.restore_settings(&request.record.settings).await?;
+        self.restore_settings(request.registration.info.get_id(), &request.record.settings).await?;
         self.has_registration.store(true, Ordering::Relaxed);
         let coordinator = &self.coordinator;
         let secrets = coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party);
@@ -115,8 +115,11 @@ impl PrimaryState {
     /// Endorses the administrator's pending approval while the workers hold all copies of its blobs.
     fn update_endorsement(&self, scheduler: &Scheduler) {
         let mut cosigner = self.cosigner.lock();
-        let endorsement = self.coordinator.read_ledger(|ledger| cosigner.find_endorsement(ledger, scheduler));
-        // A restored ledger can hold an approval whose withdrawal only the workers know.
+        let endorsement = self.coordinator.read_ledger(|ledger| {
+            // A restored ledger can hold an approval whose withdrawal only the workers know.
+            let is_current = cosigner.is_approval_current(ledger, scheduler, Some(self.term_id));
+            cosigner.find_endorsement(ledger, scheduler).filter(|_| is_current)
+        });
         let endorsement = endorsement.filter(|_| self.has_worker_records(scheduler));
         if endorsement.as_ref() != cosigner.get_endorsement() {
             cosigner.set_endorsement(endorsement.map(|endorsement| self.sign_statement(endorsement)));

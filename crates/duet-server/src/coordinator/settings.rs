@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use duet_control::{LedgerRecord, TIMING};
-use duet_ledger::{Change, Command, CosignedChange, Settings};
+use anyhow::{Result, bail};
+use duet_control::{LedgerRecord, TIMING, WithdrawalError, WorkerId, WorkerStatus};
+use duet_ledger::{Approval, Change, Command, CosignedChange, Settings};
 use duet_model::Rule;
 use duet_transport::Side;
 use futures::{StreamExt, stream};
@@ -35,8 +35,19 @@ impl PrimaryState {
         if let Change::SetApproval(Some(approval)) = &change {
             self.check_worker_memory(&approval.change)?;
         }
-        self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await?;
-        self.store_settings(&change).await
+        let Err(error) = self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await else {
+            return self.store_settings(&change).await;
+        };
+        if !matches!(error.downcast_ref(), Some(WithdrawalError::Agreed(_))) {
+            return Err(error);
+        }
+        // A restored ledger can lack a later approval. A new revision of the used one withdraws that in the merge.
+        let used_approval = self.coordinator.read_ledger(|ledger| ledger.get_settings().approval.clone());
+        self.commit_command(Command::ChangeSetting(Change::SetApproval(used_approval), self.term_id)).await?;
+        match self.store_settings(&change).await {
+            Ok(()) => bail!("this operator has no pending approval; {error}"),
+            Err(store_error) => bail!("{error}; for any later approval, {store_error}"),
+        }
     }
 
     /// Returns whether a worker has brought its copy of the settings, or none is running.
@@ -44,18 +55,53 @@ impl PrimaryState {
         self.has_registration.load(Ordering::Relaxed) || self.get_time() >= TIMING.registration_period
     }
 
-    /// Commits the changes in the `settings` of a worker that the ledger lacks.
-    pub(super) async fn restore_settings(&self, settings: &Settings) -> Result<()> {
-        let is_covered = || self.coordinator.read_ledger(|ledger| ledger.get_settings().covers(settings));
-        if is_covered() {
-            return Ok(());
+    /// Commits the changes in the `copy` of the worker `worker_id` that the ledger lacks.
+    pub(super) async fn restore_settings(&self, worker_id: WorkerId, copy: &Settings) -> Result<()> {
+        let has_approval = self.coordinator.read_ledger(|ledger| ledger.get_approval().is_some());
+        let is_changed = self.update_settings(|settings| {
+            if !settings.covers(copy) {
+                settings.reconcile_copy(copy, self.term_id);
+            } else if has_approval && *copy == Settings::default() {
+                settings.remove_witness(worker_id.0);
+            }
+        });
+        if is_changed.await? {
+            tracing::warn!("restoring the settings that a worker has recorded");
+        }
+        Ok(())
+    }
+
+    /// Commits what `update` changes in the ledger's settings, and returns whether it has changed anything.
+    async fn update_settings(&self, update: impl Fn(&mut Settings)) -> Result<bool> {
+        let find_update = || {
+            self.coordinator.read_ledger(|ledger| {
+                let mut settings = ledger.get_settings().clone();
+                update(&mut settings);
+                (settings != *ledger.get_settings()).then_some(settings)
+            })
+        };
+        if find_update().is_none() {
+            return Ok(false);
         }
         let _guard = self.settings_lock.lock().await;
-        if is_covered() {
-            return Ok(());
-        }
-        tracing::warn!("restoring the settings that a worker has recorded");
-        self.commit_command(Command::MergeSettings(Box::new(settings.clone()))).await
+        let Some(settings) = find_update() else { return Ok(false) };
+        self.commit_command(Command::MergeSettings(Box::new(settings))).await.map(|()| true)
+    }
+
+    /// Makes `workers` the witnesses of `approval`, unless they include a quorum of its witnesses or are too few.
+    async fn record_witnesses(&self, approval: &Arc<Approval>, workers: &[WorkerStatus]) -> Result<()> {
+        let copy_count = self.coordinator.policy.copy_count;
+        let update = |settings: &mut Settings| {
+            let workers = workers.iter().filter(|worker| !settings.draining_addresses.contains(&worker.info.address));
+            let ids = Vec::from_iter(workers.map(|worker| worker.info.get_id().0));
+            if settings.approval.as_ref() == Some(approval)
+                && ids.len() >= copy_count
+                && !settings.has_witness_quorum(None, &ids.iter().copied().collect())
+            {
+                settings.add_witnesses(self.term_id, ids.into_iter(), copy_count);
+            }
+        };
+        self.update_settings(update).await.map(drop)
     }
 
     /// Fails if `change` would make a registered worker exit for lack of memory.
@@ -75,45 +121,64 @@ impl PrimaryState {
         Ok(())
     }
 
-    /// Fails unless `copy_count` workers store the ledger's settings within [`STORE_TIMEOUT`]. The error describes `change`.
+    /// Fails unless `copy_count` workers store the ledger's settings within [`STORE_TIMEOUT`], and for a withdrawal also
+    /// enough of the approval's witnesses. The error describes `change`.
     async fn store_settings(&self, change: &Change) -> Result<()> {
         let (client, copy_count) = (&self.coordinator.client, self.coordinator.policy.copy_count);
-        let mut stored_addresses = BTreeSet::new();
+        let (mut stored_ids, mut stored_count) = (BTreeSet::new(), 0);
         let store = async {
             loop {
                 let mut workers = self.scheduler.lock().list_workers();
+                workers.sort_by_key(|worker| worker.state.get_fault().is_some());
+                if let Change::SetApproval(Some(approval)) = change {
+                    self.record_witnesses(approval, &workers).await?;
+                }
                 // The settings are read after `workers`, so that they cover the copies with which those have registered.
                 let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
-                workers.retain(|worker| !stored_addresses.contains(&worker.info.address));
-                // The disk of a draining worker may be erased.
-                workers.retain(|worker| !settings.draining_addresses.contains(&worker.info.address));
-                workers.sort_by_key(|worker| worker.state.get_fault().is_some());
+                workers.retain(|worker| !stored_ids.contains(&worker.info.get_id().0));
                 let request = &StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
+                let settings = &request.record.settings;
+                let needs_witnesses = *change == Change::SetApproval(None) && settings.approval.is_none();
                 let calls = Vec::from_iter(workers.into_iter().map(|worker| async move {
                     let result =
                         client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout).await;
-                    matches!(result, Ok(Ok(()))).then_some(worker.info.address)
+                    matches!(result, Ok(Ok(()))).then_some(worker.info)
                 }));
                 let mut results = stream::iter(calls).buffer_unordered(MAX_DIRECT_COPY_COUNT);
-                while let Some(address) = results.next().await {
-                    stored_addresses.extend(address);
-                    if stored_addresses.len() >= copy_count {
-                        return;
+                while let Some(result) = results.next().await {
+                    let Some(worker) = result else { continue };
+                    stored_ids.insert(worker.get_id().0);
+                    // The disk of a draining worker may be erased.
+                    stored_count += usize::from(!settings.draining_addresses.contains(&worker.address));
+                    if stored_count >= copy_count
+                        && (!needs_witnesses || settings.intersects_witness_quorums(&stored_ids))
+                    {
+                        return Ok(());
                     }
                 }
                 sleep(TIMING.retry_delay).await;
             }
         };
-        let is_stored = timeout(STORE_TIMEOUT, store).await.is_ok();
-        ensure!(
-            is_stored,
-            "{} in this operator's ledger, but that may not outlast a restore of the coordinators, because only {} of \
-             copy_count={copy_count} workers have stored it; when enough workers run, are not draining and can write to \
-             their disks, confirm it with `duet pause` if this operator is paused, and otherwise with `duet resume`",
-            describe_effect(change),
-            stored_addresses.len()
-        );
-        Ok(())
+        if let Ok(result) = timeout(STORE_TIMEOUT, store).await {
+            return result;
+        }
+        let effect = describe_effect(change);
+        let risk =
+            format!("{effect} in this operator's ledger, but that may not outlast a restore of the coordinators");
+        if stored_count >= copy_count {
+            bail!(
+                "{risk}, because too few of the workers that stored the approval have stored it; start them and repeat \
+                 this command, or never start them with their old disks"
+            );
+        }
+        let remedy = match change {
+            Change::SetApproval(Some(_)) => "repeat this command",
+            _ => "confirm it with `duet pause` if this operator is paused, and otherwise with `duet resume`",
+        };
+        bail!(
+            "{risk}, because only {stored_count} of copy_count={copy_count} workers have stored it; when enough workers \
+             run, are not draining and can write to their disks, {remedy}"
+        )
     }
 }
 

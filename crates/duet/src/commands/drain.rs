@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use duet_control::WorkerStatus;
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
@@ -38,7 +38,7 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
     runtime::block_on(async {
         let admin = config.open_admin()?;
         if cancel {
-            check_draining(&admin, &address).await?;
+            check_draining(&config, &admin, &address).await?;
             return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
         admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await?;
@@ -53,10 +53,18 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
 }
 
 /// Fails unless `address` has the mark of `duet drain`.
-pub async fn check_draining(admin: &Admin, address: &str) -> Result<()> {
-    let draining_addresses = admin.get_ledger_status().await?.draining_addresses;
-    ensure!(draining_addresses.iter().any(|other| other == address), "{address} is not being drained");
-    Ok(())
+pub async fn check_draining(config: &ConfigArgument, admin: &Admin, address: &str) -> Result<()> {
+    let status = admin.get_ledger_status().await?;
+    if status.draining_addresses.iter().any(|other| other == address) {
+        return Ok(());
+    }
+    let (worker_count, copy_count) = (status.workers.len(), config.open()?.get_config().policy.copy_count);
+    ensure!(
+        worker_count >= copy_count,
+        "the ledger may be out of date: it has no drain of {address}, but only {worker_count} of copy_count={copy_count} \
+         workers are running to show one; start the workers and repeat this command"
+    );
+    bail!("{address} is not being drained")
 }
 
 async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {

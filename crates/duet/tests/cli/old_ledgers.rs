@@ -674,6 +674,7 @@ async fn assert_restored_leader_keeps_pause(stale_count: usize) {
     const ROUND_DEADLINE: Duration = Duration::from_secs(15);
     let (directory, cluster) = start_cluster_with(|options| {
         (options.coordinators_per_operator, options.round_size, options.round_deadline) = (1, 2, ROUND_DEADLINE);
+        options.workers_per_operator = options.workers_per_operator.max(stale_count + 2);
     })
     .await;
     let admin = cluster.get_admin(Party::Leader).unwrap();
@@ -820,8 +821,186 @@ async fn a_worker_with_an_unreadable_record_stops_no_round_and_registers_once_th
     wait_until("the worker has a new record", async || read_acked_height(workers[0]) > 0).await;
 }
 
+#[tokio::test]
+async fn a_restored_leader_seals_no_round_if_a_worker_that_missed_the_pause_starts_first() {
+    assert_restored_leader_keeps_pause(1).await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_outlasts_a_restore_if_workers_that_missed_it_start_first() {
+    const OBSERVATION_DURATION: Duration = Duration::from_secs(15);
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 4);
+    })
+    .await;
+    let directory = directory.path();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    let (stale_workers, current_workers) = workers.split_at(2);
+    run_duet(directory, "parameters --rounds-per-epoch 300 --config helper/duet.toml").await;
+    kill_nodes(&cluster, stale_workers);
+    cluster.pause(coordinators[0].id).unwrap();
+    back_up_nodes(&coordinators, "old");
+    cluster.resume(coordinators[0].id).unwrap();
+    run_duet(directory, "withdraw --config helper/duet.toml").await;
+    run_duet(directory, "parameters --rounds-per-epoch 300 --config leader/duet.toml").await;
+
+    kill_nodes(&cluster, &[&coordinators, current_workers].concat());
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &[stale_workers, &coordinators].concat());
+    let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == stale_workers.len();
+    wait_for_status(&cluster, Party::Helper, "the helper has caught up", is_ready).await;
+    tokio::time::sleep(OBSERVATION_DURATION).await;
+    let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+    assert_eq!(status.changes.agreed_count, 0, "the withdrawn change is agreed");
+}
+
+#[tokio::test]
+async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let directory = directory.path();
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
+    let nodes = [&workers[..], &coordinators].concat();
+    let restore_helper = async |name| {
+        restore_nodes(&coordinators, name);
+        start_nodes(&cluster, &nodes);
+        let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
+        wait_for_status(&cluster, Party::Helper, "the helper has caught up", is_ready).await;
+    };
+    run_duet(directory, "pause --config helper/duet.toml").await;
+    cluster.pause(coordinators[0].id).unwrap();
+    back_up_nodes(&coordinators, "paused");
+    cluster.resume(coordinators[0].id).unwrap();
+    kill_nodes(&cluster, &workers);
+    assert_failure(directory, "resume --config helper/duet.toml", NOT_STORED).await;
+    kill_nodes(&cluster, &coordinators);
+    back_up_nodes(&coordinators, "resumed");
+
+    restore_helper("paused").await;
+    run_duet(directory, "pause --config helper/duet.toml").await;
+    kill_nodes(&cluster, &nodes);
+    restore_helper("resumed").await;
+    let status = cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap();
+    assert!(status.is_paused, "the pause is undone");
+}
+
+const HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config helper/duet.toml";
+const LEADER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config leader/duet.toml";
+const HELPER_WITHDRAWAL: &str = "withdraw --config helper/duet.toml";
+
+/// Returns the helper's coordinators and its workers.
+fn list_helper_nodes(cluster: &LocalCluster) -> [Vec<&Node>; 2] {
+    [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(cluster, &[Party::Helper], role))
+}
+
+fn back_up_running_node(cluster: &LocalCluster, node: &Node) {
+    cluster.pause(node.id).unwrap();
+    back_up_nodes(&[node], "old");
+    cluster.resume(node.id).unwrap();
+}
+
+async fn wait_for_helper_workers(cluster: &LocalCluster, worker_count: usize) -> LedgerStatus {
+    let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == worker_count;
+    wait_for_status(cluster, Party::Helper, "the helper has its workers", is_ready).await;
+    cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_withdrawal_ends_an_approval_that_only_stopped_workers_know() {
+    for has_earlier_change in [false, true] {
+        let (directory, cluster) = start_cluster(1, 2).await;
+        let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+        for name in ["leader", "helper"].into_iter().filter(|_| has_earlier_change) {
+            run_duet(directory, &format!("parameters --rounds-per-epoch 200 --config {name}/duet.toml")).await;
+        }
+        back_up_running_node(&cluster, coordinators[0]);
+        run_duet(directory, HELPER_APPROVAL).await;
+        let drain = format!("drain {} --config helper/duet.toml", workers[0].rpc.advertised);
+        run_duet(directory, &drain).await;
+        kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
+        restore_nodes(&coordinators, "old");
+        start_nodes(&cluster, &coordinators);
+        wait_for_helper_workers(&cluster, 0).await;
+
+        assert_failure(directory, HELPER_WITHDRAWAL, NOT_STORED).await;
+        assert_failure(directory, &format!("{drain} --cancel"), OUT_OF_DATE).await;
+        kill_nodes(&cluster, &coordinators);
+        start_nodes(&cluster, &[&coordinators[..], &workers].concat());
+        let status = wait_for_helper_workers(&cluster, workers.len()).await;
+        assert!(status.changes.own_approval.is_none(), "the approval has returned");
+        assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
+    }
+}
+
+#[tokio::test]
+async fn an_approval_outlasts_a_failover_with_one_dead_worker_and_can_be_repeated_with_two() {
+    for dead_count in [1, 2] {
+        let (directory, cluster) = start_cluster_with_four_workers().await;
+        let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+        run_duet(directory, HELPER_APPROVAL).await;
+        let has_approval = |worker: &&Node| read_record(worker).settings.approval.is_some();
+        wait_until("every worker has the approval", async || workers.iter().all(has_approval)).await;
+        kill_nodes(&cluster, &[&coordinators, &workers[..dead_count]].concat());
+        start_nodes(&cluster, &coordinators);
+        wait_for_helper_workers(&cluster, workers.len() - dead_count).await;
+        if dead_count == 2 {
+            let is_deferred = |status: &LedgerStatus| status.changes.deferral_reason.is_some();
+            wait_for_status(&cluster, Party::Helper, "the change is deferred", is_deferred).await;
+            run_duet(directory, HELPER_APPROVAL).await;
+        }
+        assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawal_fails_if_only_workers_that_missed_the_approval_store_it() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, [_, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    let (witnesses, others) = workers.split_at(2);
+    kill_nodes(&cluster, others);
+    wait_for_helper_workers(&cluster, 2).await;
+    run_duet(directory, HELPER_APPROVAL).await;
+    start_nodes(&cluster, others);
+    wait_for_helper_workers(&cluster, 4).await;
+    kill_nodes(&cluster, witnesses);
+    assert_failure(directory, HELPER_WITHDRAWAL, "too few of the workers that stored the approval").await;
+    start_nodes(&cluster, &witnesses[..1]);
+    wait_for_helper_workers(&cluster, 3).await;
+    assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
+}
+
+#[tokio::test]
+async fn a_worker_that_has_lost_its_disk_is_no_witness_of_an_approval() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    run_duet(directory, HELPER_APPROVAL).await;
+    wait_until("the worker has the approval", async || read_record(workers[0]).settings.approval.is_some()).await;
+    kill_nodes(&cluster, &workers[..1]);
+    back_up_running_node(&cluster, coordinators[0]);
+    run_duet(directory, HELPER_WITHDRAWAL).await;
+    run_duet(directory, LEADER_APPROVAL).await;
+
+    kill_nodes(&cluster, &[coordinators[0], workers[2]]);
+    wipe_nodes(&cluster, &workers[1..2]);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &[&coordinators, &workers[..2]].concat());
+    wait_for_helper_workers(&cluster, 2).await;
+    tokio::time::sleep(2 * RECORD_DELAY).await;
+    start_nodes(&cluster, &workers[2..]);
+    let changes = wait_for_helper_workers(&cluster, 3).await.changes;
+    assert!(changes.agreed_count == 0 && changes.own_approval.is_none(), "{changes:?}");
+}
+
 mod known_issues {
     use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a round is sealed during the pause")]
+    async fn a_restored_leader_seals_no_round_if_copy_count_workers_that_missed_the_pause_start_first() {
+        assert_restored_leader_keeps_pause(2).await;
+    }
 
     #[tokio::test]
     #[ignore = "known issue"]
@@ -881,75 +1060,5 @@ mod known_issues {
         let election = wait_for_status(&cluster, Party::Helper, "a primary is elected", |_| true);
         let result = tokio::time::timeout(Duration::from_secs(20), election).await;
         assert!(result.is_ok(), "the restored coordinators have no primary");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a round is sealed during the pause")]
-    async fn a_restored_leader_seals_no_round_if_a_worker_that_missed_the_pause_starts_first() {
-        assert_restored_leader_keeps_pause(1).await;
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the withdrawn change is agreed")]
-    async fn a_withdrawal_outlasts_a_restore_if_workers_that_missed_it_start_first() {
-        const OBSERVATION_DURATION: Duration = Duration::from_secs(15);
-        let (directory, cluster) = start_cluster_with(|options| {
-            (options.coordinators_per_operator, options.workers_per_operator) = (1, 4);
-        })
-        .await;
-        let directory = directory.path();
-        let [coordinators, workers] =
-            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
-        let (stale_workers, current_workers) = workers.split_at(2);
-        run_duet(directory, "parameters --rounds-per-epoch 300 --config helper/duet.toml").await;
-        kill_nodes(&cluster, stale_workers);
-        cluster.pause(coordinators[0].id).unwrap();
-        back_up_nodes(&coordinators, "old");
-        cluster.resume(coordinators[0].id).unwrap();
-        run_duet(directory, "withdraw --config helper/duet.toml").await;
-        run_duet(directory, "parameters --rounds-per-epoch 300 --config leader/duet.toml").await;
-
-        kill_nodes(&cluster, &[&coordinators, current_workers].concat());
-        restore_nodes(&coordinators, "old");
-        start_nodes(&cluster, &[stale_workers, &coordinators].concat());
-        let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == stale_workers.len();
-        wait_for_status(&cluster, Party::Helper, "the helper has caught up", is_ready).await;
-        tokio::time::sleep(OBSERVATION_DURATION).await;
-        let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
-        assert_eq!(status.changes.agreed_count, 0, "the withdrawn change is agreed");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the pause is undone")]
-    async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
-        let (directory, cluster) = start_cluster(1, 2).await;
-        let directory = directory.path();
-        let [coordinators, workers] =
-            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
-        let nodes = [&workers[..], &coordinators].concat();
-        let restore_helper = async |name| {
-            restore_nodes(&coordinators, name);
-            start_nodes(&cluster, &nodes);
-            let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
-            wait_for_status(&cluster, Party::Helper, "the helper has caught up", is_ready).await;
-        };
-        run_duet(directory, "pause --config helper/duet.toml").await;
-        cluster.pause(coordinators[0].id).unwrap();
-        back_up_nodes(&coordinators, "paused");
-        cluster.resume(coordinators[0].id).unwrap();
-        kill_nodes(&cluster, &workers);
-        assert_failure(directory, "resume --config helper/duet.toml", NOT_STORED).await;
-        kill_nodes(&cluster, &coordinators);
-        back_up_nodes(&coordinators, "resumed");
-
-        restore_helper("paused").await;
-        run_duet(directory, "pause --config helper/duet.toml").await;
-        kill_nodes(&cluster, &nodes);
-        restore_helper("resumed").await;
-        let status = cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap();
-        assert!(status.is_paused, "the pause is undone");
     }
 }
