@@ -2,11 +2,14 @@
 
 **Found by** a tester that is a language model, on real processes.
 
-**How it shows.** The leader approves a change, is backed up and withdraws it under 0.3.0. After the upgrade the helper approves the same change, and the leader is restored.
+**How it showed.** The leader approves a change, is backed up and withdraws it under 0.3.0. After the upgrade the helper approves the same change, and the leader is restored.
 The change is published. By the code, a resume and the end of a drain are undone in the same way.
 
-**Cause.** A setting of an earlier release gets a revision only if it differs from the default, so the workers' copy cannot supersede the restored value.
+**Cause.** A setting of an earlier release got a revision only if it differed from the default, so the workers' copy could not supersede the restored value.
 
-**Not fixed.** No fix has been tried. Defaults could get revisions too, but then the copy from an empty ledger could undo a real pause or rotation.
+**Fix.** After each entry or snapshot of an earlier format, all values get the chain's height as their revision. An empty ledger has no such revision, so its copy undoes nothing.
+At equal heights the workers' values win, because they are from the upgrade.
 
-**Test.** `a_setting_that_an_earlier_release_has_reset_outlasts_a_restore` is expected to fail.
+**Cost.** After a rollback to 0.3.0 from an old backup, a second upgrade below the height of the first takes the settings of the first, unless the workers' records were removed.
+
+**Test.** `a_setting_that_an_earlier_release_has_reset_outlasts_a_restore`. With real processes of 0.3.0, a withdrawal and a resume outlasted the restore.

@@ -12,7 +12,7 @@ use super::pending::find_proposed_change;
 use crate::Scheduler;
 
 const MISSING_WITNESSES: &str = "too few of the workers that stored this operator's approval are running to show that it \
-    was not withdrawn; start them, or repeat the command that gave the approval";
+    was not withdrawn; repeat the command that gave the approval";
 
 /// One operator's pending approval.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]

@@ -32,15 +32,20 @@ impl PrimaryState {
         if !self.has_releases() {
             return Ok(());
         }
+        self.check_settings(body)
+    }
+
+    /// Fails if this operator's pause forbids `body`, or if `body` has a change whose approval is absent or may be withdrawn.
+    pub(super) fn check_settings(&self, body: &BlockBody) -> Result<(), Objection> {
         let (scheduler, cosigner) = (self.scheduler.lock(), self.cosigner.lock());
         self.coordinator.read_ledger(|ledger| {
-            check_consent(ledger, body)?;
+            check_agreement(ledger, body)?;
             let uses_approval =
                 body.agreement.as_ref().is_some_and(|agreement| Some(&agreement.approval) == ledger.get_approval());
             if uses_approval && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
                 return Err(Objection::Unapproved);
             }
-            Ok(())
+            check_pause(ledger, body)
         })
     }
 
@@ -68,9 +73,4 @@ impl PrimaryState {
         );
         Ok(())
     }
-}
-
-/// Fails if the approval or the pause in `ledger` forbids `body`.
-pub(super) fn check_consent(ledger: &Ledger, body: &BlockBody) -> Result<(), Objection> {
-    check_agreement(ledger, body).and_then(|()| check_pause(ledger, body))
 }

@@ -14,7 +14,6 @@ use duet_protocol::http::ErrorCode;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::commands::check_consent;
 use super::term::{PrimaryState, Responder, wait_for_signal};
 use crate::Failure;
 use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, ReplaceBlock, SealRound, Submit};
@@ -114,8 +113,7 @@ impl PrimaryState {
         // A pause can begin while the helper is unreachable, so the search for it precedes the test.
         let search = timeout(TIMING.cosign_timeout, coordinator.peer.find_primary());
         search.await.context("the helper has no reachable primary")?;
-        let consent = coordinator.read_ledger(|ledger| check_consent(ledger, &proposal.body));
-        let reply = match consent {
+        let reply = match self.check_settings(&proposal.body) {
             Ok(()) => coordinator.peer.call(Cosign { proposal: proposal.clone() }, TIMING.cosign_timeout).await?,
             Err(objection) => Err(objection),
         };
