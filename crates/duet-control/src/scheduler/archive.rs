@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::Chain;
+use duet_ledger::{BlobId, Chain, Manifest};
 use duet_protocol::{Round, Version};
 
 use super::Scheduler;
@@ -61,6 +61,12 @@ impl Scheduler {
             .collect();
         candidates.models.retain(|version| !self.storage.stores_any_shard(*version));
         Some(candidates)
+    }
+
+    /// Returns whether each shard in `manifest`, which is that of `version`, has a copy. The copy may be damaged.
+    pub fn stores_model(&self, version: Version, manifest: &Manifest) -> bool {
+        BlobId::list_shards(version, &manifest.shards)
+            .all(|shard| self.storage.list_all_holders(&shard).next().is_some())
     }
 
     fn find_absent_lists(&self, Range { mut start, end }: Range<Version>) -> Vec<Range<Version>> {

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Digest, OperatorUpdate, Round, SignedVersion, Version};
+use duet_protocol::{Deployment, Digest, OperatorUpdate, Round, SignedVersion, Version};
 
 use super::{Chain, Checkpoint};
 use crate::time::HOURS_PER_DAY;
@@ -40,8 +40,34 @@ pub struct RetainedModel {
     pub age_hours: Option<u64>,
 }
 
-/// The record and the manifest of a published version.
-pub type SignedModel = (Arc<SignedVersion>, Arc<Manifest>);
+/// The record of a published version, with the hashes of its retained rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignedModel {
+    signed: Arc<SignedVersion>,
+    /// It is `None` if only the operator updates are retained.
+    manifest: Option<Arc<Manifest>>,
+    /// It is empty if the version has none, or they are not included.
+    operator_updates: Arc<Vec<OperatorUpdate>>,
+}
+
+impl SignedModel {
+    /// Returns a model without operator updates.
+    pub fn new(signed: Arc<SignedVersion>, manifest: Arc<Manifest>) -> Self {
+        Self { signed, manifest: Some(manifest), operator_updates: Arc::default() }
+    }
+
+    /// Returns the version in the record.
+    pub fn get_version(&self) -> Version {
+        self.signed.record.version
+    }
+
+    /// Returns the manifest, if both operators have signed a record that commits to it.
+    pub fn verify_manifest(&self, deployment: &Deployment) -> Result<&Arc<Manifest>, LedgerError> {
+        let record = self.signed.verify(deployment)?;
+        let manifest = self.manifest.as_ref().filter(|manifest| manifest.matches(record));
+        manifest.ok_or(LedgerError::ManifestMismatch(record.version))
+    }
+}
 
 /// Retained versions that neither operator stores, because they were lost, or deleted under a policy that was not logged.
 /// They are neither listed nor required. They are not garbage either, so a copy that returns makes them count again.
@@ -129,14 +155,24 @@ impl Retention {
     pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
         self.kept = self.select_versions(state).intersect_with(&self.record.kept);
         let (kept, peer_kept) = (&self.kept, &self.record.peer_kept);
-        state.manifests.retain(|version, _| kept.keeps_model(*version) || peer_kept.keeps_model(*version));
-        let first_updated = kept.find_first_updated_version(state).min(peer_kept.find_first_updated_version(state));
+        state.manifests.retain(|version, _| self.holds_manifest(*version));
+        let first_updated = self.find_first_held_update(state);
         state.operator_updates.retain(|version, _| *version >= first_updated);
         let is_unreferenced = |version: &Version, _: &mut _| {
             !state.manifests.contains_key(version) && !state.operator_updates.contains_key(version)
         };
         let first_listed = kept.first_listed_version.min(peer_kept.first_listed_version);
         state.history.extract_if(..first_listed, is_unreferenced).for_each(drop);
+    }
+
+    /// Returns whether either operator keeps the model of `version`.
+    fn holds_manifest(&self, version: Version) -> bool {
+        self.kept.keeps_model(version) || self.record.peer_kept.keeps_model(version)
+    }
+
+    /// Returns the oldest version whose operator updates in `state` either operator keeps.
+    fn find_first_held_update(&self, state: &Checkpoint) -> Version {
+        self.kept.find_first_updated_version(state).min(self.record.peer_kept.find_first_updated_version(state))
     }
 
     /// Returns what the policy alone keeps of `state`.
@@ -350,34 +386,56 @@ impl Chain {
         self.retention.prune_state(&mut self.state);
     }
 
-    /// Returns the versions whose manifests the chain holds, for either operator.
-    pub fn list_manifest_versions(&self) -> BTreeSet<Version> {
-        self.state.manifests.keys().copied().collect()
+    /// Returns the versions whose manifests or operator updates the chain holds, without those of which it lacks one
+    /// that either operator keeps.
+    pub fn list_complete_versions(&self) -> BTreeSet<Version> {
+        let (state, retention) = (&self.state, &self.retention);
+        let first_updated = retention.find_first_held_update(state);
+        let is_complete = |version: &Version| {
+            let needs_updates = *version >= first_updated && !state.history[version].record.changes.lists_updates(&[]);
+            (state.manifests.contains_key(version) || !retention.holds_manifest(*version))
+                && (state.operator_updates.contains_key(version) || !needs_updates)
+        };
+        state.manifests.keys().chain(state.operator_updates.keys()).copied().filter(is_complete).collect()
     }
 
-    /// Returns the latest models before `end` that are not in `known_versions`, newest first, as many as fit in a backfill.
+    /// Returns the manifests and operator updates of the latest versions before `end` that are not in `known_versions`,
+    /// newest first, as many as fit in a backfill.
     pub fn list_unknown_models(&self, end: Version, known_versions: &BTreeSet<Version>) -> Vec<SignedModel> {
-        let manifests =
-            self.state.manifests.range(..end).rev().filter(|(version, _)| !known_versions.contains(version));
-        let models = manifests.map(|(version, manifest)| (self.state.history[version].clone(), manifest.clone()));
+        let Checkpoint { history, manifests, operator_updates, .. } = &self.state;
+        let versions = BTreeSet::from_iter(manifests.keys().chain(operator_updates.keys()).copied());
+        let unknown_versions = versions.range(..end).rev().filter(|version| !known_versions.contains(version));
+        let models = unknown_versions.map(|version| SignedModel {
+            signed: history[version].clone(),
+            manifest: manifests.get(version).cloned(),
+            operator_updates: operator_updates.get(version).cloned().unwrap_or_default(),
+        });
         models.take(MODELS_PER_MESSAGE).collect()
     }
 
     pub(crate) fn check_models(&self, models: &[SignedModel]) -> Result<(), LedgerError> {
-        models.iter().try_for_each(|(signed, manifest)| {
+        models.iter().try_for_each(|SignedModel { signed, manifest, operator_updates }| {
             self.check_records(std::slice::from_ref(signed))?;
             // A record that the chain already holds is not replaced.
             let record = &self.get_version(signed.record.version).unwrap_or(signed).record;
-            manifest.matches(record).then_some(()).ok_or(LedgerError::ManifestMismatch(record.version))
+            let is_valid = manifest.as_ref().is_none_or(|manifest| manifest.matches(record))
+                && (operator_updates.is_empty() || record.changes.lists_updates(operator_updates));
+            is_valid.then_some(()).ok_or(LedgerError::ManifestMismatch(record.version))
         })
     }
 
     /// Adds models that have passed [`Chain::check_models`].
     pub(crate) fn add_models(&mut self, models: Vec<SignedModel>) {
-        for (signed, manifest) in &models {
-            self.state.manifests.entry(signed.record.version).or_insert_with(|| manifest.clone());
+        for model in &models {
+            let version = model.get_version();
+            if let Some(manifest) = &model.manifest {
+                self.state.manifests.entry(version).or_insert_with(|| manifest.clone());
+            }
+            if !model.operator_updates.is_empty() {
+                self.state.operator_updates.entry(version).or_insert_with(|| model.operator_updates.clone());
+            }
         }
-        self.add_records(models.into_iter().map(|(signed, _)| signed).collect());
+        self.add_records(models.into_iter().map(|model| model.signed).collect());
     }
 
     /// Applies `policy` from now on, to what has been kept so far.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use duet_ledger::{BlobId, BlockBody, Chain, Change, Command, EPOCHS_PER_HOUR, Ledger, MissingVersions, Policy, Rules};
+use duet_ledger::{
+    BlobId, BlockBody, Chain, Change, Command, EPOCHS_PER_HOUR, Ledger, MissingVersions, Policy, Rules, SignedModel,
+};
 use duet_protocol::{Day, Party, Version};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -177,7 +179,7 @@ fn a_checkpoint_has_the_versions_that_only_its_adopter_retains() {
         pair.exchange_kept_versions();
     }
     assert_eq!(pair.get_chain().get_checkpoint(), pair.helper.get_chain().get_checkpoint());
-    assert_eq!(pair.get_chain().list_manifest_versions().len(), 31);
+    assert_eq!(pair.get_chain().list_complete_versions().len(), 31);
 }
 
 #[test]
@@ -203,8 +205,11 @@ fn a_backfill_brings_only_signed_manifests_of_the_other_operators_models() {
     pair.exchange_kept_versions();
     let (source, ledger) = (pair.helper.get_chain(), &mut pair.leader);
     let record = source.get_version(Version(20)).unwrap().clone();
-    apply_invalid_command(ledger, Command::BackfillModels(vec![(record, create_manifest(Version(21)).into())]));
-    let known_versions = ledger.get_chain().list_manifest_versions();
+    apply_invalid_command(
+        ledger,
+        Command::BackfillModels(vec![SignedModel::new(record, create_manifest(Version(21)).into())]),
+    );
+    let known_versions = ledger.get_chain().list_complete_versions();
     for (end, expected_count) in [(41, 16), (23, 13), (0, 0)] {
         let models = source.list_unknown_models(Version(end), &known_versions);
         assert_eq!(models.len(), expected_count);
@@ -373,30 +378,47 @@ fn a_confirmed_list_is_never_missing_again() {
     assert_eq!(ledger.get_chain().get_listed_versions().start, Version(3));
 }
 
+#[test]
+fn an_operator_update_from_before_the_upgrade_outlasts_a_recovery() {
+    let mut pair = create_pair(Policy { retained_lists: 30, ..create_minimal_policy() });
+    pair.leader.apply(Command::SetRetention(create_minimal_policy().get_retention())).unwrap();
+    for _ in 0..40 {
+        pair.fill_round();
+        publish_reversal(&mut pair);
+    }
+    let has_update = |ledger: &Ledger| ledger.get_chain().get_operator_updates(Version(20)).is_some();
+    assert!(has_update(&pair.helper));
+    drop_peer_versions(&mut pair.leader);
+    pair.exchange_kept_versions();
+    let known_versions = pair.get_chain().list_complete_versions();
+    let models = pair.helper.get_chain().list_unknown_models(Version(41), &known_versions);
+    pair.leader.apply(Command::BackfillModels(models)).unwrap();
+    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    assert!(has_update(&adopter), "the operator update is lost");
+}
+
+#[test]
+fn a_backfill_brings_only_signed_operator_updates_and_none_twice() {
+    let mut pair = create_unequal_pair();
+    drop_peer_versions(&mut pair.leader);
+    pair.exchange_kept_versions();
+    let (source, ledger, version) = (pair.helper.get_chain(), &mut pair.leader, Version(20));
+    let (signed, manifest) = (source.get_version(version).unwrap(), source.get_manifest(version).unwrap());
+    let model = SignedModel::new(signed.clone(), manifest.clone());
+    ledger.apply(Command::BackfillModels(vec![model])).unwrap();
+    let forged = borsh::to_vec(&(signed, Some(manifest), source.get_operator_updates(Version(21)).unwrap())).unwrap();
+    apply_invalid_command(ledger, Command::BackfillModels(vec![borsh::from_slice(&forged).unwrap()]));
+    for expected_count in [16, 13, 0] {
+        let models = source.list_unknown_models(Version(41), &ledger.get_chain().list_complete_versions());
+        assert_eq!(models.len(), expected_count);
+        ledger.apply(Command::BackfillModels(models)).unwrap();
+    }
+    assert_eq!(ledger.get_chain().get_checkpoint(), source.get_checkpoint());
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the operator update is lost")]
-    fn an_operator_update_from_before_the_upgrade_outlasts_a_recovery() {
-        let mut pair = create_pair(Policy { retained_lists: 30, ..create_minimal_policy() });
-        pair.leader.apply(Command::SetRetention(create_minimal_policy().get_retention())).unwrap();
-        for _ in 0..40 {
-            pair.fill_round();
-            publish_reversal(&mut pair);
-        }
-        let has_update = |ledger: &Ledger| ledger.get_chain().get_operator_updates(Version(20)).is_some();
-        assert!(has_update(&pair.helper));
-        drop_peer_versions(&mut pair.leader);
-        pair.exchange_kept_versions();
-        let known_versions = pair.get_chain().list_manifest_versions();
-        let models = pair.helper.get_chain().list_unknown_models(Version(41), &known_versions);
-        pair.leader.apply(Command::BackfillModels(models)).unwrap();
-        let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
-        adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
-        assert!(has_update(&adopter), "the operator update is lost");
-    }
 
     #[test]
     #[ignore = "known issue"]

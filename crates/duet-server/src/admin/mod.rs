@@ -148,7 +148,7 @@ impl Admin {
 
     async fn get_manifest(&self, version: Version) -> Result<Arc<Manifest>> {
         let model = self.primary.call_with_retry(GetManifest { version }, CALL_TIMEOUT).await?;
-        let Some((signed, manifest)) = model else {
+        let Some(model) = model else {
             let is_published = self.get_head().await?.is_some_and(|head| head.record.version > version);
             bail!(if is_published {
                 MissingVersionError::Model(version)
@@ -156,9 +156,8 @@ impl Admin {
                 MissingVersionError::Record(version)
             });
         };
-        let record = signed.verify(&self.deployment)?;
-        ensure!(record.version == version && manifest.matches(record), "the manifest does not match version {version}");
-        Ok(manifest)
+        ensure!(model.get_version() == version, "the manifest does not match version {version}");
+        Ok(model.verify_manifest(&self.deployment)?.clone())
     }
 
     async fn download_shards(&self, version: Version, manifest: &Manifest) -> Result<Vec<Row>> {

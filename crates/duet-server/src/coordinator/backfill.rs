@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::AbsentVersions;
+use duet_control::{AbsentVersions, TIMING};
 use duet_ledger::{Command, KeptVersions, MissingVersions, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
@@ -23,7 +23,7 @@ impl PrimaryState {
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
             let is_synchronized = self.is_synchronized();
-            match self.backfill_records().await {
+            match self.backfill_records(CALL_TIMEOUT).await {
                 Ok(()) => self.is_backfilled.store(is_synchronized, Ordering::Relaxed),
                 Err(error) => {
                     tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator")
@@ -49,6 +49,15 @@ impl PrimaryState {
                     }
                 }
             }
+        }
+    }
+
+    /// Copies the missing records before the term's first block. That block tells the administrators that this ledger has
+    /// caught up, after which they may restore the other. An operator that does not answer cannot prevent the block.
+    pub(super) async fn backfill_before_first_block(&self) {
+        let has_cosigned = self.cosigner.lock().is_synchronized();
+        if !has_cosigned && let Err(error) = self.backfill_records(TIMING.cosign_timeout / 2).await {
+            tracing::warn!(error = format!("{error:#}"), "continuing without the other operator's old records");
         }
     }
 
@@ -115,10 +124,10 @@ impl PrimaryState {
     }
 
     /// Asks once for each missing record, the latest first.
-    async fn backfill_records(&self) -> Result<()> {
+    async fn backfill_records(&self, call_timeout: Duration) -> Result<()> {
         let mut end = Version(u64::MAX);
         while let Some(versions) = self.coordinator.read_chain(|chain| chain.find_missing_records(end)) {
-            let records = self.coordinator.peer.call(GetRecords { versions: versions.clone() }, CALL_TIMEOUT).await?;
+            let records = self.coordinator.peer.call(GetRecords { versions: versions.clone() }, call_timeout).await?;
             let are_requested = records.iter().all(|signed| versions.contains(&signed.record.version));
             ensure!(are_requested, "it sent a record outside the versions {} to {}", versions.start, versions.end);
             end = records.last().map_or(versions.start, |oldest| oldest.record.version);
@@ -129,15 +138,15 @@ impl PrimaryState {
         Ok(())
     }
 
-    /// Copies the manifests that only the other operator's ledger holds. Once in a term suffices, because later ones
-    /// arrive in blocks and checkpoints.
+    /// Copies the manifests and operator updates that only the other operator's ledger holds. Once in a term suffices,
+    /// because later ones arrive in blocks and checkpoints.
     async fn backfill_models(&self) -> Result<()> {
         let (mut end, known_versions) =
-            self.coordinator.read_chain(|chain| (chain.get_next_version(), chain.list_manifest_versions()));
+            self.coordinator.read_chain(|chain| (chain.get_next_version(), chain.list_complete_versions()));
         loop {
             let request = GetModels { end, known_versions: known_versions.clone() };
             let models = self.coordinator.peer.call(request, CALL_TIMEOUT).await?;
-            let Some(oldest) = models.last().map(|(signed, _)| signed.record.version) else { return Ok(()) };
+            let Some(oldest) = models.last().map(SignedModel::get_version) else { return Ok(()) };
             ensure!(oldest < end, "it sent the model of version {oldest}, expected one before version {end}");
             end = oldest;
             self.commit_command(Command::BackfillModels(models)).await?;

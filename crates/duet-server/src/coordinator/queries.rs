@@ -1,12 +1,16 @@
 //! The calls that read the ledger or change its settings.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use duet_control::{PeerStatus, TIMING};
 use duet_ledger::{Change, RetainedModel, SignedModel};
-use duet_protocol::{OperatorUpdate, Payload, SignedVersion, encode_list};
+use duet_protocol::{OperatorUpdate, Payload, SignedVersion, Version, encode_list};
+use duet_transport::Side;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
@@ -14,6 +18,7 @@ use crate::api::{
     Configure, ConfirmQuorum, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOperatorUpdates, GetVersion,
     LedgerStatus, ListModels, PeerSummary, ReadList,
 };
+use crate::worker::GetRecordedModel;
 
 impl PrimaryState {
     pub(super) async fn handle_get_head(self: Arc<Self>, _: GetHead) -> Result<Option<SignedVersion>> {
@@ -55,11 +60,15 @@ impl PrimaryState {
         GetManifest { version }: GetManifest,
     ) -> Result<Option<SignedModel>> {
         let find_model = || {
-            self.coordinator
-                .read_chain(|chain| chain.get_version(version).cloned().zip(chain.get_manifest(version).cloned()))
+            self.coordinator.read_chain(|chain| {
+                Some(SignedModel::new(chain.get_version(version)?.clone(), chain.get_manifest(version)?.clone()))
+            })
         };
         if find_model().is_none() {
-            self.wait_until_synchronized().await?;
+            if let Some(model) = self.collect_later_models().await.remove(&version) {
+                return Ok(Some(model));
+            }
+            self.confirm_synchronized().await?;
         }
         Ok(find_model())
     }
@@ -73,7 +82,49 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_list_models(self: Arc<Self>, _: ListModels) -> Result<Vec<RetainedModel>> {
-        Ok(self.coordinator.read_chain(|chain| chain.list_retained_models().collect()))
+        let later_models = self.collect_later_models().await;
+        let scheduler = self.scheduler.lock();
+        Ok(self.coordinator.read_chain(|chain| {
+            let mut later_versions =
+                later_models.range(chain.get_next_version()..).map(|(version, _)| *version).peekable();
+            if later_versions.peek().is_none() {
+                return chain.list_retained_models().collect();
+            }
+            // An old ledger knows neither the time nor what has been deleted.
+            let stored_versions = chain.list_retained_models().map(|model| model.version).filter(|&version| {
+                chain.get_manifest(version).is_some_and(|manifest| scheduler.stores_model(version, manifest))
+            });
+            stored_versions.chain(later_versions).map(|version| RetainedModel { version, age_hours: None }).collect()
+        }))
+    }
+
+    /// Returns the verified models that the workers have recorded and that an old copy of the ledger lacks.
+    async fn collect_later_models(&self) -> BTreeMap<Version, SignedModel> {
+        let mut models = BTreeMap::new();
+        if self.is_synchronized() || self.wait_until_synchronized().await.is_ok() {
+            return models;
+        }
+        self.wait_for_releases().await;
+        let (client, deployment) = (&self.coordinator.client, &self.coordinator.deployment);
+        let min_version = self.coordinator.read_chain(|chain| chain.get_next_version());
+        let workers = self.scheduler.lock().list_workers();
+        let mut replies = FuturesUnordered::from_iter(workers.iter().map(|worker| {
+            client.call(Side::Own, &worker.info.address, GetRecordedModel { min_version }, TIMING.query_timeout)
+        }));
+        let mut latest: Option<SignedModel> = None;
+        while let Some(reply) = replies.next().await {
+            let Ok(Some(model)) = reply else { continue };
+            let (Ok(manifest), version) = (model.verify_manifest(deployment), model.get_version()) else { continue };
+            if self.scheduler.lock().stores_model(version, manifest) {
+                models.insert(version, model.clone());
+            }
+            latest = latest.into_iter().chain([model]).max_by_key(SignedModel::get_version);
+        }
+        // While holders of the latest model are down, its export must fail and not write an earlier one.
+        if let Some(model) = latest {
+            models.entry(model.get_version()).or_insert(model);
+        }
+        models
     }
 
     pub(super) async fn handle_read_list(self: Arc<Self>, request: ReadList) -> Result<Option<Payload>> {

@@ -7,8 +7,10 @@ use duet_ledger::{Command, Ledger, Proposal};
 use super::term::PrimaryState;
 
 impl PrimaryState {
-    /// Fails unless the ledger holds every reported release now, or would after `create_command()`.
+    /// Fails unless the ledger holds every reported release now, or would after `create_command()`. It precedes the
+    /// commit of each block, so it first completes the ledger's records.
     pub(super) async fn check_block_releases(&self, create_command: impl FnOnce() -> Command) -> Result<()> {
+        self.backfill_before_first_block().await;
         if self.has_releases() { Ok(()) } else { self.check_releases(vec![create_command()]).await }
     }
 

@@ -29,6 +29,7 @@ mod keyring;
 mod ledger_record;
 mod limits;
 mod memory_faults;
+mod model_record;
 mod network;
 mod operator_updates;
 mod pacing;
@@ -63,6 +64,8 @@ use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
 use self::limits::{Limits, compute_spare_bytes};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
+pub(crate) use self::model_record::GetRecordedModel;
+use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
 use self::pacing::PhonePacer;
 use self::release_log::ReleaseLog;
@@ -288,10 +291,12 @@ impl Worker {
             pacer.clone(),
         );
         let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone(), pacer);
+        let model_recorder = Arc::<ModelRecorder>::default();
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
                 .merge(route(&shared.recorder, LedgerRecorder::handle_store_record))
+                .merge(route(&model_recorder, ModelRecorder::handle_get_model))
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(loader.create_router())
@@ -309,6 +314,7 @@ impl Worker {
         let mut loops = JoinSet::new();
         loops.spawn(shared.releases.clone().open(storage.store.clone()));
         loops.spawn(shared.recorder.clone().run(storage.store.clone(), shared.view.clone()));
+        loops.spawn(model_recorder.run(shared.identity.clone(), storage.store.clone(), tables));
         loops.spawn(Arc::new(session).run_sessions());
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());

@@ -2,7 +2,7 @@
 
 use duet_control::Fault;
 use duet_protocol::{Party, Round};
-use duet_server::embedded::{LEDGER_RECORD_FILE, RELEASE_FILE_PREFIX};
+use duet_server::embedded::{LEDGER_RECORD_FILE, MODEL_RECORD_FILE, RELEASE_FILE_PREFIX};
 use duet_transport::Role;
 
 use crate::checkers::Checkers;
@@ -88,10 +88,11 @@ fn find_garbage_file(files: &Files, is_cordoned: bool, is_needed: impl Fn(&str) 
             name.strip_prefix("damaged-").filter(|name| is_cordoned && !files.has_intact_copy(name)).unwrap_or(name);
         is_needed(name) && files.contents.contains_key(name)
     };
-    files
-        .contents
-        .keys()
-        .find(|name| !is_kept(name) && !name.starts_with(RELEASE_FILE_PREFIX) && *name != LEDGER_RECORD_FILE)
+    files.contents.keys().find(|name| {
+        !is_kept(name)
+            && !name.starts_with(RELEASE_FILE_PREFIX)
+            && ![LEDGER_RECORD_FILE, MODEL_RECORD_FILE].contains(&name.as_str())
+    })
 }
 
 #[test]

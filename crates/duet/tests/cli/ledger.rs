@@ -180,3 +180,21 @@ async fn a_recovered_operator_copies_the_records_that_its_checkpoint_omits() {
         assert_eq!(helper.download_list(round).await.unwrap(), expected);
     }
 }
+
+#[tokio::test]
+async fn old_records_outlast_the_loss_of_the_other_ledger_once_an_adopter_has_caught_up() {
+    let (directory, cluster, upload_ids) = publish_rounds().await;
+    adopt_truncated_checkpoint(&directory, &cluster).await;
+    let (leader, helper) = (get_coordinator(&cluster, Party::Leader), cluster.get_admin(Party::Helper).unwrap());
+    cluster.start(leader.id).unwrap();
+    wait_until("the helper has caught up", async || helper.get_head().await.is_ok()).await;
+    recover_ledger(&directory, &cluster, Party::Leader).await;
+    cluster.start(leader.id).unwrap();
+    for party in PARTIES {
+        let admin = cluster.get_admin(party).unwrap();
+        wait_until("the ledger has caught up", async || admin.get_head().await.is_ok()).await;
+        assert!(admin.get_version(Version(1)).await.is_ok(), "the {party:?} has lost the record");
+        wait_until("the workers serve the list", async || admin.download_list(Round(0)).await.is_ok()).await;
+        assert_eq!(admin.download_list(Round(0)).await.unwrap(), upload_ids[0]);
+    }
+}

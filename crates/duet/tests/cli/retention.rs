@@ -1,17 +1,21 @@
 //! What is deleted stays deleted, and what is retained stays listed.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
-use duet_config::PARTIES;
-use duet_local::{LocalCluster, NodeId, NodeRole};
-use duet_protocol::{Party, Round, Version};
+use borsh::BorshDeserialize;
+use duet_config::{PARTIES, get_party_name};
+use duet_ledger::SignedModel;
+use duet_local::{LocalCluster, Node, NodeId, NodeRole};
+use duet_protocol::{Party, Round, SignedVersion, Version};
+use duet_server::embedded::MODEL_RECORD_FILE;
 use tempfile::TempDir;
 
 use crate::ledger::recover_ledger;
 use crate::support::phones::Phones;
-use crate::support::{run_duet, start_cluster_with, wait_until};
+use crate::support::{assert_failure, run_duet, start_cluster_with, wait_until};
 
 const LATEST_VERSION: u64 = 6;
 
@@ -139,4 +143,69 @@ async fn an_adopted_ledger_lists_the_models_that_only_this_operator_retains() {
     wait_until("the helper serves the list", async || helper.download_list(Round(0)).await.is_ok()).await;
     assert_eq!(helper.download_list(Round(0)).await.unwrap(), expected_list);
     run_duet(directory.path(), "model export model.npy --model-version 1 --config helper/duet.toml").await;
+}
+
+fn get_model_record_path(cluster: &LocalCluster, worker: &Node) -> PathBuf {
+    worker.data_directory.join(format!("blobs-{}", cluster.get_deployment().get_id())).join(MODEL_RECORD_FILE)
+}
+
+#[tokio::test]
+async fn restarted_workers_give_old_ledgers_the_latest_model_if_its_signatures_are_valid() {
+    let (directory, cluster) = publish_versions(3).await;
+    let (directory, phones, latest) = (directory.path(), Phones::open(directory.path()), LATEST_VERSION + 2);
+    let list_nodes = |role| cluster.list_nodes().iter().filter(move |node| node.id.role == role);
+    cluster.stop_all().unwrap();
+    for Node { data_directory, .. } in list_nodes(NodeRole::Coordinator) {
+        let backup = data_directory.with_added_extension("old");
+        assert!(Command::new("cp").arg("-r").args([data_directory, &backup]).status().unwrap().success());
+    }
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    for version in LATEST_VERSION + 1..=latest {
+        phones.upload().await.unwrap();
+        phones.count_updates(Version(version)).await;
+    }
+    run_duet(directory, "model export expected.safetensors --config leader/duet.toml").await;
+    for path in list_nodes(NodeRole::Worker).map(|worker| get_model_record_path(&cluster, worker)) {
+        wait_until("the worker has recorded the latest model and deleted the old ones", async || {
+            let mut names = fs::read_dir(path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().file_name());
+            borsh::from_slice::<SignedModel>(&fs::read(&path).unwrap()).unwrap().get_version() == Version(latest)
+                && !names.any(|name| ["shard-4-", "shard-5-"].iter().any(|old| name.to_string_lossy().starts_with(old)))
+        })
+        .await;
+    }
+    cluster.stop_all().unwrap();
+    for Node { data_directory, .. } in list_nodes(NodeRole::Coordinator) {
+        fs::remove_dir_all(data_directory).unwrap();
+        fs::rename(data_directory.with_added_extension("old"), data_directory).unwrap();
+    }
+
+    // The old ledgers announce their own latest version at each start.
+    for forged_count in 0..=2 {
+        for worker in list_nodes(NodeRole::Worker).filter(|worker| worker.id.index < forged_count) {
+            let path = get_model_record_path(&cluster, worker);
+            let mut bytes = fs::read(&path).unwrap();
+            let mut signed: SignedVersion = BorshDeserialize::deserialize(&mut &bytes[..]).unwrap();
+            signed.header.helper_signature = signed.header.leader_signature;
+            borsh::to_writer(&mut bytes[..], &signed).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.start_all().unwrap();
+        for party in PARTIES {
+            let (admin, name) = (cluster.get_admin(party).unwrap(), get_party_name(party));
+            let has_workers = async || admin.get_ledger_status().await.is_ok_and(|status| status.workers.len() == 2);
+            wait_until("the workers register", has_workers).await;
+            let file_name = format!("{name}-{forged_count}.safetensors");
+            let export = format!("model export {file_name} --config {name}/duet.toml");
+            if forged_count == 2 {
+                assert_failure(directory, &format!("{export} --model-version {latest}"), "may be out of date").await;
+                continue;
+            }
+            assert_eq!(list_models(&cluster, party).await.unwrap(), [LATEST_VERSION, latest]);
+            run_duet(directory, &export).await;
+            let read_export = |name| fs::read(directory.join(name)).unwrap();
+            assert!(read_export(file_name.as_str()) == read_export("expected.safetensors"));
+        }
+        cluster.stop_all().unwrap();
+    }
 }

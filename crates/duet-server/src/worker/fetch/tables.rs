@@ -59,6 +59,15 @@ impl ServingTables {
         self.announced.borrow().as_ref().map(|locations| (*locations.version).clone())
     }
 
+    /// Returns the latest published version once `predicate` accepts its record.
+    pub(crate) async fn wait_for_announcement(
+        &self,
+        predicate: impl Fn(&Arc<SignedVersion>) -> bool,
+    ) -> Arc<ModelLocations> {
+        wait_for_value(&self.announced, |locations| locations.clone().filter(|locations| predicate(&locations.version)))
+            .await
+    }
+
     pub(crate) fn get_loaded_version(&self) -> Option<Version> {
         self.loaded.borrow().last().map(|table| table.get_version())
     }

@@ -30,6 +30,7 @@ use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent, is_process_error};
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
+use crate::worker::model_record::MODEL_RECORD_FILE;
 use crate::worker::release_log::RELEASE_FILE_PREFIX;
 
 /// The part of the reserve that is for lists, reversals and the writes in progress when the disk becomes full.
@@ -105,7 +106,7 @@ impl BlobStore {
                     _ = markers.insert(id, true)
                 }
                 None if name.starts_with(RELEASE_FILE_PREFIX) => release_files.push(name),
-                None if name == LEDGER_RECORD_FILE => {}
+                None if name == LEDGER_RECORD_FILE || name == MODEL_RECORD_FILE => {}
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
         }
