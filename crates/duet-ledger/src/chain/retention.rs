@@ -25,7 +25,8 @@ const SERVED_VERSION_COUNT: u64 = 2;
 /// The latest records in an exported checkpoint, and the records in a backfill. They take about 25 ms to verify, and are
 /// more than the largest `max_staleness`.
 const RECORDS_PER_MESSAGE: usize = 256;
-/// The models in a backfill. A manifest has 64 bytes for each shard, or 125 KB for 2,000,000 rows.
+/// The manifests in a backfill. One has 64 bytes for each shard, or 125 KB for 2,000,000 rows. At most
+/// [`RETAINED_UPDATE_ROUND_COUNT`] other versions have operator updates, with up to 36 bytes for each shard.
 const MODELS_PER_MESSAGE: usize = 16;
 /// The number of latest rounds with operator updates whose parts are kept. Hostile phones can cause a part for each shard
 /// in every round, which would be too many files to keep for as long as the lists.
@@ -405,12 +406,15 @@ impl Chain {
         let Checkpoint { history, manifests, operator_updates, .. } = &self.state;
         let versions = BTreeSet::from_iter(manifests.keys().chain(operator_updates.keys()).copied());
         let unknown_versions = versions.range(..end).rev().filter(|version| !known_versions.contains(version));
-        let models = unknown_versions.map(|version| SignedModel {
-            signed: history[version].clone(),
-            manifest: manifests.get(version).cloned(),
-            operator_updates: operator_updates.get(version).cloned().unwrap_or_default(),
-        });
-        models.take(MODELS_PER_MESSAGE).collect()
+        let first_omitted =
+            unknown_versions.clone().filter(|version| manifests.contains_key(version)).nth(MODELS_PER_MESSAGE);
+        let models =
+            unknown_versions.take_while(|version| Some(*version) != first_omitted).map(|version| SignedModel {
+                signed: history[version].clone(),
+                manifest: manifests.get(version).cloned(),
+                operator_updates: operator_updates.get(version).cloned().unwrap_or_default(),
+            });
+        models.collect()
     }
 
     pub(crate) fn check_models(&self, models: &[SignedModel]) -> Result<(), LedgerError> {

@@ -145,8 +145,10 @@ async fn an_adopted_ledger_lists_the_models_that_only_this_operator_retains() {
     run_duet(directory.path(), "model export model.npy --model-version 1 --config helper/duet.toml").await;
 }
 
-fn get_model_record_path(cluster: &LocalCluster, worker: &Node) -> PathBuf {
-    worker.data_directory.join(format!("blobs-{}", cluster.get_deployment().get_id())).join(MODEL_RECORD_FILE)
+fn find_model_record(worker: &Node) -> PathBuf {
+    let entries = fs::read_dir(&worker.data_directory).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path().join(MODEL_RECORD_FILE));
+    paths.find(|path| path.exists()).expect("the worker has recorded a model")
 }
 
 #[tokio::test]
@@ -166,7 +168,7 @@ async fn restarted_workers_give_old_ledgers_the_latest_model_if_its_signatures_a
         phones.count_updates(Version(version)).await;
     }
     run_duet(directory, "model export expected.safetensors --config leader/duet.toml").await;
-    for path in list_nodes(NodeRole::Worker).map(|worker| get_model_record_path(&cluster, worker)) {
+    for path in list_nodes(NodeRole::Worker).map(find_model_record) {
         wait_until("the worker has recorded the latest model and deleted the old ones", async || {
             let mut names = fs::read_dir(path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().file_name());
             borsh::from_slice::<SignedModel>(&fs::read(&path).unwrap()).unwrap().get_version() == Version(latest)
@@ -183,7 +185,7 @@ async fn restarted_workers_give_old_ledgers_the_latest_model_if_its_signatures_a
     // The old ledgers announce their own latest version at each start.
     for forged_count in 0..=2 {
         for worker in list_nodes(NodeRole::Worker).filter(|worker| worker.id.index < forged_count) {
-            let path = get_model_record_path(&cluster, worker);
+            let path = find_model_record(worker);
             let mut bytes = fs::read(&path).unwrap();
             let mut signed: SignedVersion = BorshDeserialize::deserialize(&mut &bytes[..]).unwrap();
             signed.header.helper_signature = signed.header.leader_signature;
