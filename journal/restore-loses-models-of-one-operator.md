@@ -10,9 +10,11 @@ and the hashes of operator updates were lost in the same way, and the parts of t
 
 **Fix.** Each ledger holds the records, manifests and operator updates that either operator keeps. Only its own retention decides what is listed, required and garbage.
 Every 5 s the primary asks which versions the other operator keeps, and logs a change. That set includes all future versions and only shrinks, so a late report removes
-nothing too early. Until the first report the ledger keeps everything. Once in a term the primary also copies the manifests that it lacks, which covers the models
-of earlier releases. It does not copy the hashes of their operator updates, apart from each model's reversal, so
-`an_operator_update_from_before_the_upgrade_outlasts_a_recovery` is expected to fail.
+nothing too early. Until the first report the ledger keeps everything. Once in a term the primary also copies the manifests and the hashes of
+operator updates that it lacks, and checks them against the signed records. That covers the versions of earlier releases, from about 5 s after the upgrade.
+Until then only one ledger has them.
+
+The first form of this copy omitted the operator updates, so a recovery still deleted the rows of those from before the upgrade.
 
 Exchanging the policies instead would have lost the versions that are published between a raised setting and its report. Rebuilding a manifest from the workers' shards
 needs the signed record and the hashes of the deleted serving shards.
@@ -23,4 +25,6 @@ and RPC 3 has two more methods.
 
 **Tests.** `an_adopted_ledger_lists_the_models_that_only_this_operator_retains`, and in `duet-ledger` `a_checkpoint_has_the_versions_that_only_its_adopter_retains`,
 `versions_that_only_the_other_operator_retains_are_garbage` and `a_backfill_brings_only_signed_manifests_of_the_other_operators_models`.
+The operator updates have `an_operator_update_from_before_the_upgrade_outlasts_a_recovery` and `a_backfill_brings_only_signed_operator_updates_and_none_twice`.
+On real processes, a restore that 0.3.0 had published outlasted the upgrade and a recovery. Without the fix it answered 404, and its parts were deleted.
 `a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks` relied on the bug to lose its records. It now removes them from a checkpoint, and makes the same assertions.
