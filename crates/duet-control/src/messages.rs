@@ -155,7 +155,7 @@ pub struct RoundStatus {
     pub arrival_round: Option<Round>,
     /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.
     pub first_unassigned_round: Round,
-    /// The first version that is not published.
+    /// The first version that is not published, or whose publication can still be voided.
     pub next_version: Version,
     /// The newest version that nearly all workers of both operators have in memory.
     pub serving_version: Option<Version>,

@@ -19,7 +19,7 @@ pub enum Command {
     Append(Box<Proposal>),
     /// Leader: applies the pending block, given its header with both signatures.
     Commit(Box<CosignedHeader>),
-    /// Replaces the chain with a longer one from the other operator, and drops the pending block.
+    /// Replaces the chain with the other operator's, which is longer or has another last block, and drops the pending block.
     Adopt(Box<Checkpoint>),
     /// Changes the operator's settings without a revision. Only logs of formats 1 and 2 hold it.
     Configure(Change),
@@ -57,7 +57,7 @@ pub struct Proposal {
 pub enum CosignReply {
     /// The helper has committed the block.
     Signed(Signature),
-    /// The helper lacks earlier blocks and must adopt the leader's checkpoint.
+    /// The helper lacks an earlier block and must adopt the leader's checkpoint.
     HelperIsBehind,
     /// The helper has a co-signed block that the leader lacks. The leader must adopt the helper's checkpoint.
     LeaderIsBehind,

@@ -23,6 +23,8 @@ pub enum LedgerError {
     NoBlockPending,
     #[error("the block or checkpoint has height {actual}, expected more than {current}")]
     Stale { current: u64, actual: u64 },
+    #[error("the previous_hash of block {0} is not the hash of this ledger's last block")]
+    WrongPredecessor(u64),
     #[error("the signed header of block {actual} differs from the computed header of block {expected}")]
     HeaderMismatch { expected: u64, actual: u64 },
     #[error("the checkpoint's {0} is not what the operators signed")]
@@ -58,6 +60,6 @@ pub enum LedgerError {
 impl LedgerError {
     /// Returns whether a valid command fails in this way when another one was committed before it.
     pub(crate) fn is_superseded(&self) -> bool {
-        matches!(self, Self::BlockPending(_) | Self::Stale { .. })
+        matches!(self, Self::BlockPending(_) | Self::Stale { .. } | Self::WrongPredecessor(_))
     }
 }

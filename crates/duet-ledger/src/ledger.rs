@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::format::{Snapshot, Stored, v1};
 use crate::{
     Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
-    Policy, Proposal, RoundAge, Settings,
+    Policy, Proposal, RoundAge, Rules, Settings,
 };
 
 /// One replica of one operator's ledger.
@@ -86,6 +86,7 @@ impl Ledger {
             Some(head) if head.header == *header => Some(CosignReply::Signed(head.helper_signature)),
             _ if header.height <= self.chain.get_height() => Some(CosignReply::LeaderIsBehind),
             _ if header.height > self.chain.get_height() + 1 => Some(CosignReply::HelperIsBehind),
+            _ if self.extends_other_block(header) => Some(CosignReply::HelperIsBehind),
             _ => None,
         }
     }
@@ -177,7 +178,7 @@ impl Ledger {
                 self.pending = Some(self.sign_block(block, body));
             }
             Command::Append(proposal) => {
-                self.check_height(proposal.header.value.height)?;
+                self.check_position(&proposal.header.value)?;
                 let validated =
                     self.validated_block.lock().take().filter(|block| block.header == proposal.header.value);
                 let block = validated.map_or_else(|| self.execute_proposal(&proposal), Ok)?;
@@ -247,20 +248,27 @@ impl Ledger {
         let deployment = self.chain.get_deployment();
         let header =
             proposal.header.verify(&deployment.get_profile(Party::Leader).keys.identity, deployment.get_id())?;
-        self.check_height(header.height)?;
+        self.check_position(header)?;
         let block = self.chain.execute(&proposal.body);
         check_header(&block, header).map(|()| block)
     }
 
     /// Returns the pending block, if both operators signed it in `head`.
     fn match_pending(&self, head: &CosignedHeader) -> Result<Arc<(Proposal, Block)>, LedgerError> {
-        self.check_height(head.header.height)?;
+        self.check_position(&head.header)?;
         let pending = self.pending.clone().ok_or(LedgerError::NoBlockPending)?;
         check_header(&pending.1, head.verify(self.chain.get_deployment())?).map(|()| pending)
     }
 
+    /// A restored helper can have signed both a block and its replacement, so `checkpoint` may also replace the last block.
+    /// No block was replaced under earlier rules.
     fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), LedgerError> {
-        self.check_height(checkpoint.get_height())?;
+        let heads = self.chain.get_head().zip(checkpoint.head.as_ref());
+        let replaces_head = self.chain.get_rules() >= Rules::V3
+            && heads.is_some_and(|(own, other)| own.header.height == other.header.height && own.header != other.header);
+        if !replaces_head {
+            self.check_height(checkpoint.get_height())?;
+        }
         checkpoint.verify(self.chain.get_deployment())
     }
 
@@ -275,6 +283,19 @@ impl Ledger {
 
     fn check_no_pending(&self) -> Result<(), LedgerError> {
         self.pending.as_ref().map_or(Ok(()), |pending| Err(LedgerError::BlockPending(pending.1.header.height)))
+    }
+
+    /// Fails if the chain has a block at the height of `header`, or another one than its predecessor before it.
+    fn check_position(&self, header: &BlockHeader) -> Result<(), LedgerError> {
+        self.check_height(header.height)?;
+        if self.extends_other_block(header) { Err(LedgerError::WrongPredecessor(header.height)) } else { Ok(()) }
+    }
+
+    /// Returns whether `header` has the next height, and follows another block than the last.
+    fn extends_other_block(&self, header: &BlockHeader) -> bool {
+        self.chain.get_head().is_some_and(|head| {
+            header.height == head.header.height + 1 && header.previous_hash != head.header.compute_hash()
+        })
     }
 
     fn check_height(&self, actual: u64) -> Result<(), LedgerError> {

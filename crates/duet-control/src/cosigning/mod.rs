@@ -186,6 +186,7 @@ impl Cosigner {
             // Until a block is co-signed, the last one of a restored ledger can hold a seal that the leader has replaced.
             first_voidable_round: (self.party == Party::Helper)
                 .then(|| last_status.filter(|_| self.is_synchronized).map_or(Round(0), |status| status.open_round)),
+            first_voidable_version: None,
             sealing_keys: last_status.map(get_keys),
             key_window,
             peer_directory: self.peer_directory.as_ref().map(|(_, directory)| directory.clone()),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use duet_ledger::Chain;
+use duet_protocol::Version;
 use duet_protocol::http::ErrorCode;
 
 use super::{Conditions, Scheduler};
@@ -47,7 +48,7 @@ impl Scheduler {
             rule: chain.get_parameters().learning.rule,
             arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),
             first_unassigned_round: self.aggregation.evaluation.find_first_unassigned_round(chain),
-            next_version: chain.get_next_version(),
+            next_version: conditions.get_next_version(chain),
             serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),
             refusal: refusal.map(|(code, reason)| (code, reason.into())),
             worker_shortage: WorkerShortage::find_among(workers, self.policy.copy_count).or(conditions.peer_shortage),
@@ -64,18 +65,17 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn distribute_model(&mut self, chain: &Chain) {
-        let Some(version) = chain.get_latest_version() else { return };
-        let number = version.record.version;
+    pub(super) fn distribute_model(&mut self, chain: &Chain, conditions: &Conditions) {
+        let Some(number) = conditions.get_next_version(chain).0.checked_sub(1).map(Version) else { return };
+        let Some((version, manifest)) = chain.get_version(number).zip(chain.get_manifest(number)) else { return };
         if self.distributed_version.replace(number) == Some(number) {
             return;
         }
-        let manifest = chain.get_manifest(number).expect("the latest model is retained").clone();
         let holders =
             manifest.list_serving_sources(number).iter().map(|blob| self.storage.get_holders(blob).to_vec()).collect();
         self.membership.broadcast_command(WorkerCommand::LoadModel(Arc::new(ModelLocations {
             version: version.clone(),
-            manifest,
+            manifest: manifest.clone(),
             holders,
         })));
     }

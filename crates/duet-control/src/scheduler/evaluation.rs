@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::{Round, Secret};
+use duet_protocol::{BlockHeader, Round, Secret};
 
 use super::claims::Claims;
 use super::evaluation_deadline::EvaluationDeadline;
@@ -32,8 +32,8 @@ pub(super) struct Evaluation {
     rounds: BTreeMap<Round, RoundWork>,
     /// That of the first of `rounds`.
     deadline: EvaluationDeadline,
-    /// The chain's height when `rounds` was last compared with its batches.
-    compared_height: u64,
+    /// The chain's last header when `rounds` was last compared with its batches.
+    compared_header: Option<BlockHeader>,
 }
 
 #[derive(Default)]
@@ -75,7 +75,9 @@ impl Evaluation {
         multiset_key: &Secret,
         membership: &mut Membership,
     ) {
-        if std::mem::replace(&mut self.compared_height, chain.get_height()) != chain.get_height() {
+        let header = chain.get_head().map(|head| &head.header);
+        if self.compared_header.as_ref() != header {
+            self.compared_header = header.cloned();
             for round in self.list_voided_rounds(chain) {
                 self.restart_round(now, round, membership);
             }

@@ -62,6 +62,9 @@ pub struct Conditions {
     /// Helper: the first round whose seal the leader has not reported as committed. The leader could still void that seal
     /// if this ledger were lost, so no total of this round or a later one is released.
     pub first_voidable_round: Option<Round>,
+    /// Helper: the first version whose publication the leader is not known to have committed. It may have to be built again,
+    /// so the workers are not told of it and keep its inputs.
+    pub first_voidable_version: Option<Version>,
     /// Both operators' current sealing keys, once the other operator has been reached.
     pub sealing_keys: Option<SealingKeys>,
     /// Which of this operator's HPKE keys are in use.
@@ -79,6 +82,19 @@ pub struct Conditions {
     pub proposed_blobs: Vec<BlobId>,
     /// The addresses of the workers to drain.
     pub draining_addresses: BTreeSet<String>,
+}
+
+impl Conditions {
+    /// Returns the first version of `chain` that is unpublished or voidable. Only its last block can be voided.
+    fn get_next_version(&self, chain: &Chain) -> Version {
+        let latest = chain.get_latest_version().map(|latest| latest.record.version);
+        let voidable = latest.filter(|latest| self.first_voidable_version.is_some_and(|first| *latest >= first));
+        voidable.unwrap_or(chain.get_next_version())
+    }
+
+    fn is_publication_final(&self, chain: &Chain) -> bool {
+        self.get_next_version(chain) == chain.get_next_version()
+    }
 }
 
 /// The session has timed out or been replaced, or belongs to an earlier primary. The worker must register again.
@@ -114,7 +130,7 @@ pub struct Scheduler {
     distributed_version: Option<Version>,
     /// The time of the last scan, and the chain's open round and next version then.
     last_scan: Option<(Duration, (Round, Version))>,
-    /// Whether the chain of the last scan had caught up. An older one does not name every required blob.
+    /// Whether the chain of the last scan had caught up and had no voidable version. No other names every required blob.
     is_scan_synchronized: bool,
 }
 
@@ -240,7 +256,7 @@ impl Scheduler {
         }
         self.broadcast_conditions(chain, conditions);
         if is_registration_complete {
-            self.distribute_model(chain);
+            self.distribute_model(chain, conditions);
             self.distribute_release(chain);
             self.scan_blobs(now, chain, conditions);
             self.aggregation.build.set_peer_builds(&conditions.peer_builds);
@@ -248,7 +264,9 @@ impl Scheduler {
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
                 && self.membership.directory.list_active().len() >= self.policy.copy_count;
             let has_releases = self.releases.iter().all(|release| release.is_in_chain(chain));
-            if has_releases && (has_workers || chain.get_latest_version().is_some()) {
+            // A worker that has released a later round would refuse to sum that of a voided version again.
+            let may_aggregate = has_releases && conditions.is_publication_final(chain);
+            if may_aggregate && (has_workers || chain.get_latest_version().is_some()) {
                 for id in self.aggregation.evaluation.enforce_deadline(now, chain, &mut self.membership) {
                     self.record_missed_deadline(now, chain, id);
                 }
@@ -382,13 +400,14 @@ impl Scheduler {
     }
 
     fn scan_blobs(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) {
-        let position = (chain.get_open_round(), chain.get_next_version());
+        let position = (chain.get_open_round(), conditions.get_next_version(chain));
         let batch_interval_count = if self.storage.is_repair_expected() { 1 } else { BATCH_INTERVALS_PER_IDLE_SCAN };
         let interval = SCAN_INTERVAL.max(batch_interval_count * self.get_batch_interval());
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
-            self.is_scan_synchronized = conditions.is_synchronized;
-            self.storage.collect_garbage(chain, conditions, &mut self.membership);
+            self.is_scan_synchronized = conditions.is_synchronized && conditions.is_publication_final(chain);
+            let conditions = Conditions { is_synchronized: self.is_scan_synchronized, ..conditions.clone() };
+            self.storage.collect_garbage(chain, &conditions, &mut self.membership);
             self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }
     }

@@ -157,41 +157,54 @@ fn a_validated_proposal_is_reused_only_for_the_same_body_and_chain() {
     assert_eq!(pair.commit_block(body).header, expected);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Runs the commands that the primaries log for the leader's next block, and returns the first error.
-    fn cosign_next_block(pair: &mut LedgerPair) -> Result<(), LedgerError> {
-        let proposal = propose_upload(pair, 1);
-        let header = proposal.header.value.clone();
-        if let Some(CosignReply::HelperIsBehind) = pair.helper.get_cosign_reply(&header) {
-            pair.helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint())))?;
-        }
-        pair.helper.validate(&Command::Append(proposal))?;
-        pair.cosign_pending_block();
-        Ok(())
+/// Runs the commands that the primaries log for the leader's next block, and returns the first error.
+fn cosign_next_block(pair: &mut LedgerPair) -> Result<(), LedgerError> {
+    let proposal = propose_upload(pair, 1);
+    let header = proposal.header.value.clone();
+    if let Some(CosignReply::HelperIsBehind) = pair.helper.get_cosign_reply(&header) {
+        pair.helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint())))?;
     }
+    pair.helper.validate(&Command::Append(proposal))?;
+    pair.cosign_pending_block();
+    Ok(())
+}
 
-    /// The helper signs a block's replacement, is restored from before it, and signs the original, which the leader
-    /// commits. It is then restored to the replacement. The control restores it to the earlier backup again.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the helper refuses the next block with has_replacement=true")]
-    fn a_helper_that_is_restored_to_the_replacement_of_the_last_block_signs_the_next() {
-        for has_replacement in [false, true] {
-            let mut pair = LedgerPair::with_initial_version(2);
-            let mut backup = pair.clone();
-            if has_replacement {
-                backup.commit_block(backup.create_body());
-            }
-            pair.submit_uploads(&[create_upload(0, 0)]);
-            let block_count = pair.get_chain().get_height();
-            pair.helper = backup.helper;
-            if let Err(error) = cosign_next_block(&mut pair) {
-                panic!("the helper refuses the next block with has_replacement={has_replacement}: {error}");
-            }
-            assert_eq!(pair.get_chain().get_height(), block_count + 1);
-            assert_eq!(pair.helper.get_chain().get_head(), pair.get_chain().get_head());
+/// The helper signs a block's replacement, is restored from before it, and signs the original, which the leader
+/// commits. It is then restored to the replacement. The control restores it to the earlier backup again.
+#[test]
+fn a_helper_that_is_restored_to_the_replacement_of_the_last_block_signs_the_next() {
+    for has_replacement in [false, true] {
+        let mut pair = LedgerPair::with_initial_version(2);
+        let mut backup = pair.clone();
+        if has_replacement {
+            backup.commit_block(backup.create_body());
         }
+        pair.submit_uploads(&[create_upload(0, 0)]);
+        let block_count = pair.get_chain().get_height();
+        pair.helper = backup.helper;
+        if let Err(error) = cosign_next_block(&mut pair) {
+            panic!("the helper refuses the next block with has_replacement={has_replacement}: {error}");
+        }
+        assert_eq!(pair.get_chain().get_height(), block_count + 1);
+        assert_eq!(pair.helper.get_chain().get_head(), pair.get_chain().get_head());
+    }
+}
+
+/// Another primary can log the adoption between the validation of a command and its entry.
+#[test]
+fn the_replacement_of_the_last_block_supersedes_the_commands_of_the_next() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let mut branch = pair.clone();
+    branch.commit_block(branch.create_body());
+    pair.submit_uploads(&[create_upload(0, 0)]);
+    let append = Command::Append(propose_upload(&mut pair, 1));
+    let mut signer = pair.helper.clone();
+    signer.apply(append.clone()).unwrap();
+    let commit = Command::Commit(Box::new(signer.get_chain().get_head().unwrap().clone()));
+    for (ledger, command) in [(&mut pair.helper, append), (&mut pair.leader, commit)] {
+        ledger.validate(&command).unwrap();
+        ledger.apply(Command::Adopt(Box::new(branch.get_chain().export_checkpoint()))).unwrap();
+        assert!(matches!(ledger.apply(command), Err(LedgerError::WrongPredecessor(3))));
+        assert_eq!(ledger.get_chain().get_head(), branch.get_chain().get_head());
     }
 }

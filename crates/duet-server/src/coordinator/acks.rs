@@ -49,6 +49,14 @@ impl AckRecords {
         self.known_blocks.iter().filter(|block| !chain.get_acked_blocks().covers(*block)).max()
     }
 
+    /// Helper: returns the version that the last block of `chain` publishes, unless the leader or a worker has reported
+    /// that block. A later block of its term proves nothing, because it may follow the replacement.
+    fn find_voidable_version(&self, chain: &Chain) -> Option<Version> {
+        let block = chain.get_acked_blocks().get_latest().filter(|block| block.height == chain.get_height())?;
+        let latest = chain.get_latest_version().filter(|latest| latest.header.header.height == block.height)?;
+        self.known_blocks.iter().all(|known| known != block).then_some(latest.record.version)
+    }
+
     fn sample_chain(&mut self, now: Duration, chain: &Chain) {
         // A publication deletes the segments that an earlier ledger would need, so its block does not wait.
         if self
@@ -95,6 +103,15 @@ impl PrimaryState {
                 records.sample_chain(self.get_time(), chain);
             }
             records.find_missing_block(chain).or(records.latest_block)
+        })
+    }
+
+    /// Helper: returns the first version whose publication the leader is not known to have committed.
+    pub(super) fn find_first_voidable_version(&self) -> Option<Version> {
+        let records = self.ack_records.lock();
+        (self.coordinator.party == Party::Helper).then(|| {
+            self.coordinator
+                .read_chain(|chain| records.find_voidable_version(chain).unwrap_or(chain.get_next_version()))
         })
     }
 
@@ -163,7 +180,9 @@ impl PrimaryState {
     async fn adopt_acked_blocks(&self, MissingAcks { height, acked_height }: MissingAcks) -> Result<()> {
         let peer = &self.coordinator.peer;
         let peer_height = peer.call(GetHeight {}, TIMING.query_timeout).await?;
-        ensure!(peer_height >= acked_height && peer_height > height, "the helper's ledger ends at block {peer_height}");
+        // This ledger's last block may be the replacement of the acked one.
+        let may_have_block = peer_height >= acked_height && (peer_height > height || acked_height == height);
+        ensure!(may_have_block, "the helper's ledger ends at block {peer_height}");
         self.adopt_checkpoint(peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?, None).await?;
         self.proposer.lock().request_block();
         Ok(())

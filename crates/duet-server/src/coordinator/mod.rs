@@ -5,6 +5,7 @@ mod backfill;
 mod commands;
 mod cosigning;
 pub(crate) mod embedded;
+mod finality;
 mod gate;
 mod gateways;
 mod leadership;
@@ -137,18 +138,18 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_locate_blob))
             .merge(self.route_ungated(PrimaryState::handle_get_opening_seed))
             .merge(self.route_ungated(PrimaryState::handle_read_list))
-            .merge(self.route_ungated(PrimaryState::handle_get_version))
-            .merge(self.route(PrimaryState::handle_get_head))
+            .merge(self.route_ungated(PrimaryState::handle_get_final_version))
+            .merge(self.route(PrimaryState::handle_get_final_head))
             .merge(self.route_ungated(PrimaryState::handle_get_height))
             .merge(self.route_ungated(PrimaryState::handle_confirm_quorum))
             .merge(self.route_ungated(PrimaryState::handle_get_records))
             .merge(self.route_ungated(PrimaryState::handle_get_models))
             .merge(self.route_ungated(PrimaryState::handle_get_kept_versions))
             .merge(self.route_ungated(PrimaryState::handle_get_manifest))
-            .merge(self.route_ungated(PrimaryState::handle_list_models))
+            .merge(self.route_ungated(PrimaryState::handle_list_final_models))
             .merge(self.route(PrimaryState::handle_find_missing_versions))
             .merge(self.route(PrimaryState::handle_get_operator_updates))
-            .merge(self.route_ungated(PrimaryState::handle_get_ledger_status))
+            .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
             .merge(self.route_ungated(PrimaryState::handle_remove_worker))
             .merge(match self.party {

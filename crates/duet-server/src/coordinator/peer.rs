@@ -44,13 +44,15 @@ impl PrimaryState {
     }
 
     pub(super) fn get_conditions(&self) -> Conditions {
+        // This is read before `ledger_record`, so that the workers get the record of a version together with it.
+        let first_voidable_version = self.find_first_voidable_version();
         let (is_synchronized, ledger_record) = (self.is_synchronized(), self.create_ledger_record().into());
         let missing_acks = self.find_missing_acks().map(|_| "the ledger lacks acked uploads");
         let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());
         let conditions =
             self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window));
         let unavailability = missing_acks.or(conditions.unavailability);
-        Conditions { is_synchronized, ledger_record, unavailability, ..conditions }
+        Conditions { is_synchronized, ledger_record, unavailability, first_voidable_version, ..conditions }
     }
 
     fn create_ledger_record(&self) -> LedgerRecord {

@@ -120,7 +120,8 @@ impl PrimaryState {
         let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
         let command = duet_consensus::spawn_blocking(validate).await??;
         self.check_command(&command)?;
-        let open_round = self.coordinator.read_chain(Chain::get_open_round);
+        let get_position = || self.coordinator.read_chain(|chain| (chain.get_open_round(), chain.get_next_version()));
+        let position = get_position();
         // A command whose caller has gone is still committed, so the lock must outlast this future.
         let replica = self.coordinator.replica.clone();
         let commit = tokio::spawn(async move {
@@ -128,8 +129,8 @@ impl PrimaryState {
             replica.propose(command.into()).await
         });
         commit.await???;
-        // The helper sums a round only once the leader's status shows its seal.
-        if self.coordinator.read_chain(Chain::get_open_round) != open_round {
+        // The helper acts on a seal or a publication only once the leader's status shows it.
+        if get_position() != position {
             self.exchange_signal.notify_one();
         }
         self.scheduler_signal.notify_one();

@@ -1,22 +1,26 @@
 //! A pending block that publishes a version is replaced, or is lost after the helper has signed it.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use duet_control::Objection;
 use duet_protocol::Party;
 use duet_server::api::{Cosign, ExchangeStatus};
-use duet_transport::{Method, Role, RpcError};
+use duet_transport::{EncodedCall, Method, Role, RpcError, Side};
 use futures::FutureExt;
 use futures::future::ready;
 
 use crate::endpoint::Message;
+use crate::phone::Phone;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
+use crate::updates::UpdateKind;
 
-pub const REPUBLICATION_DELAY: &str = "seconds until the leader has two more versions";
-pub const REPUBLICATION_TIMEOUT_SECONDS: u64 = 25;
+const REPUBLICATION_DELAY: &str = "seconds until the leader has two more versions";
+const REPUBLICATION_TIMEOUT_SECONDS: u64 = 25;
 
 /// The block also ends the epoch, to which the restored helper's new primary objects. The control restores no ledger.
 #[test]
@@ -34,6 +38,100 @@ fn publication_continues_after_both_ledgers_lose_a_publishing_block() {
     });
 }
 
+/// The restored helper objects to a block that it has signed before. The next attestation is late, so the helper's
+/// administrator polls before the version is published again. The control restores no ledger.
+#[test]
+fn the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, if has_trigger { &[Party::Helper] } else { &[] }, &[], 10)
+    });
+}
+
+/// The helper's workers restart after it has signed a publication that is then voided. In the control they do not restart.
+#[test]
+fn restarted_workers_return_from_a_voided_version() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, &[Party::Helper], if has_trigger { &[Party::Helper] } else { &[] }, 0)
+    });
+}
+
+/// The leader's nodes restart, and forget their builds of a version that is then voided. The helper's workers run
+/// throughout, and must still have the totals of its round. In the control the leader does not restart.
+#[test]
+fn a_restarted_leader_builds_a_voided_version_again() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, &[Party::Helper], if has_trigger { &[Party::Leader] } else { &[] }, 0)
+    });
+}
+
+/// The helper's workers restart after it has signed a publication that both ledgers then lose. In the control they do not.
+#[test]
+fn restarted_workers_return_from_a_version_that_both_ledgers_have_lost() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay(directory, &PARTIES, if has_trigger { &[Party::Helper] } else { &[] }, 0)
+    });
+}
+
+/// A worker that stays down has built a shard of the voided version, so that shard is built again. Each of the
+/// helper's workers is down in one of the two runs.
+#[test]
+fn a_voided_version_is_built_again_while_workers_of_the_helper_stay_down() {
+    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        measure_republication_delay_with(directory, &[Party::Helper], &[], 0, |scenario| {
+            for id in scenario.list_workers(Party::Helper).into_iter().skip(has_trigger.into()).step_by(2) {
+                scenario.world.stop_process(id, false);
+                scenario.world.nodes.get_mut(&id).unwrap().conditions.is_down = true;
+            }
+        })
+    });
+}
+
+/// The primaries lose contact once the helper has signed a publication, and the helper's workers restart. In the control
+/// the leader gets that signature, so it commits the block, but the helper never learns that.
+#[test]
+fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
+    assert_within_limit("seconds until a new phone has fetched", 12, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options::default());
+        let has_outage = Arc::new(AtomicBool::new(false));
+        start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
+            let error = RpcError::NoAnswer("timed out".into());
+            if call.side == Side::Peer && has_outage.load(Ordering::Relaxed) {
+                return ready(Err(error)).boxed();
+            }
+            let is_last_call = get_time().as_secs() >= 10 && is_publishing_call(&call);
+            has_outage.fetch_or(is_last_call, Ordering::Relaxed);
+            let filter_response = move |response| if is_last_call && has_trigger { Err(error) } else { response };
+            endpoint.send(Message::Rpc(call)).map(filter_response).boxed()
+        });
+        scenario.run_for(30);
+        let [leader_version, helper_version] = PARTIES.map(|party| read_position(&scenario, party).1);
+        assert_eq!(helper_version, leader_version + u64::from(has_trigger));
+        for id in scenario.list_workers(Party::Helper) {
+            scenario.world.stop_process(id, false);
+        }
+        scenario.run_for(5);
+
+        // A phone creates an upload after each fetch. Each earlier phone is repeating its last upload.
+        let (world, id) = (&scenario.world, NodeId::new(Party::Leader, Role::Admin, 0));
+        let upload_count = world.checkers.lock().uploads.len();
+        let phone = Phone {
+            topology: world.topology.clone(),
+            endpoint: world.network.create_endpoint(id),
+            checkers: world.checkers.clone(),
+            update_kinds: vec![UpdateKind::Small],
+            index: 7,
+            upload_interval: Duration::from_millis(1),
+            end_time: Duration::MAX,
+        };
+        world.nodes[&id].process.as_ref().unwrap().runtime.spawn(phone.run_sessions());
+        let is_waiting = |_: &u64| {
+            scenario.run_for(1);
+            scenario.world.checkers.lock().uploads.len() == upload_count
+        };
+        (0..30).take_while(is_waiting).count() as u64
+    });
+}
+
 /// A replacement with the publication would have the `AckedBlock` of its original, and could conceal the loss of that
 /// block's acks. The helper's objections are injected, and the control has none.
 #[test]
@@ -41,10 +139,7 @@ fn an_empty_block_replaces_a_refused_publication() {
     assert_within_limit("seconds without a block", 10, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options::default());
         start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
-            let is_refused = has_trigger
-                && get_time().as_secs() >= 15
-                && call.method_name == Cosign::NAME
-                && borsh::from_slice::<Cosign>(&call.request).unwrap().proposal.body.publication.is_some();
+            let is_refused = has_trigger && get_time().as_secs() >= 15 && is_publishing_call(&call);
             if !is_refused {
                 return endpoint.send(Message::Rpc(call)).boxed();
             }
@@ -68,17 +163,27 @@ fn an_empty_block_replaces_a_refused_publication() {
 /// coordinators of `restored_parties`: the leader's to the block before it, and the helper's to an earlier version.
 /// The workers of `restarted_parties` restart before the restore, the leader's together with its coordinators.
 /// The leader gets no attestation for `attestation_delay_seconds` after the restore.
-pub fn measure_republication_delay(
+fn measure_republication_delay(
     directory: &Path,
     restored_parties: &[Party],
     restarted_parties: &[Party],
     attestation_delay_seconds: u64,
 ) -> u64 {
+    measure_republication_delay_with(directory, restored_parties, restarted_parties, attestation_delay_seconds, |_| {})
+}
+
+/// Does the same as [`measure_republication_delay`], and calls `inject_fault` just before the restore.
+fn measure_republication_delay_with(
+    directory: &Path,
+    restored_parties: &[Party],
+    restarted_parties: &[Party],
+    attestation_delay_seconds: u64,
+    inject_fault: impl FnOnce(&mut Scenario),
+) -> u64 {
     let mut scenario = Scenario::start(directory, Options::default());
     start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
         let is_exchange = call.method_name == ExchangeStatus::NAME;
-        let is_publication = call.method_name == Cosign::NAME
-            && borsh::from_slice::<Cosign>(&call.request).unwrap().proposal.body.publication.is_some();
+        let is_publication = is_publishing_call(&call);
         Box::pin(async move {
             let response = endpoint.send(Message::Rpc(call)).await?;
             // The leader gets the attestation only once the end of the epoch is due too.
@@ -108,6 +213,7 @@ pub fn measure_republication_delay(
     assert_eq!(read_position(&scenario, Party::Leader), (epoch, next_version), "the leader has committed the block");
     assert_eq!(read_position(&scenario, Party::Helper), (epoch + 1, next_version + 1), "the helper lacks the block");
 
+    inject_fault(&mut scenario);
     let world = &mut scenario.world;
     if restarted_parties.contains(&Party::Leader) {
         for id in world.topology.list_nodes(Party::Leader, Role::Coordinator) {
@@ -123,16 +229,16 @@ pub fn measure_republication_delay(
     if !restored_parties.is_empty() {
         world.checkers.lock().discard_publishing_block();
     }
-    if restored_parties == PARTIES || !restarted_parties.is_empty() {
-        // This administrator has seen the version that neither ledger has any more.
-        let admin = world.nodes.get_mut(&NodeId::new(Party::Helper, Role::Admin, 0)).unwrap();
-        (admin.process, admin.conditions.is_down) = (None, true);
-    }
     let is_waiting = |_: &u64| {
         scenario.run_for(1);
         read_position(&scenario, Party::Leader).1 < next_version + 2
     };
     (0..60).take_while(is_waiting).count() as u64
+}
+
+fn is_publishing_call(call: &EncodedCall) -> bool {
+    call.method_name == Cosign::NAME
+        && borsh::from_slice::<Cosign>(&call.request).unwrap().proposal.body.publication.is_some()
 }
 
 /// Returns the latest epoch and next version among the running coordinators of `party`.

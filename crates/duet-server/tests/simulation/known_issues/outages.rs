@@ -13,7 +13,6 @@ use futures::future::ready;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
-use crate::pending_block::{REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, measure_republication_delay};
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::PARTIES;
@@ -133,47 +132,5 @@ fn rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers
             scenario.world.checkers.lock().models.get_next_version() == version
         };
         (0..60).take_while(has_no_new_version).count() as u64
-    });
-}
-
-/// The restored helper objects to a block that it has signed before. The next attestation is late, so the helper's
-/// administrator polls before the version is published again. The control restores no ledger.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "P2: the Helper went back from")]
-fn the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided() {
-    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, if has_trigger { &[Party::Helper] } else { &[] }, &[], 10)
-    });
-}
-
-/// The helper's workers have only the version of a block that is then voided. In the control they do not restart.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds until the leader has two more versions")]
-fn restarted_workers_return_from_a_voided_version() {
-    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, &[Party::Helper], if has_trigger { &[Party::Helper] } else { &[] }, 0)
-    });
-}
-
-/// The leader's nodes restart, and forget their builds of a version that is then voided. The helper's workers run
-/// throughout, but have dropped the totals of its round. In the control the leader does not restart.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds until the leader has two more versions")]
-fn a_restarted_leader_builds_a_voided_version_again() {
-    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, &[Party::Helper], if has_trigger { &[Party::Leader] } else { &[] }, 0)
-    });
-}
-
-/// The helper's workers have only the version of a block that both ledgers then lose. In the control they do not restart.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds until the leader has two more versions")]
-fn restarted_workers_return_from_a_version_that_both_ledgers_have_lost() {
-    assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-        measure_republication_delay(directory, &PARTIES, if has_trigger { &[Party::Helper] } else { &[] }, 0)
     });
 }
