@@ -11,8 +11,6 @@ and signed X, so the upload was acked. Both operators were then restored to thei
 
 **Fix.** The change was undone, because a silent loss is worse than a stall. A replacement is empty again and has no `AckedBlock`. In this case the deployment stops and reports the acked block that it lacks.
 
-**Cost.** A publication can be voided again. The helper's latest version then goes back by one, and publication stops if [either operator's workers have lost their builds](workers-do-not-return-from-a-lost-version.md).
-
-**Untried idea.** A replacement could keep the publication if it had another `term_id` than its original. Giving it no `AckedBlock` is not enough, because the workers must record its publication.
+**Cost.** A publication can be voided again, which brought the stall back until the helper [stopped acting on a voidable publication](workers-do-not-return-from-a-lost-version.md).
 
 **Test.** `an_empty_block_replaces_a_refused_publication` in `crates/duet-server/tests/simulation/pending_block.rs`.

@@ -16,5 +16,5 @@ The first fix also kept the publication in the replacement. That [lost an ack](r
 
 **Tests.** The two tests in `crates/duet-server/tests/simulation/pending_block.rs` whose names start with `publication_continues`.
 
-**Still open.** Publication stops if [either operator's workers have lost their builds](workers-do-not-return-from-a-lost-version.md), as in a restart. The helper's latest version also still goes back from N+1 to N until N+1 is
-published again, which real processes showed too. `the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided` shows that, and is expected to fail.
+**Follow-up.** Publication still stopped if either operator's workers had lost their builds, and the helper's latest version still went back.
+A [later fix](workers-do-not-return-from-a-lost-version.md) ended both.

@@ -9,12 +9,21 @@ One run of that case on real processes stalled too. A restart of the helper's co
 A tester, a language model, showed the voided case on real processes with no restart of a helper's worker. Publication stalled for 45 s or more after a restart of the leader's
 coordinators and workers (3 of 3 runs), and when one of the helper's workers stayed down (2 of 2). The same restarts at the helper ended it (5 of 5).
 
-**Cause.** The helper's restarted workers have loaded only N+1, and have forgotten their builds. While they run they never load an earlier version, so they lack the widths of round N.
-A worker that has recorded the release of round N+1 would also refuse to sum round N again.
-Builds are known only in memory, so an operator that has lost one must build N+1 again, from both operators' totals. Even the helper's running workers have dropped the totals and the layout of round N.
+**Cause.** The helper acted on a publication as soon as it had committed the block, before the leader had. It named N+1 as its latest version. Its workers loaded N+1, dropped the totals and
+the layout of round N, deleted its segments and could release round N+1. Workers never go back, so they could not sum round N again, which an operator that has lost a build needs.
 
-**Status.** Open. The serving tables and the widths would have to go back by one version, and the release record, which protects the uploads, would have to admit an earlier round.
-A replacement that kept the publication avoided the voided case, but [lost an ack](replacement-concealed-a-lost-ack.md).
+**Fix.** The helper treats the publication in its last block as voidable until the leader's status or a worker's record names exactly that block. Meanwhile its workers keep
+version N, delete nothing and sum no later round. The status and the list of models omit N+1, and a request for the latest record fails. The leader sends its status at once after a publication.
+The workers get the version together with the record of its block, so a later loss of that block from both ledgers [stops the deployment](publication-rolled-back-by-two-restores.md).
+An earlier attempt kept the publication in the replacement, and [lost an ack](replacement-concealed-a-lost-ack.md).
 
-**Tests.** `restarted_workers_return_from_a_voided_version`, `a_restarted_leader_builds_a_voided_version_again` and
-`restarted_workers_return_from_a_version_that_both_ledgers_have_lost`, which are expected to fail.
+**Cost.** No format changes. The helper's workers load a version later, by the leader's commit and one message. If the primaries lose contact between those two, phones keep fetching
+version N, but a fetch that requires N+1 fails until the outage ends, and so does one at a leader's worker that has restarted.
+
+**Limits.** Version 0 is shown at once, because no worker records its block. A helper's new primary without workers shows its whole ledger, and reports it as unsynchronized.
+The coordinators' metric of the published version still follows each replica's ledger.
+
+**Tests.** In `crates/duet-server/tests/simulation/pending_block.rs`: `the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided`,
+`restarted_workers_return_from_a_voided_version`, `a_restarted_leader_builds_a_voided_version_again`, `restarted_workers_return_from_a_version_that_both_ledgers_have_lost`,
+`a_voided_version_is_built_again_while_workers_of_the_helper_stay_down` and `phones_fetch_in_an_outage_that_interrupts_a_publication`.
+On real processes, the tester's script stalled in 2 of 2 runs without the fix. With it, 5 of 5 runs voided the block and had no stall and no violation.
