@@ -11,7 +11,7 @@ it was restored to the backup that ends with the replacement. The leader repeate
 No adoption may drop a recorded block. If the helper has that block, the leader adopts the helper's checkpoint instead. A logged command that such an adoption has overtaken
 fails without stopping the replica, and the scheduler looks for voided batches whenever the last header changes.
 
-The check of an adoption knew only the releases that workers had reported at their registration. It now also knows the one of the current plan.
+The check of an adoption knew only the releases that workers had reported at their registration. It now also knows the one of the latest plan.
 
 **Cost.** While both ledgers end with the replacement of an acked block, the stopped leader requests the helper's checkpoint every second.
 

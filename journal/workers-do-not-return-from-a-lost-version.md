@@ -20,7 +20,7 @@ An earlier attempt kept the publication in the replacement, and [lost an ack](re
 **Cost.** No format changes. The helper's workers load a version later, by the leader's commit and one message. If the primaries lose contact between those two, phones keep fetching
 version N, but a fetch that requires N+1 fails until the outage ends, and so does one at a leader's worker that has restarted.
 
-**Limits.** Version 0 is shown at once, because no worker records its block. A helper's new primary without workers shows its whole ledger, and reports it as unsynchronized.
+**Limits.** Version 0 is shown at once, because no worker records its block. A helper's new primary without workers, or one that lacks a recorded block, shows its whole ledger, and reports it as unsynchronized.
 The coordinators' metric of the published version still follows each replica's ledger.
 
 **Tests.** In `crates/duet-server/tests/simulation/pending_block.rs`: `the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided`,

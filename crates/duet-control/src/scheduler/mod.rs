@@ -121,7 +121,7 @@ pub struct Scheduler {
     notices: Vec<(String, Notice)>,
     storage: Storage,
     aggregation: Aggregation,
-    /// The release records that workers have reported in this term.
+    /// The release records that workers have reported in this term, or the later one of a plan.
     releases: BTreeSet<Release>,
     /// The release that all workers were last told to record.
     distributed_release: Option<Release>,
@@ -277,6 +277,11 @@ impl Scheduler {
                     self.policy.copy_count,
                     conditions.first_voidable_round,
                 );
+                // Workers report a release only when they register. This one implies the others, which are in `chain` too.
+                let planned = self.get_plan().map(|plan| Release { round: plan.round, list_hash: plan.list_hash });
+                if planned.as_ref() > self.releases.last() {
+                    self.releases = planned.into_iter().collect();
+                }
             }
         }
         std::mem::take(&mut self.notices)
@@ -379,7 +384,7 @@ impl Scheduler {
                 .is_some_and(|status| status.worker_shortage == Some(crate::WorkerShortage::DisksFull))
     }
 
-    /// Returns the release records that workers have reported.
+    /// Returns the release records that workers have reported, or have been sent in a plan.
     pub fn get_releases(&self) -> &BTreeSet<Release> {
         &self.releases
     }

@@ -44,6 +44,13 @@ pub(super) struct MissingAcks {
     acked_height: u64,
 }
 
+impl MissingAcks {
+    /// Returns whether the helper's ledger of `peer_height` may have the block. This ledger can end with its replacement.
+    fn may_be_in_ledger(self, peer_height: u64) -> bool {
+        peer_height >= self.acked_height && (peer_height > self.height || self.acked_height == self.height)
+    }
+}
+
 impl AckRecords {
     fn find_missing_block(&self, chain: &Chain) -> Option<AckedBlock> {
         self.known_blocks.iter().filter(|block| !chain.get_acked_blocks().covers(*block)).max()
@@ -177,14 +184,26 @@ impl PrimaryState {
         start_time.is_some_and(|time| self.get_time() >= time + scheduler.get_registration_deadline())
     }
 
-    async fn adopt_acked_blocks(&self, MissingAcks { height, acked_height }: MissingAcks) -> Result<()> {
+    async fn adopt_acked_blocks(&self, missing: MissingAcks) -> Result<()> {
         let peer = &self.coordinator.peer;
         let peer_height = peer.call(GetHeight {}, TIMING.query_timeout).await?;
-        // This ledger's last block may be the replacement of the acked one.
-        let may_have_block = peer_height >= acked_height && (peer_height > height || acked_height == height);
-        ensure!(may_have_block, "the helper's ledger ends at block {peer_height}");
+        ensure!(missing.may_be_in_ledger(peer_height), "the helper's ledger ends at block {peer_height}");
         self.adopt_checkpoint(peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?, None).await?;
         self.proposer.lock().request_block();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_of_equal_height_may_have_the_block_that_the_last_one_replaced() {
+        for (acked_height, expected) in [(7, [false, false, true]), (8, [false, true, true]), (9, [false, false, true])]
+        {
+            let missing = MissingAcks { height: 8, acked_height };
+            assert_eq!([7, 8, 9].map(|peer_height| missing.may_be_in_ledger(peer_height)), expected);
+        }
     }
 }

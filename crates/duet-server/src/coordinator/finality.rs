@@ -57,8 +57,9 @@ impl PrimaryState {
 
     /// Returns whether `version` is still voidable after [`COMMIT_TIMEOUT`].
     async fn is_version_hidden(&self, version: Option<Version>) -> bool {
-        // A new primary without workers cannot tell what its predecessor has shown, and reports its ledger as unsynchronized.
-        if self.scheduler.lock().count_workers() == 0 && !self.cosigner.lock().is_synchronized() {
+        // Neither a new primary without workers nor an old ledger can tell what was shown before. Both are unsynchronized.
+        let lacks_records = self.scheduler.lock().count_workers() == 0 && !self.cosigner.lock().is_synchronized();
+        if lacks_records || self.find_missing_acks().is_some() {
             return false;
         }
         let is_voidable = || self.find_first_voidable_version().is_some_and(|first| version >= Some(first));

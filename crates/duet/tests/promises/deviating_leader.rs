@@ -250,7 +250,9 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
     let header =
         Signed::new(&identity_key, deployment_id, rival_chain.get_chain().execute(&BlockBody::default()).header);
     let proposal = Proposal { body: BlockBody::default(), header };
-    assert_failure(leader.call_primary(Cosign { proposal: proposal.clone() }).await, "differs");
+    assert_eq!(leader.call_primary(Cosign { proposal: proposal.clone() }).await, Ok(Ok(CosignReply::HelperIsBehind)));
+    let checkpoint = rival_chain.get_chain().get_checkpoint().clone();
+    assert_failure(leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await, "signature");
     rival_chain.apply(Command::Append(Box::new(proposal))).unwrap();
     let checkpoint = rival_chain.get_chain().get_checkpoint().clone();
     assert_failure(leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await, "signature");
@@ -277,6 +279,24 @@ async fn the_helper_releases_no_second_total_and_no_partial_sum() {
         let request = GetOpeningSeed { id: uploads[0].request.get_key_id(Party::Helper) };
         assert_failure(client.call(Side::Peer, coordinator, request, TIMEOUT).await, "permission denied");
     }
+    leader.assert_total(&uploads[..3]).await;
+}
+
+/// The rival block has both signatures, as it could after a restore of the helper.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_helper_does_not_replace_a_last_block_whose_list_it_has_released() {
+    let (mut leader, uploads) = DeviatingLeader::start().await;
+    leader.commit_block(list_submissions(&uploads[..2])).await.unwrap();
+    let identity_key = leader.cluster.load_secret(Party::Helper).derive_identity_key();
+    let chain = leader.ledger.get_chain();
+    let mut rival = Ledger::new(chain.get_deployment().clone(), Party::Helper, identity_key, &Policy::new(0));
+    rival.apply(Command::Adopt(Box::new(chain.get_checkpoint().clone()))).unwrap();
+    rival.apply(Command::Append(Box::new(leader.propose_block(list_submissions(&uploads[3..])).1))).unwrap();
+    leader.commit_block(list_submissions(&uploads[2..3])).await.unwrap();
+    leader.assert_total(&uploads[..3]).await;
+
+    let checkpoint = rival.get_chain().get_checkpoint().clone();
+    assert_failure(leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await, "totals were released");
     leader.assert_total(&uploads[..3]).await;
 }
 
