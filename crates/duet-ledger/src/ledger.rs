@@ -125,6 +125,7 @@ impl Ledger {
     /// Applies an entry that Raft has committed. An entry that fails changes nothing.
     pub fn apply(&mut self, entry: impl Into<LogEntry>) -> Result<(), LedgerError> {
         let (entry, height) = (entry.into(), self.chain.get_height() + 1);
+        let is_legacy = !matches!(entry.0, Stored::Format3(_));
         let (result, is_divergence) = match entry.0 {
             _ if entry.get_author().is_some_and(|author| author != self.party) => {
                 (Err(LedgerError::WrongParty(self.party)), true)
@@ -132,6 +133,9 @@ impl Ledger {
             Stored::Format1(command) => self.apply_format_1(command),
             Stored::Format2(command) | Stored::Format3(command) => (self.apply_command(command), true),
         };
+        if is_legacy {
+            self.settings.set_legacy_revisions(self.chain.get_height());
+        }
         result.map_err(|error| match is_divergence && !error.is_superseded() {
             true => LedgerError::Diverged { height, cause: Box::new(error) },
             false => error,

@@ -197,6 +197,8 @@ define_methods! {
     /// Returns what is left of this worker's copy of a blob or, if `searches_operator`, of all its operator's, unverified.
     Worker ReadDamagedCopies { id: BlobId, searches_operator: bool } -> Vec<Payload>, callers: [WORKER, PEER_WORKER],
         bulk: true;
+    /// Returns the latest model that this worker has recorded, unless it precedes `min_version`.
+    Worker GetRecordedModel { min_version: Version } -> Option<SignedModel>, callers: [COORDINATOR];
     /// Fails unless this worker's device holds an intact copy of a blob that the worker is not deleting.
     Worker VerifyCopy { id: BlobId } -> (), callers: [WORKER];
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.

@@ -106,6 +106,7 @@ fn recorded_snapshots_lead_to_the_same_state_as_the_logs() {
             ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap()).unwrap();
             replay_entries(&mut ledger, &log.entries[*entry_count as usize..]).unwrap();
             assert_eq!(ledger.get_chain().get_head(), expected.get_chain().get_head());
+            assert_eq!(ledger.get_settings(), expected.get_settings());
             assert_eq!(
                 ledger.get_pending().map(|pending| &pending.0),
                 expected.get_pending().map(|pending| &pending.0)

@@ -53,7 +53,7 @@ impl MissingAcks {
 
 impl AckRecords {
     fn find_missing_block(&self, chain: &Chain) -> Option<AckedBlock> {
-        self.known_blocks.iter().filter(|block| !chain.get_acked_blocks().covers(*block)).max()
+        self.known_blocks.iter().filter(|block| !chain.covers_block(*block)).max()
     }
 
     /// Helper: returns the version that the last block of `chain` publishes, unless the leader or a worker has reported

@@ -15,10 +15,9 @@ use futures::stream::FuturesUnordered;
 use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
 use crate::api::{
-    Configure, ConfirmQuorum, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOperatorUpdates, GetVersion,
-    LedgerStatus, ListModels, PeerSummary, ReadList,
+    Configure, ConfirmQuorum, GetHead, GetHeight, GetLedgerStatus, GetManifest, GetOperatorUpdates, GetRecordedModel,
+    GetVersion, LedgerStatus, ListModels, PeerSummary, ReadList,
 };
-use crate::worker::GetRecordedModel;
 
 impl PrimaryState {
     pub(super) async fn handle_get_head(self: Arc<Self>, _: GetHead) -> Result<Option<SignedVersion>> {

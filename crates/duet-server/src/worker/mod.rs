@@ -64,7 +64,6 @@ use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
 use self::limits::{Limits, compute_spare_bytes};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
-pub(crate) use self::model_record::GetRecordedModel;
 use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
 use self::pacing::PhonePacer;

@@ -6,11 +6,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::TIMING;
 use duet_ledger::SignedModel;
 use duet_protocol::{Deployment, Payload, Version};
-use duet_transport::{Method, Role, Side};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -18,22 +16,10 @@ use super::Identity;
 use super::fetch::ServingTables;
 use super::storage::disk::is_file_absent;
 use super::storage::store::BlobStore;
+use crate::api::GetRecordedModel;
 
 /// The name of the file. The number is the format version.
 pub const MODEL_RECORD_FILE: &str = "model-record-v1";
-
-/// Returns the latest model that a worker has recorded, unless it precedes `min_version`.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct GetRecordedModel {
-    pub(crate) min_version: Version,
-}
-
-impl Method for GetRecordedModel {
-    const NAME: &'static str = "GetRecordedModel";
-    const SERVER: Role = Role::Worker;
-    const CALLERS: &'static [(Side, Role)] = &[(Side::Own, Role::Coordinator)];
-    type Response = Option<SignedModel>;
-}
 
 #[derive(Default)]
 pub(super) struct ModelRecorder {

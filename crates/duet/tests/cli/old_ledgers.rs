@@ -155,6 +155,33 @@ async fn a_restored_ledger_makes_no_claim_and_ends_no_drain_until_it_has_caught_
 }
 
 #[tokio::test]
+async fn the_latest_model_can_be_exported_after_both_ledgers_are_restored() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
+    let coordinators = list_nodes(&cluster, &PARTIES, NodeRole::Coordinator);
+    kill_nodes(&cluster, &coordinators);
+    back_up_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    for _ in 0..2 {
+        phones.upload().await.unwrap();
+    }
+    phones.count_updates(Version(1)).await;
+    let export = "model export latest.npy --model-version 1 --config leader/duet.toml";
+    run_duet(directory, export).await;
+    fs::remove_file(directory.join("latest.npy")).unwrap();
+
+    kill_nodes(&cluster, &coordinators);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    let worker_count = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker).len();
+    let has_workers = |status: &LedgerStatus| status.workers.len() == worker_count;
+    wait_for_status(&cluster, Party::Leader, "the workers register", has_workers).await;
+    let output = collect_output(directory, export).await;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "the latest model cannot be exported: {message}");
+}
+
+#[tokio::test]
 async fn a_new_primary_exports_without_the_other_operator_but_seals_nothing() {
     let (directory, cluster) = start_cluster(1, 2).await;
     let directory = directory.path();
@@ -1010,35 +1037,6 @@ mod known_issues {
         restore_both_ledgers(&cluster, &open_phones(directory.path())).await;
         let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
         assert!(status.open_upload_count == 1, "the acked upload is in no round");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the latest model cannot be exported")]
-    async fn the_latest_model_can_be_exported_after_both_ledgers_are_restored() {
-        let (directory, cluster) = start_cluster(1, 2).await;
-        let (directory, phones) = (directory.path(), open_phones(directory.path()));
-        let coordinators = list_nodes(&cluster, &PARTIES, NodeRole::Coordinator);
-        kill_nodes(&cluster, &coordinators);
-        back_up_nodes(&coordinators, "old");
-        start_nodes(&cluster, &coordinators);
-        for _ in 0..2 {
-            phones.upload().await.unwrap();
-        }
-        phones.count_updates(Version(1)).await;
-        let export = "model export latest.npy --model-version 1 --config leader/duet.toml";
-        run_duet(directory, export).await;
-        fs::remove_file(directory.join("latest.npy")).unwrap();
-
-        kill_nodes(&cluster, &coordinators);
-        restore_nodes(&coordinators, "old");
-        start_nodes(&cluster, &coordinators);
-        let worker_count = list_nodes(&cluster, &[Party::Leader], NodeRole::Worker).len();
-        let has_workers = |status: &LedgerStatus| status.workers.len() == worker_count;
-        wait_for_status(&cluster, Party::Leader, "the workers register", has_workers).await;
-        let output = collect_output(directory, export).await;
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success(), "the latest model cannot be exported: {message}");
     }
 
     #[tokio::test]
