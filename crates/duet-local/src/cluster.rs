@@ -25,6 +25,7 @@ use crate::{LocalOptions, Node, NodeId, NodeUsage, Usage};
 /// Covers building and spreading version 0 of the largest catalog that fits one machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const TOKEN_VALIDITY: Duration = Duration::from_hours(30 * 24);
 /// The number of log lines in an error about a node.
@@ -125,15 +126,39 @@ impl LocalCluster {
 
     /// Waits until every running node reports that it is ready. Fails with the log of a node that exits.
     pub async fn wait_until_ready(&self) -> Result<()> {
+        self.wait_for_nodes(false).await
+    }
+
+    /// Like [`Self::wait_until_ready`], without the workers that are drained or cordoned.
+    pub async fn wait_until_started(&self) -> Result<()> {
+        self.wait_for_nodes(true).await
+    }
+
+    async fn is_out_of_service(&self, node: &Node) -> Result<bool> {
+        let Ok(Ok(status)) = timeout(PROBE_TIMEOUT, self.get_admin(node.id.party)?.get_ledger_status()).await else {
+            return Ok(false);
+        };
+        let worker = status.workers.iter().find(|worker| worker.info.address == node.rpc.advertised.to_string());
+        Ok(worker.is_some_and(|worker| worker.is_draining || worker.state.get_fault().is_some()))
+    }
+
+    async fn wait_for_nodes(&self, skips_inactive_workers: bool) -> Result<()> {
         let client = HttpClient::builder(TokioExecutor::new()).build_http::<String>();
         let deadline = Instant::now() + READY_TIMEOUT;
         for node in self.list_nodes() {
+            let mut status_time = Instant::now();
             while self.get_process_id(node.id).is_some() {
                 let probe = client.get(format!("http://{}/readyz", node.monitor).parse()?);
                 if matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(response)) if response.status().is_success()) {
                     break;
                 }
                 self.check_nodes()?;
+                if skips_inactive_workers && status_time.elapsed() >= STATUS_POLL_INTERVAL {
+                    if self.is_out_of_service(node).await? {
+                        break;
+                    }
+                    status_time = Instant::now();
+                }
                 if Instant::now() >= deadline {
                     bail!("{} is not ready after {READY_TIMEOUT:?}; {}", node.id, describe_log(node));
                 }

@@ -105,8 +105,10 @@ fn load_nodes(options: &LocalOptions) -> Result<Vec<Node>> {
     Ok(layout.addresses.list_nodes(options))
 }
 
+/// Skips the stores of an interrupted setup.
 fn initialize_groups(nodes: &[Node]) -> Result<()> {
-    nodes.iter().filter(|node| node.id.role == NodeRole::Coordinator).try_for_each(|node| {
+    let coordinators = nodes.iter().filter(|node| node.id.role == NodeRole::Coordinator);
+    coordinators.filter(|node| !duet_consensus::is_initialized(&node.data_directory)).try_for_each(|node| {
         duet_consensus::initialize_group(&duet_consensus::Options {
             directory: node.data_directory.clone(),
             address: node.rpc.advertised.to_string(),
@@ -150,6 +152,15 @@ pub(crate) mod tests {
     pub(crate) fn build_options(directory: &Path) -> LocalOptions {
         let parameters = Parameters { seed: u64::MAX, ..Parameters::new(100, 1, 10) };
         LocalOptions::new("duet", directory, parameters)
+    }
+
+    #[test]
+    fn a_setup_that_was_interrupted_before_the_layout_file_continues() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = build_options(directory.path());
+        initialize_groups(&AddressBlock::allocate(&options).unwrap().list_nodes(&options)[..2]).unwrap();
+        let nodes = Setup::open(&options).unwrap().nodes;
+        assert_eq!(nodes.iter().filter(|node| duet_consensus::is_initialized(&node.data_directory)).count(), 6);
     }
 
     #[test]

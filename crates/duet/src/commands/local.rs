@@ -95,7 +95,7 @@ fn run_cluster(options: LocalOptions) -> Result<()> {
     let supervise = async {
         let cluster = LocalCluster::create(options)?;
         cluster.start_all()?;
-        cluster.wait_until_ready().await?;
+        cluster.wait_until_started().await?;
         print_summary(&cluster, &write_scrape_targets(&cluster)?)?;
         report_exits(&cluster).await
     };

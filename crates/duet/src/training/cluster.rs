@@ -56,7 +56,7 @@ impl ClusterBackend {
         let options = LocalOptions::new(std::env::current_exe()?, directory.path(), parameters);
         let cluster = LocalCluster::create(LocalOptions { round_deadline: ROUND_DEADLINE, ..options })?;
         cluster.start_all()?;
-        cluster.wait_until_ready().await?;
+        cluster.wait_until_started().await?;
         println!("Started a leader and a helper, {} processes in all.", cluster.list_nodes().len());
 
         let options = ConnectionOptions { max_worker_count: 32, ..ConnectionOptions::default() };

@@ -64,6 +64,23 @@ async fn a_killed_launcher_leaves_no_process_and_a_new_one_carries_on() {
 }
 
 #[tokio::test]
+async fn a_cluster_with_a_drained_worker_starts_again() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    let mut launcher = start_launcher(directory, "--data-dir . --rows 500 --round-size 1 --threads 1").await;
+    let status = run_duet(directory, "status --json --config leader/duet.toml").await;
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    let address = status["ledger"]["workers"][0]["address"].as_str().unwrap();
+    run_duet(directory, &format!("drain {address} --config leader/duet.toml")).await;
+    kill_process(get_process_id(&launcher), Signal::INT).unwrap();
+    launcher.wait().await.unwrap();
+
+    let _launcher = start_launcher(directory, "--data-dir . --threads 1").await;
+    let phones = Phones::open(directory);
+    assert_eq!(phones.count_updates(phones.upload().await.unwrap().get_round().get_output_version()).await, 1);
+}
+
+#[tokio::test]
 async fn an_interrupt_stops_the_nodes_and_deletes_the_temporary_directory() {
     let directory = TempDir::new().unwrap();
     let mut launcher = start_launcher(directory.path(), "--workers 1 --coordinators 1 --threads 1").await;
