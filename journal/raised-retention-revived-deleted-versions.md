@@ -14,8 +14,8 @@ policy. At a change the ledger also stores what was kept until then, and later p
 
 Logging each deletion instead would have cost one more commit for each publication. Logging the policy costs one for each change.
 
-Deletions of earlier releases are in no log, so they can only be observed. Every 5 s the primary looks for retained models without
-any shard, and for oldest lists without a copy. It asks the other operator about those, and logs what neither has as missing.
+Deletions of earlier releases are in no log, so they can only be observed. Every 5 s the primary looks for retained models that lack
+a shard, and for oldest lists without a copy. It asks the other operator about those, and logs what neither has as missing.
 An observation can be wrong while workers are down, so it has limits:
 
 - A missing version is not garbage, and is listed and repaired again when a copy returns.
@@ -26,7 +26,7 @@ An observation can be wrong while workers are down, so it has limits:
 
 - A changed retention applies when a coordinator with it becomes the primary, not at each coordinator's restart.
 - Ledger format 3 has two more commands, and one more field in a snapshot.
-- A model that both operators have lost whole leaves the list and the count of files that lack copies. The primary logs a warning.
+- A model of which both operators have lost a shard leaves the list and the count of files that lack copies. The primary logs a warning.
 
 ## Tests
 

@@ -11,6 +11,7 @@ pub mod aggregation;
 mod clock;
 mod cosigning;
 mod directory;
+mod eviction;
 mod health;
 mod key_schedule;
 mod leadership;
@@ -27,6 +28,7 @@ pub use cosigning::{
     check_agreement, check_pause, check_withdrawal, list_block_blobs,
 };
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
+pub use eviction::EvictionTimer;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};

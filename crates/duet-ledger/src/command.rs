@@ -37,10 +37,12 @@ pub enum Command {
     SetRoundAge(RoundAge),
     /// Records that this operator stores the retained lists from this version on. Only the logged policy deletes them.
     ConfirmLists(Version),
-    /// Records the versions that the other operator keeps, whose records and manifests this ledger holds for it.
+    /// Records the versions that the other operator keeps, whose records, manifests and blobs this operator holds too.
     SetPeerKeptVersions(KeptVersions),
     /// Adds models from the other operator's ledger. Formats 1 and 2 held none that only the other operator retained.
     BackfillModels(Vec<SignedModel>),
+    /// Sets the version before which this operator stores no blob that only the other operator keeps.
+    SetEvictionEnd(Version),
 }
 
 /// A block that the leader has committed and signed.

@@ -17,20 +17,22 @@ const WINDOW_VERSION_COUNT: u64 = 2048;
 /// allows several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Retained versions of which an operator's registered workers have no file.
+/// Retained versions of which an operator's registered workers lack a file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AbsentVersions {
     /// The versions without a list, as ascending ranges. A worker that missed deletions has lists between them.
     pub lists: Vec<Range<Version>>,
-    /// The versions without any shard.
-    pub models: BTreeSet<Version>,
+    /// The incomplete models, each with the indices of its shards that have no copy, as ascending ranges.
+    pub models: BTreeMap<Version, Vec<Range<u32>>>,
 }
 
 impl AbsentVersions {
     /// Returns every version that `chain` allows to be missing.
     pub fn list_candidates(chain: &Chain) -> Self {
         let (lists, models) = chain.list_missing_candidates();
-        Self { lists: Vec::from_iter((!lists.is_empty()).then_some(lists)), models: models.collect() }
+        let all_indices = 0..u32::MAX;
+        let models = models.map(|version| (version, vec![all_indices.clone()])).collect();
+        Self { lists: Vec::from_iter((!lists.is_empty()).then_some(lists)), models }
     }
 
     /// Returns the version after the latest one without a list, or version 0. Lists are deleted oldest first, so the
@@ -54,12 +56,18 @@ impl Scheduler {
         if now < self.get_registration_deadline() || self.storage.list_shards(latest).count() < shard_count {
             return None;
         }
-        let unconfirmed = chain.list_missing_candidates().0;
-        let kept_start = unconfirmed.start.max(unconfirmed.end);
+        let kept_start = chain.list_missing_candidates().0.end;
         candidates.lists = (candidates.lists.iter())
             .flat_map(|versions| self.find_absent_lists(versions.start..versions.end.min(kept_start)))
             .collect();
-        candidates.models.retain(|version| !self.storage.stores_any_shard(*version));
+        candidates.models.retain(|&version, indices| {
+            // The manifest can await the backfill.
+            let Some(manifest) = chain.get_held_manifest(version) else {
+                return !self.storage.stores_any_shard(version);
+            };
+            *indices = self.find_absent_shards(version, manifest, indices);
+            !indices.is_empty()
+        });
         Some(candidates)
     }
 
@@ -67,6 +75,21 @@ impl Scheduler {
     pub fn stores_model(&self, version: Version, manifest: &Manifest) -> bool {
         BlobId::list_shards(version, &manifest.shards)
             .all(|shard| self.storage.list_all_holders(&shard).next().is_some())
+    }
+
+    /// Returns the part of `indices` whose shards in `manifest` have no copy, not even a damaged one.
+    fn find_absent_shards(&self, version: Version, manifest: &Manifest, indices: &[Range<u32>]) -> Vec<Range<u32>> {
+        let mut absent: Vec<Range<u32>> = Vec::new();
+        for (index, shard) in (0..).zip(BlobId::list_shards(version, &manifest.shards)) {
+            let range = indices.get(indices.partition_point(|range| range.end <= index));
+            if range.is_some_and(|range| range.contains(&index))
+                && self.storage.list_all_holders(&shard).next().is_none()
+            {
+                let start = absent.pop_if(|last| last.end == index).map_or(index, |last| last.start);
+                absent.push(start..index + 1);
+            }
+        }
+        absent
     }
 
     fn find_absent_lists(&self, Range { mut start, end }: Range<Version>) -> Vec<Range<Version>> {
@@ -127,12 +150,7 @@ impl ArchiveSweep {
     /// Returns the older versions that this scan examines, which may be none. `oldest_stored` is the oldest version of
     /// which a worker has a file, and may be a missing one.
     pub(super) fn select_versions(&mut self, chain: &Chain, oldest_stored: Option<Version>) -> Range<Version> {
-        let oldest = chain
-            .list_retained_models()
-            .next()
-            .map_or(Version(0), |model| model.version)
-            .min(chain.get_listed_versions().start)
-            .min(oldest_stored.unwrap_or(chain.get_next_version()));
+        let oldest = chain.find_first_required_version().min(oldest_stored.unwrap_or(chain.get_next_version()));
         self.windows = oldest.0 / WINDOW_VERSION_COUNT..Self::get_recent_versions(chain).start.0 / WINDOW_VERSION_COUNT;
         self.underreplicated_counts.retain(|window, _| self.windows.contains(window));
         self.verified_windows.retain(|window| self.windows.contains(window));

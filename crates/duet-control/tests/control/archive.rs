@@ -1,6 +1,8 @@
 //! What the scheduler concludes about old versions from its workers' files.
 
-use duet_control::{AbsentVersions, Registration};
+use std::time::Duration;
+
+use duet_control::{AbsentVersions, EvictionTimer, Registration};
 use duet_ledger::{BlobId, Command, Policy};
 use duet_protocol::Version;
 
@@ -44,6 +46,39 @@ fn an_operator_never_reports_a_confirmed_list_as_absent() {
     assert_eq!(absent.get_list_end(), Version(6));
     harness.pair.leader.apply(Command::ConfirmLists(Version(3))).unwrap();
     assert_eq!(filter_candidates(&harness, absent).get_list_end(), Version(3));
+}
+
+/// Polls `timer` every 5 s during `seconds`, and returns the eviction ends that it logs in the leader's ledger.
+fn poll_evictions(
+    pair: &mut LedgerPair,
+    timer: &mut EvictionTimer,
+    seconds: std::ops::Range<u64>,
+    are_disks_full: bool,
+) -> Vec<u64> {
+    let poll_timer = |second| {
+        let end = timer.poll_eviction_end(Duration::from_secs(second), pair.get_chain(), are_disks_full)?;
+        pair.leader.apply(Command::SetEvictionEnd(end)).unwrap();
+        Some(end.0)
+    };
+    seconds.step_by(5).filter_map(poll_timer).collect()
+}
+
+#[test]
+fn full_disks_evict_only_the_other_operators_versions_and_only_until_they_have_space() {
+    let mut pair = create_upgraded_harness(&[]).pair;
+    let policy = Policy { retained_lists: 5, retained_list_days: 0, ..Policy::new(2) };
+    pair.leader.apply(Command::SetRetention(policy.get_retention())).unwrap();
+    let timer = &mut EvictionTimer::new(Duration::ZERO);
+    pair.fill_round();
+    assert_eq!(poll_evictions(&mut pair, timer, 0..100, true), [0; 0], "a publication is about to free space");
+    pair.publish_version();
+    let blobs = Vec::from_iter(pair.get_chain().list_required_blobs());
+    assert_eq!(poll_evictions(&mut pair, timer, 100..200, true), [9, 13, 15, 16, 17]);
+    let is_evicted = |blob: &BlobId| matches!(blob, BlobId::List { round, .. } if round.0 < 16);
+    assert!(blobs.iter().all(|blob| pair.get_chain().is_garbage(blob) == is_evicted(blob)));
+    assert!(!pair.get_chain().list_required_blobs().any(|blob| is_evicted(&blob)));
+    assert_eq!(poll_evictions(&mut pair, timer, 200..4000, false), [0]);
+    assert_eq!(Vec::from_iter(pair.get_chain().list_required_blobs()), blobs);
 }
 
 mod known_issues {

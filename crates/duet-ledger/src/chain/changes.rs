@@ -169,12 +169,20 @@ impl Chain {
         self.get_due_reversal().into_iter().chain(restore)
     }
 
-    /// See [`Chain::is_garbage`].
-    pub(super) fn is_update_part_garbage(&self, origin: UpdateOrigin, index: u32, hash: Digest) -> bool {
+    /// Returns whether no version in `kept` needs the part. See [`Chain::is_garbage`].
+    pub(super) fn is_update_part_garbage(
+        &self,
+        kept: &super::KeptVersions,
+        origin: UpdateOrigin,
+        index: u32,
+        hash: Digest,
+    ) -> bool {
         let pending_parts = match origin {
             UpdateOrigin::Reversal(version) if version >= self.get_next_version() => return false,
             UpdateOrigin::Restore(number) if number >= self.get_change_count() => return false,
-            UpdateOrigin::Reversal(version) => self.get_manifest(version).map(|manifest| &manifest.reversal_parts),
+            UpdateOrigin::Reversal(version) => {
+                self.find_manifest(kept, version).map(|manifest| &manifest.reversal_parts)
+            }
             UpdateOrigin::Restore(number) => match self.get_scheduled_change().map(|scheduled| &*scheduled.approval) {
                 Some(Approval { sequence_number, change: CosignedChange::Restore { parts, .. } }) => {
                     (*sequence_number == number).then_some(parts)
@@ -182,7 +190,7 @@ impl Chain {
                 _ => None,
             },
         };
-        let kept_updates = self.state.operator_updates.range(self.find_first_updated_version()..);
+        let kept_updates = self.state.operator_updates.range(kept.find_first_updated_version(&self.state)..);
         let mut applied = kept_updates.rev().flat_map(|(_, updates)| updates.iter());
         let parts = pending_parts.or_else(|| Some(&applied.find(|update| update.origin == origin)?.parts));
         parts.is_none_or(|parts| parts.get(&index) != Some(&hash))

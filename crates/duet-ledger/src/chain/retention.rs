@@ -1,13 +1,14 @@
 //! Which published versions an operator keeps, and so which blobs are required and which are garbage.
 //!
-//! A blob is garbage because of the co-signed state and the operator's own policy, never because its record is absent.
+//! A blob is garbage because of the co-signed state and the operators' policies, never because its record is absent.
 //! A checkpoint that omits records therefore deletes nothing.
 //!
 //! The primary logs its policy, so every replica and every replay deletes the same versions. A later policy applies only
 //! to what the earlier ones have kept.
 //!
-//! The state also holds the records, manifests and operator updates that only the other operator keeps, because that
-//! operator's ledger is replaced with this one after a restore or a recovery. Their blobs are garbage here.
+//! An operator lists and serves the versions that it *keeps*, and stores those that it *holds*: the ones that either
+//! operator keeps. So every blob has copies at both, and either ledger can replace the other after a restore or a recovery.
+//! An operator reports only what it keeps, because neither would ever delete what the other holds.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -76,7 +77,7 @@ impl SignedModel {
 pub struct MissingVersions {
     /// The lists of the versions before this one are missing.
     pub list_end: Version,
-    /// The versions of whose models no shard exists.
+    /// The versions whose models lack a shard.
     pub models: BTreeSet<Version>,
 }
 
@@ -91,11 +92,13 @@ pub(crate) struct RetentionRecord {
     /// What the logged policies have kept. It only shrinks.
     kept: KeptVersions,
     missing: MissingVersions,
-    /// The other operator's last report, or all versions before its first.
-    peer_kept: KeptVersions,
+    /// The other operator's last report. Before its first, it may keep any version.
+    peer_kept: Option<KeptVersions>,
+    /// The disks have no room for the earlier versions that only the other operator keeps.
+    eviction_end: Version,
 }
 
-/// The versions whose blobs are not garbage at one operator, which include all future ones. The set only shrinks, so an
+/// The versions that an operator retains, which include all future ones. The set only shrinks, so an
 /// earlier value covers every later one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct KeptVersions {
@@ -113,9 +116,17 @@ impl KeptVersions {
     }
 
     /// Returns the oldest version whose operator updates in `state` are kept.
-    fn find_first_updated_version(&self, state: &Checkpoint) -> Version {
+    pub(super) fn find_first_updated_version(&self, state: &Checkpoint) -> Version {
         let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);
         self.first_listed_version.max(oldest_updated.copied().unwrap_or_default()).min(self.first_recent_version)
+    }
+
+    fn unite_with(&self, other: &Self) -> Self {
+        Self {
+            first_listed_version: self.first_listed_version.min(other.first_listed_version),
+            first_recent_version: self.first_recent_version.min(other.first_recent_version),
+            periodic_versions: &self.periodic_versions | &other.periodic_versions,
+        }
     }
 
     fn intersect_with(&self, other: &Self) -> Self {
@@ -139,11 +150,16 @@ pub(super) struct Retention {
     record: RetentionRecord,
     /// The subset of `record.kept` that the policy keeps of the current state.
     kept: KeptVersions,
+    /// The union of `kept` and `record.peer_kept`.
+    held: KeptVersions,
+    /// `held` without the evicted versions. The blobs of all others are garbage.
+    stored: KeptVersions,
 }
 
 impl Retention {
     pub(super) fn new(initial_policy: RetentionPolicy, max_staleness: u32) -> Self {
-        Self { initial_policy, max_staleness, record: RetentionRecord::default(), kept: KeptVersions::default() }
+        let (record, kept, held, stored) = Default::default();
+        Self { initial_policy, max_staleness, record, kept, held, stored }
     }
 
     /// Returns this coordinator's retention for a state that was stored with `record`.
@@ -155,25 +171,23 @@ impl Retention {
     /// of records that stay.
     pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
         self.kept = self.select_versions(state).intersect_with(&self.record.kept);
-        let (kept, peer_kept) = (&self.kept, &self.record.peer_kept);
-        state.manifests.retain(|version, _| self.holds_manifest(*version));
-        let first_updated = self.find_first_held_update(state);
+        let (peer_kept, end) = (self.record.peer_kept.clone().unwrap_or_default(), self.record.eviction_end);
+        let unevicted = KeptVersions { first_listed_version: end, first_recent_version: end, ..Default::default() };
+        self.held = self.kept.unite_with(&peer_kept);
+        self.stored = self.kept.unite_with(&peer_kept.intersect_with(&unevicted));
+        state.manifests.retain(|version, _| self.held.keeps_model(*version));
+        let first_updated = self.held.find_first_updated_version(state);
         state.operator_updates.retain(|version, _| *version >= first_updated);
         let is_unreferenced = |version: &Version, _: &mut _| {
             !state.manifests.contains_key(version) && !state.operator_updates.contains_key(version)
         };
-        let first_listed = kept.first_listed_version.min(peer_kept.first_listed_version);
-        state.history.extract_if(..first_listed, is_unreferenced).for_each(drop);
+        state.history.extract_if(..self.held.first_listed_version, is_unreferenced).for_each(drop);
     }
 
-    /// Returns whether either operator keeps the model of `version`.
-    fn holds_manifest(&self, version: Version) -> bool {
-        self.kept.keeps_model(version) || self.record.peer_kept.keeps_model(version)
-    }
-
-    /// Returns the oldest version whose operator updates in `state` either operator keeps.
-    fn find_first_held_update(&self, state: &Checkpoint) -> Version {
-        self.kept.find_first_updated_version(state).min(self.record.peer_kept.find_first_updated_version(state))
+    /// Returns the versions whose blobs must have copies. Before the other operator's first report, `stored` includes
+    /// versions that both have deleted.
+    fn get_required_versions(&self) -> &KeptVersions {
+        if self.record.peer_kept.is_some() { &self.stored } else { &self.kept }
     }
 
     /// Returns what the policy alone keeps of `state`.
@@ -217,18 +231,18 @@ impl Chain {
     }
 
     /// Returns the versions that were last logged as kept by the other operator.
-    pub fn get_peer_kept_versions(&self) -> &KeptVersions {
-        &self.retention.record.peer_kept
+    pub fn get_peer_kept_versions(&self) -> Option<&KeptVersions> {
+        self.retention.record.peer_kept.as_ref()
     }
 
     /// Returns the manifest of a published version whose model is retained.
     pub fn get_manifest(&self, version: Version) -> Option<&Arc<Manifest>> {
-        self.state.manifests.get(&version).filter(|_| self.retention.kept.keeps_model(version))
+        self.find_manifest(&self.retention.kept, version)
     }
 
     /// Returns the operator updates that produced the published `version`, if it has any and they are retained.
     pub fn get_operator_updates(&self, version: Version) -> Option<&Arc<Vec<OperatorUpdate>>> {
-        self.state.operator_updates.get(&version).filter(|_| version >= self.find_first_updated_version())
+        self.find_operator_updates(&self.retention.kept, version)
     }
 
     /// Returns the versions that were last logged as missing.
@@ -237,18 +251,30 @@ impl Chain {
     }
 
     /// Returns the versions whose lists, and those whose models, may be declared missing. A phone gets a final answer for
-    /// a missing list, so those are only the ones that may have been deleted without a record.
+    /// a missing list, so those are only the ones that may have been deleted without a record, or are not served.
     pub fn list_missing_candidates(&self) -> (Range<Version>, impl Iterator<Item = Version>) {
+        let (required, unconfirmed) = (self.retention.get_required_versions(), self.get_unconfirmed_lists());
+        let models = self.list_manifests(required, Version(0)..self.get_first_served_version());
+        (required.first_listed_version..unconfirmed.start.max(unconfirmed.end), models.map(|(version, _)| version))
+    }
+
+    /// Returns the versions whose lists this operator keeps, but may have deleted without a record.
+    pub fn get_unconfirmed_lists(&self) -> Range<Version> {
         let Retention { record, kept, max_staleness, .. } = &self.retention;
         let first_needed = Version(self.get_next_version().0.saturating_sub(u64::from(*max_staleness) + 1));
-        let models = self.list_manifests(Version(0)..self.get_first_served_version()).map(|(version, _)| version);
-        (kept.first_listed_version..record.unconfirmed_list_end.min(first_needed), models)
+        kept.first_listed_version..record.unconfirmed_list_end.min(first_needed)
+    }
+
+    /// Returns the manifest of a published version whose model either operator retains.
+    pub fn get_held_manifest(&self, version: Version) -> Option<&Arc<Manifest>> {
+        self.state.manifests.get(&version)
     }
 
     /// Returns the published versions whose models are retained, oldest first.
     pub fn list_retained_models(&self) -> impl Iterator<Item = RetainedModel> {
         let (marks, hour) = (&self.state.hour_marks, self.state.summary.counters.get_hour());
-        let versions = self.list_manifests(Version(0)..self.get_next_version()).map(|(version, _)| version);
+        let versions =
+            self.list_manifests(&self.retention.kept, Version(0)..self.get_next_version()).map(|(version, _)| version);
         versions.filter(|version| !self.is_model_missing(*version)).map(move |version| {
             let mark = marks[..marks.partition_point(|mark| mark.version <= version)].last();
             RetainedModel { version, age_hours: mark.map(|mark| hour - mark.hour) }
@@ -258,6 +284,29 @@ impl Chain {
     /// Returns the published versions whose records and lists are kept. An adoption leaves gaps in their records.
     pub fn get_listed_versions(&self) -> Range<Version> {
         self.retention.kept.first_listed_version.max(self.get_missing_versions().list_end)..self.get_next_version()
+    }
+
+    /// Returns the version before which this operator stores nothing that only the other operator keeps.
+    pub fn get_eviction_end(&self) -> Version {
+        self.retention.record.eviction_end
+    }
+
+    /// Returns the smallest range of all versions whose lists or models are stored only for the other operator.
+    pub fn find_evictable_versions(&self) -> Option<Range<Version>> {
+        let Retention { kept, stored, .. } = &self.retention;
+        let mut lists = (stored.first_listed_version.0..kept.first_listed_version.0).map(Version);
+        let models = self.list_manifests(stored, Version(0)..kept.first_recent_version).map(|(version, _)| version);
+        let models = models.filter(|version| !kept.keeps_model(*version));
+        let versions = BTreeSet::from_iter(models.chain(lists.next()).chain(lists.next_back()));
+        Some(*versions.first()?..Version(versions.last()?.0 + 1))
+    }
+
+    /// Returns the oldest version whose list or model is required.
+    pub fn find_first_required_version(&self) -> Version {
+        let manifests =
+            self.list_manifests(self.retention.get_required_versions(), Version(0)..self.get_first_required_list());
+        let first_model = manifests.map(|(version, _)| version).find(|version| !self.is_model_missing(*version));
+        first_model.unwrap_or(self.get_first_required_list())
     }
 
     /// Returns every blob that the chain depends on.
@@ -281,17 +330,18 @@ impl Chain {
     /// Returns the other required blobs of `versions`: their lists and operator updates, and the shards of those that
     /// are no longer served. Those of all versions can be hundreds of thousands.
     pub fn list_archived_blobs(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
-        let first_listed_version = self.get_listed_versions().start;
-        let first_updated_version = self.find_first_updated_version();
+        let required = self.retention.get_required_versions();
+        let first_listed_version = self.get_first_required_list();
+        let first_updated_version = required.find_first_updated_version(&self.state);
         let updates = (self.state.operator_updates.range(versions.clone()))
             .filter(move |(version, _)| **version >= first_updated_version && !self.are_updates_missing(**version))
             .flat_map(|(_, updates)| updates.iter());
         // A model that is restored or exported needs its reversal. Those of the latest rounds are listed with their updates.
         let is_reversal_listed = |version: Version| {
             let successor = Version(version.0 + 1);
-            successor == self.get_next_version() || self.get_operator_updates(successor).is_some()
+            successor == self.get_next_version() || self.find_operator_updates(required, successor).is_some()
         };
-        let reversal_parts = (self.list_manifests(versions.clone()))
+        let reversal_parts = (self.list_manifests(required, versions.clone()))
             .filter_map(move |(version, manifest)| {
                 manifest
                     .get_reversal(version)
@@ -301,7 +351,7 @@ impl Chain {
         let lists_and_shards = self.state.history.range(versions).rev().flat_map(move |(&version, signed)| {
             let round = version.get_source_round().filter(|_| version >= first_listed_version);
             let manifest = self
-                .get_manifest(version)
+                .find_manifest(required, version)
                 .filter(|_| version < self.get_first_served_version() && !self.is_model_missing(version));
             let shards = manifest.into_iter().flat_map(move |manifest| BlobId::list_shards(version, &manifest.shards));
             round.map(|round| BlobId::List { round, hash: signed.record.list.hash }).into_iter().chain(shards)
@@ -309,24 +359,25 @@ impl Chain {
         lists_and_shards.chain(updates.flat_map(BlobId::list_update_parts)).chain(reversal_parts)
     }
 
-    /// Returns whether `blob` will never be needed. Once true, this stays true for every later state of the chain, so
-    /// it is safe to act on the answer of a coordinator that is out of date.
+    /// Returns whether `blob` is not to be stored. No later state of the chain then uses or serves it, so it is safe to act
+    /// on the answer of a coordinator that is out of date.
     pub fn is_garbage(&self, blob: &BlobId) -> bool {
+        let kept = &self.retention.stored;
         let lacks_hash = |hashes: &[Digest], index: u32| hashes.get(index as usize) != Some(&blob.get_hash());
         match *blob {
             BlobId::Segment(segment) => self.is_closed(segment) && !self.index.needed_segments.contains_key(&segment),
             BlobId::Shard { version, index, .. } => {
-                !self.retention.kept.keeps_model(version)
-                    || self.get_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.shards, index))
+                !kept.keeps_model(version)
+                    || self.get_held_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.shards, index))
             }
             BlobId::ServingShard { version, index, .. } => {
                 version < self.get_first_served_version()
                     || self.get_manifest(version).is_some_and(|manifest| lacks_hash(&manifest.serving_shards, index))
             }
-            BlobId::UpdatePart { origin, index, hash } => self.is_update_part_garbage(origin, index, hash),
+            BlobId::UpdatePart { origin, index, hash } => self.is_update_part_garbage(kept, origin, index, hash),
             BlobId::List { round, hash } => {
                 let version = round.get_output_version();
-                version < self.retention.kept.first_listed_version
+                version < kept.first_listed_version
                     || self.get_version(version).is_some_and(|signed| signed.record.list.hash != hash)
             }
         }
@@ -355,7 +406,8 @@ impl Chain {
     /// Returns the latest run of versions before `end` whose records either operator keeps and the chain lacks.
     pub fn find_missing_records(&self, end: Version) -> Option<Range<Version>> {
         let mut versions = self.get_listed_versions();
-        versions.start = versions.start.min(self.get_peer_kept_versions().first_listed_version);
+        let peer_start = self.get_peer_kept_versions().map_or(Version(0), |kept| kept.first_listed_version);
+        versions.start = versions.start.min(peer_start);
         let mut end = end.clamp(versions.start, versions.end);
         for (&version, _) in self.state.history.range(versions.start..end).rev() {
             if version.0 + 1 < end.0 {
@@ -390,11 +442,11 @@ impl Chain {
     /// Returns the versions whose manifests or operator updates the chain holds, without those of which it lacks one
     /// that either operator keeps.
     pub fn list_complete_versions(&self) -> BTreeSet<Version> {
-        let (state, retention) = (&self.state, &self.retention);
-        let first_updated = retention.find_first_held_update(state);
+        let (state, held) = (&self.state, &self.retention.held);
+        let first_updated = held.find_first_updated_version(state);
         let is_complete = |version: &Version| {
             let needs_updates = *version >= first_updated && !state.history[version].record.changes.lists_updates(&[]);
-            (state.manifests.contains_key(version) || !retention.holds_manifest(*version))
+            (state.manifests.contains_key(version) || !held.keeps_model(*version))
                 && (state.operator_updates.contains_key(version) || !needs_updates)
         };
         state.manifests.keys().chain(state.operator_updates.keys()).copied().filter(is_complete).collect()
@@ -454,7 +506,12 @@ impl Chain {
 
     /// Removes what neither this operator nor `peer_kept` keeps.
     pub(crate) fn set_peer_kept_versions(&mut self, peer_kept: KeptVersions) {
-        self.retention.record.peer_kept = peer_kept;
+        self.retention.record.peer_kept = Some(peer_kept);
+        self.retention.prune_state(&mut self.state);
+    }
+
+    pub(crate) fn set_eviction_end(&mut self, end: Version) {
+        self.retention.record.eviction_end = end;
         self.retention.prune_state(&mut self.state);
     }
 
@@ -481,15 +538,26 @@ impl Chain {
         &self.retention.record
     }
 
-    /// Returns the oldest version whose operator updates this operator keeps.
-    pub(super) fn find_first_updated_version(&self) -> Version {
-        self.retention.kept.find_first_updated_version(&self.state)
+    pub(super) fn find_manifest(&self, kept: &KeptVersions, version: Version) -> Option<&Arc<Manifest>> {
+        self.get_held_manifest(version).filter(|_| kept.keeps_model(version))
     }
 
-    /// Returns the manifests of the models in `versions` that this operator keeps.
-    fn list_manifests(&self, versions: Range<Version>) -> impl Iterator<Item = (Version, &Arc<Manifest>)> {
+    fn find_operator_updates(&self, kept: &KeptVersions, version: Version) -> Option<&Arc<Vec<OperatorUpdate>>> {
+        self.state.operator_updates.get(&version).filter(|_| version >= kept.find_first_updated_version(&self.state))
+    }
+
+    /// Returns the manifests of the models in both `kept` and `versions`.
+    fn list_manifests(
+        &self,
+        kept: &KeptVersions,
+        versions: Range<Version>,
+    ) -> impl Iterator<Item = (Version, &Arc<Manifest>)> {
         let manifests = self.state.manifests.range(versions).map(|(version, manifest)| (*version, manifest));
-        manifests.filter(|(version, _)| self.retention.kept.keeps_model(*version))
+        manifests.filter(|(version, _)| kept.keeps_model(*version))
+    }
+
+    fn get_first_required_list(&self) -> Version {
+        self.retention.get_required_versions().first_listed_version.max(self.get_missing_versions().list_end)
     }
 
     fn is_model_missing(&self, version: Version) -> bool {
@@ -500,7 +568,8 @@ impl Chain {
     fn are_updates_missing(&self, version: Version) -> bool {
         let has_model = |round: Round| {
             let input_version = round.get_input_version();
-            self.get_manifest(input_version).is_some() && !self.is_model_missing(input_version)
+            self.find_manifest(self.retention.get_required_versions(), input_version).is_some()
+                && !self.is_model_missing(input_version)
         };
         version < self.get_missing_versions().list_end && !version.get_source_round().is_some_and(has_model)
     }

@@ -66,10 +66,12 @@ fn request_seal(pair: &mut LedgerPair) -> bool {
 
 /// Returns whether `blob` is required, after checking that it is otherwise garbage, also for a ledger that has adopted the state.
 fn is_required(pair: &LedgerPair, blob: BlobId) -> bool {
-    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
-    adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    let mut pair = pair.clone();
+    pair.helper = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    pair.helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+    pair.exchange_kept_versions();
     let is_required = pair.get_chain().list_required_blobs().any(|required| required == blob);
-    assert_eq!([pair.get_chain(), adopter.get_chain()].map(|chain| chain.is_garbage(&blob)), [!is_required; 2]);
+    assert_eq!([pair.get_chain(), pair.helper.get_chain()].map(|chain| chain.is_garbage(&blob)), [!is_required; 2]);
     is_required
 }
 

@@ -122,6 +122,7 @@ fn random_blocks_match_the_reference_and_garbage_stays_garbage() {
             blobs.extend(body.submissions.iter().map(|submission| BlobId::Segment(submission.receipt.value.segment)));
             let expected = reference.execute_block(&body);
             assert_eq!(pair.commit_block(body).verdicts, expected, "seed {seed}, block {height}");
+            pair.exchange_kept_versions();
             // Only the helper's indices are rebuilt, so the next block fails if they differ from the leader's.
             pair.helper = pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper);
 

@@ -168,6 +168,7 @@ fn create_unequal_pair() -> LedgerPair {
 #[test]
 fn a_checkpoint_has_the_versions_that_only_its_adopter_retains() {
     let mut pair = create_unequal_pair();
+    drop_peer_versions(&mut pair.helper);
     let expected: Vec<BlobId> = pair.helper.get_chain().list_required_blobs().collect();
     // The first iteration precedes any report of these versions.
     for _ in 0..2 {
@@ -183,19 +184,37 @@ fn a_checkpoint_has_the_versions_that_only_its_adopter_retains() {
 }
 
 #[test]
-fn versions_that_only_the_other_operator_retains_are_garbage() {
-    let pair = create_unequal_pair();
-    let mut own_ledger = pair.leader.clone();
-    drop_peer_versions(&mut own_ledger);
-    let chain = pair.get_chain();
+fn versions_that_only_the_other_operator_retains_are_stored_and_not_listed() {
+    let mut pair = create_unequal_pair();
+    let [own_blobs, expected] = [pair.leader.clone(), pair.helper.clone()].map(|mut ledger| {
+        drop_peer_versions(&mut ledger);
+        Vec::from_iter(ledger.get_chain().list_required_blobs())
+    });
+    assert!(own_blobs.len() < expected.len() && !expected.iter().any(|blob| pair.get_chain().is_garbage(blob)));
+    pair.exchange_kept_versions();
+    let ledger = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+    let chain = ledger.get_chain();
     assert_eq!(list_models(chain), [39, 40]);
     assert!(chain.get_manifest(Version(20)).is_none() && chain.get_operator_updates(Version(20)).is_none());
-    assert_eq!(chain.list_missing_candidates().1.count(), 0);
-    let required: Vec<BlobId> = chain.list_required_blobs().collect();
-    assert_eq!(required, Vec::from_iter(own_ledger.get_chain().list_required_blobs()));
-    assert!(
-        pair.helper.get_chain().list_required_blobs().all(|blob| chain.is_garbage(&blob) != required.contains(&blob))
-    );
+    assert_eq!(Vec::from_iter(chain.list_required_blobs()), expected);
+    assert!(!expected.iter().any(|blob| chain.is_garbage(blob)));
+
+    pair.helper.apply(Command::SetRetention(create_minimal_policy().get_retention())).unwrap();
+    pair.helper.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
+    pair.exchange_kept_versions();
+    for chain in [pair.get_chain(), pair.helper.get_chain()] {
+        assert_eq!(Vec::from_iter(chain.list_required_blobs()), own_blobs);
+        assert!(expected.iter().all(|blob| chain.is_garbage(blob) != own_blobs.contains(blob)));
+    }
+}
+
+#[test]
+fn a_recovered_operator_deletes_nothing_before_the_first_report_of_the_other() {
+    let pair = create_unequal_pair();
+    let mut adopter = pair.keys.create_ledger(Party::Leader, &create_minimal_policy());
+    adopter.apply(Command::Adopt(Box::new(pair.helper.get_chain().export_checkpoint()))).unwrap();
+    assert!(!pair.helper.get_chain().list_required_blobs().any(|blob| adopter.get_chain().is_garbage(&blob)));
+    assert_eq!(adopter.get_chain().find_first_required_version(), Version(38));
 }
 
 #[test]
@@ -276,6 +295,7 @@ fn a_raised_retention_revives_nothing_in_a_replay_a_snapshot_or_an_adoption() {
     for policy in [create_minimal_policy(), raised] {
         let mut replayed = pair.keys.create_ledger(Party::Leader, &policy);
         log.iter().for_each(|command| replayed.apply(command.clone()).unwrap());
+        drop_peer_versions(&mut replayed);
         let restored = pair.keys.restore_ledger(Party::Leader, &policy, &replayed);
         for ledger in [&replayed, &restored] {
             let chain = ledger.get_chain();

@@ -1,12 +1,12 @@
 //! Compares the old versions with the other operator's, in the background: copies the records and manifests that this ledger
-//! lacks, and logs the versions that the other operator keeps and those whose files neither operator has.
+//! lacks, and logs the versions that the other operator keeps, those that are evicted, and those whose files neither operator has.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::{AbsentVersions, TIMING};
+use duet_control::{AbsentVersions, EvictionTimer, TIMING, WorkerShortage};
 use duet_ledger::{Command, KeptVersions, MissingVersions, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
@@ -20,6 +20,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 impl PrimaryState {
     pub(super) async fn run_backfill(&self) {
         let mut has_backfilled_models = false;
+        let mut eviction_timer = EvictionTimer::new(self.get_time());
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
             let is_synchronized = self.is_synchronized();
@@ -32,14 +33,17 @@ impl PrimaryState {
             if !is_synchronized {
                 continue;
             }
+            if let Err(error) = self.update_peer_kept_versions().await {
+                tracing::warn!(error = format!("{error:#}"), "cannot tell which versions the other operator keeps");
+            }
+            if let Err(error) = self.update_eviction_end(&mut eviction_timer).await {
+                tracing::warn!(error = format!("{error:#}"), "cannot log which versions are evicted");
+            }
             if let Err(error) = self.update_missing_versions().await {
                 tracing::warn!(
                     error = format!("{error:#}"),
                     "cannot tell whether the other operator stores old versions"
                 );
-            }
-            if let Err(error) = self.update_peer_kept_versions().await {
-                tracing::warn!(error = format!("{error:#}"), "cannot tell which versions the other operator keeps");
             }
             if !has_backfilled_models {
                 match self.backfill_models().await {
@@ -88,26 +92,44 @@ impl PrimaryState {
     /// Logs any change in the versions that the other operator keeps.
     async fn update_peer_kept_versions(&self) -> Result<()> {
         let kept = self.coordinator.peer.call(GetKeptVersions {}, CALL_TIMEOUT).await?;
-        if self.coordinator.read_chain(|chain| *chain.get_peer_kept_versions() != kept) {
+        if self.coordinator.read_chain(|chain| chain.get_peer_kept_versions() != Some(&kept)) {
             self.commit_command(Command::SetPeerKeptVersions(kept)).await?;
+        }
+        Ok(())
+    }
+
+    async fn update_eviction_end(&self, timer: &mut EvictionTimer) -> Result<()> {
+        let workers = self.scheduler.lock().list_workers();
+        let shortage = WorkerShortage::find(&workers, self.coordinator.policy.copy_count);
+        let (now, are_disks_full) = (self.get_time(), shortage == Some(WorkerShortage::DisksFull));
+        if let Some(end) = self.coordinator.read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full)) {
+            if are_disks_full {
+                tracing::warn!(
+                    before_version = end.0,
+                    "disks are full: deleting versions that only the other operator retains"
+                );
+            }
+            self.commit_command(Command::SetEvictionEnd(end)).await?;
         }
         Ok(())
     }
 
     /// Logs the unconfirmed lists that this operator stores, and any change in the versions that neither operator stores.
     async fn update_missing_versions(&self) -> Result<()> {
-        let candidates = self.coordinator.read_chain(AbsentVersions::list_candidates);
-        let unconfirmed_end = candidates.get_list_end();
+        let (candidates, unconfirmed) = self
+            .coordinator
+            .read_chain(|chain| (AbsentVersions::list_candidates(chain), chain.get_unconfirmed_lists()));
         let Some(absent) = self.find_missing_versions(candidates) else { return Ok(()) };
-        if absent.get_list_end() < unconfirmed_end {
+        if absent.get_list_end().max(unconfirmed.start) < unconfirmed.end {
             self.commit_command(Command::ConfirmLists(absent.get_list_end())).await?;
         }
-        let mut missing = MissingVersions { list_end: absent.get_list_end(), models: absent.models.clone() };
+        let mut missing =
+            MissingVersions { list_end: absent.get_list_end(), models: absent.models.keys().copied().collect() };
         if absent != AbsentVersions::default() {
             let request = FindMissingVersions { candidates: absent };
             let Some(peer_absent) = self.coordinator.peer.call(request, CALL_TIMEOUT).await? else { return Ok(()) };
             missing.list_end = missing.list_end.min(peer_absent.get_list_end());
-            missing.models = &missing.models & &peer_absent.models;
+            missing.models.retain(|version| peer_absent.models.contains_key(version));
         }
         if self.coordinator.read_chain(|chain| *chain.get_missing_versions() != missing) {
             if missing != MissingVersions::default() {

@@ -35,9 +35,9 @@ async fn publish_versions(retained_count: u64) -> (TempDir, LocalCluster) {
     (directory, cluster)
 }
 
-/// Sets the number of retained models and lists at both operators.
-fn set_retention(cluster: &LocalCluster, previous_count: u64, count: u64) {
-    for path in PARTIES.map(|party| cluster.get_config_path(party)) {
+/// Sets the number of retained models and lists at `parties`.
+fn set_retention(cluster: &LocalCluster, parties: &[Party], previous_count: u64, count: u64) {
+    for path in parties.iter().map(|party| cluster.get_config_path(*party)) {
         let mut text = fs::read_to_string(&path).unwrap();
         for key in ["retained_models", "retained_lists"] {
             let line = format!("{key} = {previous_count}\n");
@@ -66,11 +66,119 @@ async fn wait_until_healthy(directory: &Path, cluster: &LocalCluster, expected_m
     run_duet(directory, "audit deployment.json").await;
 }
 
+/// Returns the files of `worker` whose names have one of `prefixes`.
+fn list_files(worker: &Node, prefixes: &[&str]) -> Vec<PathBuf> {
+    let (mut directories, mut paths) = (vec![worker.data_directory.clone()], Vec::new());
+    while let Some(directory) = directories.pop() {
+        for entry in fs::read_dir(directory).into_iter().flatten().map(Result::unwrap) {
+            if entry.path().is_dir() {
+                directories.push(entry.path());
+            } else if prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
+                paths.push(entry.path());
+            }
+        }
+    }
+    paths
+}
+
+fn remove_files(worker: &Node, prefixes: &[&str]) {
+    list_files(worker, prefixes).iter().for_each(|path| fs::remove_file(path).unwrap());
+}
+
+fn list_workers(cluster: &LocalCluster, party: Party) -> impl Iterator<Item = &Node> {
+    cluster.list_nodes().iter().filter(move |node| node.id.role == NodeRole::Worker && node.id.party == party)
+}
+
+fn count_files(cluster: &LocalCluster, party: Party, prefixes: &[&str]) -> usize {
+    list_workers(cluster, party).map(|worker| list_files(worker, prefixes).len()).sum()
+}
+
+/// Lowers the retention of `party` from 100 to 3 versions, and restarts the cluster.
+async fn lower_retention(cluster: &LocalCluster, party: Party) {
+    cluster.stop_all().unwrap();
+    set_retention(cluster, &[party], 100, 3);
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn versions_that_one_operator_retains_survive_the_loss_of_its_worker_disks() {
+    let (_directory, cluster) = publish_versions(100).await;
+    let (leader, prefixes) = (cluster.get_admin(Party::Leader).unwrap(), ["shard-1-", "list-0-"]);
+    let download =
+        async || (leader.download_model(Version(1)).await.unwrap(), leader.download_list(Round(0)).await.unwrap());
+    let expected = download().await;
+    lower_retention(&cluster, Party::Helper).await;
+    // The helper learns every 5 s what the leader keeps, and then deletes the rest.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert_eq!(list_models(&cluster, Party::Helper).await.unwrap(), [4, 5, 6]);
+    list_workers(&cluster, Party::Leader).for_each(|worker| cluster.kill(worker.id).unwrap());
+    list_workers(&cluster, Party::Leader).for_each(|worker| fs::remove_dir_all(&worker.data_directory).unwrap());
+    list_workers(&cluster, Party::Leader).for_each(|worker| cluster.start(worker.id).unwrap());
+    wait_until("the leader has its old files again", async || {
+        let [leader_count, helper_count] = PARTIES.map(|party| count_files(&cluster, party, &prefixes));
+        assert!(helper_count > 0, "neither operator stores version 1");
+        let status = leader.get_ledger_status().await;
+        leader_count == helper_count && status.is_ok_and(|status| status.progress.underreplicated_blob_count == 0)
+    })
+    .await;
+    assert!(download().await == expected);
+
+    lower_retention(&cluster, Party::Leader).await;
+    let are_deleted = async || PARTIES.map(|party| count_files(&cluster, party, &prefixes)) == [0, 0];
+    wait_until("both operators delete what neither retains", are_deleted).await;
+}
+
+/// The files are removed by hand, as release 0.3.0 removed those that only the other operator retained.
+#[tokio::test]
+async fn an_operator_copies_the_versions_that_only_the_other_retains() {
+    let (_directory, cluster) = publish_versions(100).await;
+    let prefixes = ["shard-1-", "shard-2-", "list-0-", "list-1-"];
+    let expected_count = count_files(&cluster, Party::Helper, &prefixes);
+    cluster.stop_all().unwrap();
+    list_workers(&cluster, Party::Helper).for_each(|worker| remove_files(worker, &prefixes));
+    lower_retention(&cluster, Party::Helper).await;
+    let are_copied = async || count_files(&cluster, Party::Helper, &prefixes) == expected_count;
+    wait_until("the helper has copied the files", are_copied).await;
+}
+
+#[tokio::test]
+async fn the_retention_of_one_operator_does_not_keep_the_disks_of_the_other_full() {
+    let (directory, cluster) = publish_versions(100).await;
+    let model_count = 6;
+    for worker in list_workers(&cluster, Party::Helper) {
+        let model_bytes: u64 =
+            list_files(worker, &["shard-1-"]).iter().map(|path| path.metadata().unwrap().len()).sum();
+        cluster
+            .extend_environment(worker.id, [("DUET_MAX_DISK_BYTES", (model_count * model_bytes).to_string().into())]);
+    }
+    lower_retention(&cluster, Party::Helper).await;
+    let is_evicted = async || count_files(&cluster, Party::Helper, &["shard-0-", "shard-1-"]) == 0;
+    wait_until("the helper has deleted the oldest models", is_evicted).await;
+    let phones = Phones::open(directory.path());
+    wait_until("an upload is acked", async || phones.upload().await.is_ok()).await;
+    phones.count_updates(Version(LATEST_VERSION + 1)).await;
+    assert!(count_files(&cluster, Party::Helper, &["shard-3-"]) > 0, "the helper has deleted more than it had to");
+    cluster.get_admin(Party::Leader).unwrap().download_model(Version(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_model_is_not_listed_if_both_operators_lack_the_same_shard() {
+    let (directory, cluster) = publish_versions(100).await;
+    cluster.stop_all().unwrap();
+    assert!(count_files(&cluster, Party::Leader, &["shard-1-1-"]) > 0, "a model has only one shard");
+    for (party, prefix) in [(Party::Leader, "shard-2-0-"), (Party::Helper, "shard-2-1-")] {
+        list_workers(&cluster, party).for_each(|worker| remove_files(worker, &["shard-1-0-", prefix]));
+    }
+    cluster.start_all().unwrap();
+    wait_until_healthy(directory.path(), &cluster, &[0, 2, 3, 4, 5, 6]).await;
+}
+
 #[tokio::test]
 async fn a_raised_retention_never_lists_a_deleted_model() {
     let (directory, cluster) = publish_versions(3).await;
     cluster.stop_all().unwrap();
-    set_retention(&cluster, 3, 100);
+    set_retention(&cluster, &PARTIES, 3, 100);
     cluster.start_all().unwrap();
     let mut models = None;
     wait_until("the leader lists its models", async || {
@@ -95,16 +203,7 @@ async fn versions_that_neither_operator_stores_are_no_longer_listed() {
         let mut prefixes = vec!["shard-0-", "shard-1-", "shard-3-", "list-0-", "list-1-"];
         // The leader copies these back from the helper.
         prefixes.extend(["shard-2-", "list-2-"].into_iter().filter(|_| worker.id.party == Party::Leader));
-        let mut directories = vec![worker.data_directory.clone()];
-        while let Some(directory) = directories.pop() {
-            for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-                if entry.path().is_dir() {
-                    directories.push(entry.path());
-                } else if prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix)) {
-                    fs::remove_file(entry.path()).unwrap();
-                }
-            }
-        }
+        remove_files(worker, &prefixes);
     }
     cluster.start_all().unwrap();
     cluster.wait_until_ready().await.unwrap();
@@ -122,10 +221,8 @@ async fn versions_that_neither_operator_stores_are_no_longer_listed() {
 #[tokio::test]
 async fn an_adopted_ledger_lists_the_models_that_only_this_operator_retains() {
     let (directory, cluster) = publish_versions(100).await;
-    let helper_config = fs::read(cluster.get_config_path(Party::Helper)).unwrap();
     cluster.stop_all().unwrap();
-    set_retention(&cluster, 100, 3);
-    fs::write(cluster.get_config_path(Party::Helper), helper_config).unwrap();
+    set_retention(&cluster, &[Party::Leader], 100, 3);
     cluster.start_all().unwrap();
     let count_models = async |party| list_models(&cluster, party).await.map_or(0, |models| models.len());
     wait_until("the leader retains 3 models", async || count_models(Party::Leader).await == 3).await;

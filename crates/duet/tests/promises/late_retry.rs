@@ -1,6 +1,9 @@
 //! A retry that arrives after `max_staleness` rounds still learns the truth about its upload.
 
+use std::fs;
+
 use duet_client::{ErrorCode, Outcome};
+use duet_local::NodeRole;
 use duet_protocol::Round;
 
 use crate::support::{TestCluster, Upload};
@@ -42,4 +45,32 @@ async fn a_late_retry_gets_its_original_round_or_is_rejected() {
     for upload in [&in_round_0, &unsent] {
         assert_eq!(get_failure(upload).await, (ErrorCode::ListsDeleted, Outcome::Unknown));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_list_withholds_no_ack_of_a_later_list_and_causes_no_rejection() {
+    let cluster = TestCluster::start(2, |options| options.parameters.max_staleness = 2).await;
+    let create_upload = async || cluster.create_upload(&cluster.create_device(), 0).await;
+    let (in_round_0, in_round_1) = (create_upload().await, create_upload().await);
+    for (round, upload) in [(0, &in_round_0), (1, &in_round_1)] {
+        assert_eq!(cluster.send_upload(upload).await, Round(round));
+        cluster.complete_round(round, &[upload]).await;
+    }
+    for round in 2..=4 {
+        cluster.complete_round(round, &[]).await;
+    }
+    cluster.nodes.stop_all().unwrap();
+    let list_entries = |path| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let workers = cluster.nodes.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker);
+    for path in workers.map(|worker| worker.data_directory.clone()).flat_map(list_entries).flat_map(list_entries) {
+        if path.file_name().unwrap().to_string_lossy().starts_with("list-0-") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    cluster.start_nodes().await;
+    let ack = cluster.send_request(&in_round_1.token, &in_round_1.request).await.unwrap();
+    assert_eq!(ack.get_round(), Round(1));
+    let worker = cluster.connection.choose_worker(None).await.unwrap();
+    let error = cluster.connection.send_upload(&worker, &in_round_0.token, &in_round_0.request).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Unavailable));
 }

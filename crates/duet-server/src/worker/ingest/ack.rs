@@ -8,12 +8,16 @@ use duet_ledger::{AckedBlock, BlobId, Decline, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Ack, InclusionProof, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
 use duet_transport::Side;
+use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::Ingest;
 use crate::Failure;
 use crate::api::{GetVersion, SearchList, StoreLedgerRecord};
 use crate::worker::compute::Priority;
+
+/// The lists that one request searches at a time after an unreachable one. It is the default `max_staleness`.
+const MAX_CONCURRENT_SEARCHES: usize = 16;
 
 impl Ingest {
     pub(crate) async fn create_ack(
@@ -100,42 +104,52 @@ impl Ingest {
         Ok(())
     }
 
-    /// Searches the published lists from the round of `base_version` up to `end`, exclusive.
+    /// Searches the published lists from the round of `base_version` up to `end`, exclusive. Returns `None` only if every
+    /// list was searched. An unreachable list takes precedence over a deleted one, because a retry may find the upload in it.
     async fn search_lists(
         &self,
         upload_id: UploadId,
         base_version: Version,
         end: Round,
     ) -> Result<Option<Ack>, Failure> {
-        let mut deleted_round = None;
-        for round in (base_version.0..end.0).map(Round) {
-            let Some(SignedVersion { record, header }) = self.get_signed_version(round.get_output_version()).await?
-            else {
-                deleted_round = Some(round);
-                continue;
-            };
-            let search = async {
-                let holders = self.storage.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
-                let request = SearchList { round, list_hash: record.list.hash, upload_id };
-                let holder = holders.into_iter().find(|holder| self.network.is_available(*holder));
-                anyhow::Ok(
-                    self.network
-                        .call_worker(Side::Own, holder.unwrap_or(self.identity.id), request, TIMING.query_timeout)
-                        .await?,
-                )
-            };
-            if let Some(proof) =
-                search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?
-            {
-                return Ok(Some(Ack { header, record: Some(record.fold_optional_fields()), proof }));
+        let (mut rounds, mut result) = ((base_version.0..end.0).map(Round), Ok(None));
+        while let Some(round) = rounds.next() {
+            match self.search_list(upload_id, round).await {
+                Ok(None) => {}
+                Ok(ack) => return Ok(ack),
+                Err(failure) if failure.code == ErrorCode::ListsDeleted => result = Err(failure),
+                Err(outage) => {
+                    // The timeouts of the remaining lists must not add up.
+                    let searches = Vec::from_iter(rounds.map(|round| self.search_list(upload_id, round)));
+                    let mut results = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_SEARCHES);
+                    while let Some(result) = results.next().await {
+                        if let Ok(Some(ack)) = result {
+                            return Ok(Some(ack));
+                        }
+                    }
+                    return Err(outage);
+                }
             }
         }
-        match deleted_round {
-            Some(round) => {
-                Err(Failure::new(ErrorCode::ListsDeleted, format!("the list of round {round} is past its retention")))
-            }
-            None => Ok(None),
-        }
+        result
+    }
+
+    async fn search_list(&self, upload_id: UploadId, round: Round) -> Result<Option<Ack>, Failure> {
+        let Some(SignedVersion { record, header }) = self.get_signed_version(round.get_output_version()).await? else {
+            return Err(Failure::new(
+                ErrorCode::ListsDeleted,
+                format!("the list of round {round} is past its retention"),
+            ));
+        };
+        let search = async {
+            let holders = self.storage.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
+            let request = SearchList { round, list_hash: record.list.hash, upload_id };
+            let holder = holders.into_iter().find(|holder| self.network.is_available(*holder));
+            let holder = holder.unwrap_or(self.identity.id);
+            anyhow::Ok(self.network.call_worker(Side::Own, holder, request, TIMING.query_timeout).await?)
+        };
+        let proof = search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?;
+        Ok(proof.map(|proof| Ack { header, record: Some(record.fold_optional_fields()), proof }))
     }
 }
 
