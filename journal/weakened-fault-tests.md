@@ -40,7 +40,7 @@ The limit has [its own tests](refused-uploads-were-resent-whole.md).
 - One of the 1,200 seeds cut the link between an operator's only two workers, and publication stopped, because no third worker can be the proxy.
   `rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers` shows it. See [two-workers-have-no-proxy.md](two-workers-have-no-proxy.md).
 - The progress checker counts a worker that is cordoned for wrong results as faulty for the rest of the run. `uploads_are_acked_if_copy_count_needs_a_worker_that_was_wrong` is
-  the case that needs this: a cordon that outlasts its error, and a full disk, refuse all uploads of three workers.
+  the case that needed this, which is [fixed](cordon-ignored-full-disks.md). The checker still has the exception.
 - A phone asks another worker about its own only after a late ping. `a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_pings` shows it waiting for
   `response_timeout`. Whether that caused the [fetch of 12.4 s](failure-detector.md#left) is unknown.
 

@@ -272,16 +272,24 @@ impl FailureDetector {
         self.end_recovered_cordons(now, |_, cordon| is_due(cordon));
     }
 
-    /// Ends the cordons that satisfy `is_due`, and whose workers have passed a probe and have no evidence against them.
+    /// Ends the cordons that satisfy `is_due`, and whose workers have recovered.
     fn end_recovered_cordons(&mut self, now: Duration, is_due: impl Fn(&WorkerId, &Cordon) -> bool) {
+        let recovered = self.list_recovered(now);
+        self.remove_cordons(now, |id, cordon| is_due(id, cordon) && recovered.contains(id));
+    }
+
+    /// Returns the cordoned workers that have passed a probe and have no evidence against them.
+    pub(crate) fn list_recovered(&self, now: Duration) -> BTreeSet<WorkerId> {
         let accused = self.evidence.keys().filter(|accusation| {
             !is_about_work(accusation.fault) && accusation.reporter.is_none_or(|id| !self.is_disqualified(id))
         });
         let accused: BTreeSet<WorkerId> = accused.map(|accusation| accusation.target).collect();
-        self.remove_cordons(now, |id, cordon| {
-            let has_passed = cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
-            is_due(id, cordon) && has_passed && !accused.contains(id)
-        });
+        let has_passed = |cordon: &Cordon| cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
+        self.cordons
+            .iter()
+            .filter(|(id, cordon)| has_passed(cordon) && !accused.contains(id))
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     fn remove_cordons(&mut self, now: Duration, predicate: impl Fn(&WorkerId, &Cordon) -> bool) {

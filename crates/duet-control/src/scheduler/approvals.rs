@@ -5,11 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use duet_ledger::{BlobId, EPOCHS_PER_HOUR};
+use duet_ledger::{BlobId, EPOCHS_PER_HOUR, OPEN_EPOCH_COUNT};
 
 /// A blob that no approval names is deleted after this time. That is longer than an administrator takes to store a whole
 /// model, and than an endorsement stays valid.
 const UNAPPROVED_EPOCH_COUNT: u64 = EPOCHS_PER_HOUR;
+/// While a disk is full, all such blobs are deleted once none has been stored or approved for this time, about a minute.
+const IDLE_EPOCH_COUNT: u64 = EPOCHS_PER_HOUR / 60;
+const _: () = assert!(IDLE_EPOCH_COUNT > OPEN_EPOCH_COUNT, "an endorsement must expire before its blobs");
 
 #[derive(Default)]
 pub(super) struct ProposedBlobs {
@@ -31,11 +34,14 @@ impl ProposedBlobs {
         epoch: u64,
         proposed: &[BlobId],
         stored: impl Iterator<Item = BlobId>,
+        is_disk_full: bool,
     ) -> BTreeSet<BlobId> {
         self.approved = proposed.iter().copied().collect();
         let unapproved = stored.filter(|blob| !self.approved.contains(blob));
         self.start_epochs = unapproved.map(|blob| (blob, *self.start_epochs.get(&blob).unwrap_or(&epoch))).collect();
-        let expired = self.start_epochs.iter().filter(|(_, start)| epoch >= *start + UNAPPROVED_EPOCH_COUNT);
+        let is_abandoned = is_disk_full && self.start_epochs.values().all(|start| epoch >= start + IDLE_EPOCH_COUNT);
+        let expired =
+            self.start_epochs.iter().filter(|(_, start)| is_abandoned || epoch >= *start + UNAPPROVED_EPOCH_COUNT);
         expired.map(|(blob, _)| *blob).collect()
     }
 }
@@ -54,7 +60,7 @@ mod tests {
         let (mut blobs, blob) = (ProposedBlobs::default(), approval.list_blobs()[0]);
         let is_expired = |blobs: &mut ProposedBlobs, hour, approval: Option<&Approval>| {
             let proposed = approval.map(Approval::list_blobs).unwrap_or_default();
-            blobs.find_expired(hour * EPOCHS_PER_HOUR, &proposed, [blob].into_iter()).contains(&blob)
+            blobs.find_expired(hour * EPOCHS_PER_HOUR, &proposed, [blob].into_iter(), false).contains(&blob)
         };
         assert!(!is_expired(&mut blobs, 0, None));
         assert!(!is_expired(&mut blobs, 5, Some(&approval)));

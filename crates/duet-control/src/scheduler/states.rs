@@ -17,7 +17,7 @@ pub enum Notice {
     TimedOut,
     /// The worker now has this state.
     StateChanged(WorkerState),
-    /// The worker has this fault and stays active, because its operator could not publish without it.
+    /// The worker has this fault and stays active, because its operator could not store uploads or publish without it.
     CordonDeferred(Fault),
     /// One of the worker's results was proved wrong.
     WrongResult,
@@ -114,7 +114,7 @@ impl Scheduler {
         self.health.update(now, &ids);
         let candidates = workers.iter().filter(|(_, worker)| !worker.is_draining).map(|(id, _)| *id).collect();
         self.health.shorten_cordons(now, &candidates, self.policy.copy_count);
-        let enforced = self.health.select_cordons(&candidates, self.policy.copy_count);
+        let enforced = self.select_enforced_cordons(now, &candidates);
         for id in ids {
             let (state, deferred_fault) = match (self.health.get_fault(id), candidates.contains(&id)) {
                 (Some(fault), true) if !enforced.contains(&id) => (WorkerState::Active, Some(fault)),
@@ -129,6 +129,22 @@ impl Scheduler {
         if let Some(directory) = self.membership.refresh_directory(now) {
             self.membership.broadcast_command(WorkerCommand::SetDirectory(directory));
         }
+    }
+
+    /// Returns the cordons of `candidates` that leave `copy_count` workers active. It also omits those of recovered workers,
+    /// the least harmful first, if that gives `copy_count` active workers with disk space.
+    fn select_enforced_cordons(&self, now: Duration, candidates: &BTreeSet<WorkerId>) -> BTreeSet<WorkerId> {
+        let mut enforced = self.health.select_cordons(candidates, self.policy.copy_count);
+        let has_space = |id: &&WorkerId| self.membership.workers[*id].load.has_space;
+        let missing_count =
+            self.policy.copy_count.saturating_sub(candidates.difference(&enforced).filter(has_space).count());
+        let mut recovered =
+            Vec::from_iter(self.health.list_recovered(now).intersection(&enforced).filter(has_space).copied());
+        recovered.sort_by_key(|id| std::cmp::Reverse(self.health.get_fault(*id)));
+        for id in recovered.get(..missing_count).unwrap_or_default() {
+            enforced.remove(id);
+        }
+        enforced
     }
 
     fn set_state(&mut self, now: Duration, id: WorkerId, state: WorkerState, deferred_fault: Option<Fault>) {

@@ -189,8 +189,13 @@ impl Storage {
         membership: &mut Membership,
     ) {
         let proposed_parts = Vec::from_iter(self.list_update_parts(UpdateOrigin::Restore(chain.get_change_count())));
-        let expired =
-            self.proposed.find_expired(chain.get_epoch(), &conditions.proposed_blobs, proposed_parts.into_iter());
+        let is_disk_full = membership.list_active().any(|worker| !worker.load.has_space);
+        let expired = self.proposed.find_expired(
+            chain.get_epoch(),
+            &conditions.proposed_blobs,
+            proposed_parts.into_iter(),
+            is_disk_full,
+        );
         if !conditions.is_synchronized {
             return;
         }

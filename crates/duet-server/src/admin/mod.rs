@@ -1,12 +1,12 @@
 //! The calls of an operator's administrator.
 
 mod changes;
+mod distribution;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_control::WorkerState;
 use duet_dpf::Row;
 use duet_ledger::{BlobId, Change, Manifest, RetainedModel};
 use duet_protocol::{
@@ -20,7 +20,7 @@ pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{
     Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, ListModels,
-    LocateBlob, ReadBlob, RemoveWorker, SealRound, StoreBlob,
+    LocateBlob, ReadBlob, RemoveWorker, SealRound,
 };
 
 /// For queries that are polled.
@@ -215,21 +215,6 @@ impl Admin {
     /// Asks the leader to seal `round`, unless it is already sealed. It fails if the round is below the minimum size.
     pub async fn seal_round(&self, round: Round) -> Result<()> {
         Ok(self.primary.call(SealRound { round }, CALL_TIMEOUT).await?)
-    }
-
-    /// Stores each of `blobs` on one active worker. The scheduler makes the other copies.
-    async fn distribute_blobs(&self, blobs: Vec<(BlobId, &[u8])>) -> Result<()> {
-        let mut workers = self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?.workers;
-        workers.retain(|worker| worker.state == WorkerState::Active);
-        ensure!(!workers.is_empty(), "no worker is running");
-        let targets = blobs.into_iter().zip(workers.iter().cycle());
-        let stores: Vec<_> =
-            targets.map(|((id, bytes), worker)| self.store_blob(&worker.info.address, id, bytes)).collect();
-        stream::iter(stores).buffer_unordered(TRANSFER_CONCURRENCY).try_collect().await
-    }
-
-    async fn store_blob(&self, address: &str, id: BlobId, bytes: &[u8]) -> Result<()> {
-        Ok(self.client.call(Side::Own, address, StoreBlob { id, bytes: bytes.to_vec().into() }, CALL_TIMEOUT).await??)
     }
 
     async fn download_blob(&self, id: BlobId) -> Result<Payload> {

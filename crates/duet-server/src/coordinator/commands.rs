@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use duet_control::{Objection, check_agreement, check_pause, check_withdrawal};
-use duet_ledger::{BlockBody, Change, Command, Ledger};
+use duet_ledger::{BlockBody, Change, Command};
 
 use super::term::PrimaryState;
 use crate::api::{Configure, RemoveWorker};
@@ -59,17 +59,25 @@ impl PrimaryState {
 
     /// The scheduler learns of a drain a moment later than the ledger, so only the ledger's list counts.
     fn check_drain(&self, address: &str) -> Result<()> {
-        let (workers, copy_count) = (self.scheduler.lock().list_workers(), self.coordinator.policy.copy_count);
+        let (mut workers, copy_count) = (self.scheduler.lock().list_workers(), self.coordinator.policy.copy_count);
         ensure!(workers.iter().any(|worker| worker.info.address == address), "no worker has the address {address}");
-        let count_others = |ledger: &Ledger| {
-            let in_service = workers.iter().filter(|worker| worker.state.get_fault().is_none());
-            let addresses = in_service.map(|worker| &worker.info.address).filter(|other| *other != address);
-            addresses.filter(|other| !ledger.get_settings().draining_addresses.contains(*other)).count()
+        let draining_addresses =
+            self.coordinator.read_ledger(|ledger| ledger.get_settings().draining_addresses.clone());
+        workers.retain(|worker| {
+            let other = &worker.info.address;
+            worker.state.get_fault().is_none() && other != address && !draining_addresses.contains(other)
+        });
+        let full_workers = workers.extract_if(.., |worker| !worker.load.has_space);
+        let causes: String =
+            full_workers.map(|worker| format!("; the disk of {} is full", worker.info.address)).collect();
+        let remedy = match draining_addresses.contains(address) {
+            true => "its earlier drain is still in effect, so start another worker or run `duet drain --cancel`",
+            false => "start another worker first",
         };
-        let other_count = self.coordinator.read_ledger(count_others);
         ensure!(
-            other_count >= copy_count,
-            "the drain would leave {other_count} active workers, and copy_count={copy_count}; start another worker first"
+            workers.len() >= copy_count,
+            "the drain would leave {} active workers with disk space, and copy_count={copy_count}{causes}; {remedy}",
+            workers.len()
         );
         Ok(())
     }

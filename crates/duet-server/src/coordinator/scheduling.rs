@@ -104,7 +104,15 @@ impl PrimaryState {
         }
     }
 
+    /// A new primary answers only once it knows all copies, or the running workers have registered.
     pub(super) async fn handle_locate_blob(self: Arc<Self>, request: LocateBlob) -> Result<Vec<WorkerInfo>> {
+        let is_complete = || {
+            let scheduler = self.scheduler.lock();
+            self.get_time() >= scheduler.get_registration_deadline() || scheduler.stores_blobs(&[request.id])
+        };
+        while !is_complete() {
+            sleep(TIMING.retry_delay).await;
+        }
         Ok(self.scheduler.lock().locate_blob(&request.id))
     }
 

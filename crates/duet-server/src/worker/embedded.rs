@@ -29,12 +29,12 @@ impl Worker {
         disk: Box<dyn Disk>,
         faults: Arc<MemoryFaults>,
         get_job_delay: fn() -> Duration,
-    ) -> Result<Self> {
+    ) -> Result<(Self, Monitor)> {
         let (identity, compute) = (Identity::new(party, info, deployment), Compute::create_inline(get_job_delay));
         // Work takes no processor time here. A fixed, arbitrary utilization keeps the roles changing.
         let utilization_percent = rand::random_range(0..=100_u8);
         let meters = (StallMonitor::start_task(), Arc::new(move || utilization_percent) as _);
         let shared = Shared { faults, ..Shared::new(identity, client, compute, meters, Monitor::default()) };
-        Ok(Self::start(&shared, shared.open_store(disk, None)?))
+        Ok((Self::start(&shared, shared.open_store(disk, None)?), shared.monitor.clone()))
     }
 }

@@ -319,9 +319,11 @@ impl PrimarySession {
         let count_members = |side| self.view.get_directory(side).members.len();
         let has_peers = count_members(Side::Own) >= status.copy_count as usize
             && (self.identity.party == Party::Helper || count_members(Side::Peer) > 0);
+        // Until a directory lists this worker, its state is only the default.
+        let is_listed = self.view.get_directory(Side::Own).get_member(self.identity.id).is_some();
         if self.view.get_state() != WorkerState::Active {
             self.monitor.set_ready(false);
-        } else if has_peers && status.sealing_keys.is_some() && self.get_loaded_version().is_some() {
+        } else if is_listed && has_peers && status.sealing_keys.is_some() && self.get_loaded_version().is_some() {
             self.monitor.set_ready(true);
         }
     }

@@ -106,7 +106,11 @@ fn inject_fault(scenario: &mut Scenario, workers: &[NodeId], has_trigger: bool) 
 }
 
 /// Returns the seconds until `condition` holds, or `timeout_seconds`.
-fn run_until_condition(scenario: &mut Scenario, timeout_seconds: u64, condition: impl Fn(&Scenario) -> bool) -> u64 {
+pub fn run_until_condition(
+    scenario: &mut Scenario,
+    timeout_seconds: u64,
+    condition: impl Fn(&Scenario) -> bool,
+) -> u64 {
     let mut elapsed_seconds = 0;
     while elapsed_seconds < timeout_seconds && !condition(scenario) {
         scenario.run_for(1);
@@ -115,11 +119,11 @@ fn run_until_condition(scenario: &mut Scenario, timeout_seconds: u64, condition:
     elapsed_seconds
 }
 
-fn get_next_version(scenario: &Scenario) -> u64 {
+pub fn get_next_version(scenario: &Scenario) -> u64 {
     scenario.world.checkers.lock().models.get_next_version().0
 }
 
-fn get_worker_status(scenario: &Scenario, worker: NodeId) -> WorkerStatus {
+pub fn get_worker_status(scenario: &Scenario, worker: NodeId) -> WorkerStatus {
     let checkers = scenario.world.checkers.lock();
     let workers = &checkers.statuses[worker.get_party() as usize].as_ref().unwrap().workers;
     workers.iter().find(|status| status.info.address == worker.get_address()).unwrap().clone()

@@ -33,6 +33,7 @@ mod topology;
 mod trace;
 mod updates;
 mod worker_secrets;
+mod worker_states;
 mod world;
 
 use std::collections::BTreeMap;

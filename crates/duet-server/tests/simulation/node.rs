@@ -82,6 +82,7 @@ pub struct Process {
 pub struct Server {
     pub rpc_router: Arc<Router>,
     pub kind: ServerKind,
+    pub worker_monitor: Option<duet_server::Monitor>,
 }
 
 pub enum ServerKind {
@@ -191,7 +192,7 @@ async fn run_worker(
     let url = format!("https://{id:?}");
     let info = WorkerInfo { address: id.get_address(), socket_address: None, url, zone: topology.get_zone(id) };
     let deployment = topology.deployment.clone();
-    let EmbeddedWorker { rpc_router, https_router, mut loops } = EmbeddedWorker::start_embedded(
+    let (EmbeddedWorker { rpc_router, https_router, mut loops }, monitor) = EmbeddedWorker::start_embedded(
         id.get_party(),
         deployment,
         info,
@@ -200,7 +201,11 @@ async fn run_worker(
         faults,
         draw_job_delay,
     )?;
-    server.get_or_init(|| Server { rpc_router: rpc_router.into(), kind: ServerKind::Worker(https_router) });
+    server.get_or_init(|| Server {
+        rpc_router: rpc_router.into(),
+        kind: ServerKind::Worker(https_router),
+        worker_monitor: Some(monitor),
+    });
     loops.join_next().await.expect("the set has tasks")?
 }
 
@@ -216,6 +221,10 @@ async fn run_coordinator(
     let (coordinator, router) =
         EmbeddedCoordinator::start(party, deployment, policy, secret, group, client, COMPACTION_THRESHOLD_BYTES)
             .await?;
-    server.get_or_init(|| Server { rpc_router: router.into(), kind: ServerKind::Coordinator(coordinator.clone()) });
+    server.get_or_init(|| Server {
+        rpc_router: router.into(),
+        kind: ServerKind::Coordinator(coordinator.clone()),
+        worker_monitor: None,
+    });
     coordinator.run().await
 }

@@ -5,10 +5,12 @@ mod changes;
 mod tests;
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_client::{Connection, ErrorCode};
 use duet_config::{PARTIES, get_party_name};
+use duet_io::{Backoff, retry};
 use duet_protocol::{
     Ack, Deployment, Digest, ListSummary, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, VersionRecord,
 };
@@ -20,6 +22,9 @@ pub use self::changes::ChangeReport;
 
 /// The number of versions that are downloaded at once. Each has two lists of at most a few megabytes.
 const DOWNLOAD_CONCURRENCY: usize = 8;
+/// Outlasts an election, and the first block of the new primary.
+const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// What each operator serves to the auditor. `None` means that the operator does not have it.
 pub trait PublicRecords {
@@ -45,15 +50,15 @@ pub struct Clients {
 
 impl PublicRecords for Clients {
     async fn download_version(&self, party: Party, version: Option<Version>) -> Result<Option<SignedVersion>> {
-        allow_absence(self.connection.get_version(party, version).await)
+        download_record(|| self.connection.get_version(party, version)).await
     }
 
     async fn download_list(&self, party: Party, round: Round) -> Result<Option<Vec<UploadId>>> {
-        allow_absence(self.connection.get_list(party, round).await)
+        download_record(|| self.connection.get_list(party, round)).await
     }
 
     async fn download_operator_updates(&self, party: Party, round: Round) -> Result<Option<Vec<OperatorUpdate>>> {
-        allow_absence(self.connection.get_operator_updates(party, round).await)
+        download_record(|| self.connection.get_operator_updates(party, round)).await
     }
 
     fn has_credential(&self, party: Party) -> bool {
@@ -66,8 +71,15 @@ impl PublicRecords for Clients {
     }
 }
 
-fn allow_absence<T>(result: Result<T, duet_client::Error>) -> Result<Option<T>> {
-    match result {
+/// Repeats `download` while the operator answers that it is unavailable. An invalid response is never retried.
+async fn download_record<T, F>(download: impl FnMut() -> F) -> Result<Option<T>>
+where
+    F: Future<Output = Result<T, duet_client::Error>>,
+{
+    let backoff = Backoff::new(MAX_RETRY_DELAY / 4, MAX_RETRY_DELAY).with_timeout(UNAVAILABILITY_TIMEOUT);
+    let is_unavailable =
+        |error: &duet_client::Error| matches!(error.get_code(), Some(ErrorCode::Unavailable | ErrorCode::Overloaded));
+    match retry(backoff, download, is_unavailable).await {
         Err(error) if matches!(error.get_code(), Some(ErrorCode::NotFound | ErrorCode::ListsDeleted)) => Ok(None),
         result => Ok(Some(result?)),
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_control::WorkerStatus;
+use duet_control::{WorkerShortage, WorkerStatus};
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
 
@@ -16,6 +16,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Outlasts an election, after which every worker registers again.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a drain may stop all uploads. It outlasts the restart of another worker, and a publication that frees its disk.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Move all work and files off a worker, and wait until it can be stopped at no cost
 ///
@@ -42,7 +44,7 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
             return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
         admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await?;
-        wait_until_drained(&admin, &address).await
+        wait_until_drained(&admin, &address, config.open()?.get_config().policy.copy_count).await
     })?;
     if cancel {
         println!("{address} takes work again.");
@@ -67,19 +69,36 @@ pub async fn check_draining(config: &ConfigArgument, admin: &Admin, address: &st
     bail!("{address} is not being drained")
 }
 
-async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
+/// Cancels the drain and fails if uploads have needed the worker for [`SHORTAGE_TIMEOUT`].
+async fn wait_until_drained(admin: &Admin, address: &str, copy_count: usize) -> Result<()> {
     let mut seen_at = Instant::now();
     let mut shown: Option<(u32, Instant)> = None;
+    let mut shortage_start: Option<Instant> = None;
     loop {
         match find_draining_worker(admin, address).await {
-            Ok(worker) if worker.is_drained => return Ok(()),
-            Ok(WorkerStatus { remaining_blob_count: count, .. }) => {
+            Ok((worker, _)) if worker.is_drained => return Ok(()),
+            Ok((WorkerStatus { remaining_blob_count: count, .. }, workers)) => {
                 seen_at = Instant::now();
+                let shortage = WorkerShortage::find(&workers, copy_count).map(|shortage| match shortage {
+                    WorkerShortage::TooFew => format!("fewer than copy_count={copy_count} other workers are active"),
+                    WorkerShortage::DisksFull => {
+                        format!("fewer than copy_count={copy_count} other workers have disk space")
+                    }
+                });
+                let stops_uploads = shortage.is_some() && can_end_shortage(workers, address, copy_count);
+                shortage_start = stops_uploads.then(|| shortage_start.unwrap_or(seen_at));
+                let cause = shortage.map(|shortage| format!(", because {shortage}")).unwrap_or_default();
+                if shortage_start.is_some_and(|start| start.elapsed() >= SHORTAGE_TIMEOUT) {
+                    let result =
+                        admin.configure(Change::SetDraining { address: address.into(), is_draining: false }).await;
+                    result.with_context(|| format!("tried to cancel the drain of {address}{cause}"))?;
+                    bail!("the drain of {address} is cancelled{cause}; start another worker first");
+                }
                 let is_due = |(shown_count, time): (u32, Instant)| {
                     time.elapsed() >= if shown_count == count { REMINDER_INTERVAL } else { PROGRESS_INTERVAL }
                 };
                 if count > 0 && shown.is_none_or(is_due) {
-                    eprintln!("Waiting for other workers to copy {count} files of {address}.");
+                    eprintln!("Waiting for other workers to copy {count} files of {address}{cause}.");
                     shown = Some((count, seen_at));
                 }
             }
@@ -90,8 +109,15 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
     }
 }
 
-async fn find_draining_worker(admin: &Admin, address: &str) -> Result<WorkerStatus> {
+/// Returns whether the worker at `address` could store uploads, and `copy_count` of `workers` could if none were draining.
+fn can_end_shortage(mut workers: Vec<WorkerStatus>, address: &str, copy_count: usize) -> bool {
+    workers.retain(|worker| worker.load.has_space && worker.state.get_fault().is_none());
+    workers.len() >= copy_count && workers.iter().any(|worker| worker.info.address == address)
+}
+
+/// Returns the worker at `address`, and all workers.
+async fn find_draining_worker(admin: &Admin, address: &str) -> Result<(WorkerStatus, Vec<WorkerStatus>)> {
     let workers = admin.get_synchronized_status().await?.workers;
-    let worker = workers.into_iter().find(|worker| worker.info.address == address && worker.is_draining);
-    worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))
+    let worker = workers.iter().find(|worker| worker.info.address == address && worker.is_draining).cloned();
+    Ok((worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))?, workers))
 }

@@ -282,3 +282,40 @@ async fn a_pause_during_an_outage_holds_back_the_seal_in_the_pending_block() {
     wait_until("a block is co-signed", async || admin.get_ledger_status().await.unwrap().height > height).await;
     assert_eq!(admin.get_ledger_status().await.unwrap().open_round, round);
 }
+
+/// No drain ends while the other operator is down after an election, so the disk fills while the command waits.
+#[tokio::test]
+async fn a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits() {
+    let (directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let [leader, helper] = PARTIES.map(|party| NodeId { party, role: NodeRole::Coordinator, index: 0 });
+    let [drained, full] = [0, 1].map(|index| NodeId { party: Party::Leader, role: NodeRole::Worker, index });
+    cluster.kill(helper).unwrap();
+    cluster.kill(leader).unwrap();
+    cluster.start(leader).unwrap();
+    let has_workers = async || admin.get_ledger_status().await.is_ok_and(|status| status.workers.len() == 3);
+    wait_until("the workers have registered", has_workers).await;
+    let arguments = format!("drain --config leader/duet.toml {}", cluster.get_node(drained).unwrap().rpc.advertised);
+    tokio::join!(assert_failure(directory.path(), &arguments, "is cancelled, because"), async {
+        let is_draining = async || !admin.get_ledger_status().await.unwrap().draining_addresses.is_empty();
+        wait_until("the drain is accepted", is_draining).await;
+        cluster.kill(full).unwrap();
+        cluster.extend_environment(full, [("DUET_MAX_DISK_BYTES", "1".into())]);
+        cluster.start(full).unwrap();
+        cluster.start(helper).unwrap();
+    });
+    Phones::open(directory.path()).upload().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_audit_outlasts_a_restart_of_the_coordinators() {
+    let (directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
+    let helper = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
+    let connection = duet_client::Connection::new(cluster.get_deployment().clone(), Default::default()).unwrap();
+    cluster.kill(helper).unwrap();
+    wait_until("the helper answers 503", async || connection.get_version(Party::Helper, None).await.is_err()).await;
+    tokio::join!(run_duet(directory.path(), "audit deployment.json"), async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        cluster.start(helper).unwrap();
+    });
+}
