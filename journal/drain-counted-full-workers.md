@@ -8,6 +8,7 @@
 
 **Fix.** The check also excludes full workers, and names them. While the command waits it names a shortage. If uploads have needed its worker for 15 s, it cancels the
 drain and fails. The primary does not do that by itself, because it cannot know whether the administrator has been told that the disk may be erased.
+The first attempt still reported success during such a shortage if no file was left to copy, which failed the test in 2 of 6 runs.
 
 **Cost.** While all disks are full, every drain is refused. A worker that fills after the command has ended or was interrupted still stops uploads, until another
 starts or `duet drain --cancel` runs.

@@ -76,8 +76,7 @@ async fn wait_until_drained(admin: &Admin, address: &str, copy_count: usize) -> 
     let mut shortage_start: Option<Instant> = None;
     loop {
         match find_draining_worker(admin, address).await {
-            Ok((worker, _)) if worker.is_drained => return Ok(()),
-            Ok((WorkerStatus { remaining_blob_count: count, .. }, workers)) => {
+            Ok((WorkerStatus { remaining_blob_count: count, is_drained, .. }, workers)) => {
                 seen_at = Instant::now();
                 let shortage = WorkerShortage::find(&workers, copy_count).map(|shortage| match shortage {
                     WorkerShortage::TooFew => format!("fewer than copy_count={copy_count} other workers are active"),
@@ -86,6 +85,9 @@ async fn wait_until_drained(admin: &Admin, address: &str, copy_count: usize) -> 
                     }
                 });
                 let stops_uploads = shortage.is_some() && can_end_shortage(workers, address, copy_count);
+                if is_drained && !stops_uploads {
+                    return Ok(());
+                }
                 shortage_start = stops_uploads.then(|| shortage_start.unwrap_or(seen_at));
                 let cause = shortage.map(|shortage| format!(", because {shortage}")).unwrap_or_default();
                 if shortage_start.is_some_and(|start| start.elapsed() >= SHORTAGE_TIMEOUT) {

@@ -302,6 +302,9 @@ async fn a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits() {
         cluster.kill(full).unwrap();
         cluster.extend_environment(full, [("DUET_MAX_DISK_BYTES", "1".into())]);
         cluster.start(full).unwrap();
+        let is_full =
+            async || admin.get_ledger_status().await.unwrap().workers.iter().any(|worker| !worker.load.has_space);
+        wait_until("the worker is full", is_full).await;
         cluster.start(helper).unwrap();
     });
     Phones::open(directory.path()).upload().await.unwrap();
