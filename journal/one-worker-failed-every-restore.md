@@ -8,6 +8,8 @@
 
 **Fix.** Each file goes to the next worker after a failure, and full or faulty workers come last. The rest are tried up to five times, each with a new list of
 workers. The error names each worker and its cause.
+The first attempt approved a restore that only one worker had space for, which failed `a_restore_is_refused_while_only_the_reserve_is_free` in 3 of 13 runs.
+The command now requires `copy_count` workers with space.
 
 **Cost.** A command that no worker accepts fails 4 s later.
 

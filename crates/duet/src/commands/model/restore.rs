@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use duet_config::files;
+use duet_control::WorkerShortage;
 use duet_model::{LANE_COUNT, Row};
 use duet_protocol::Parameters;
 use duet_server::Admin;
@@ -36,7 +37,12 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let rows = load_rows(&admin, &parameters, &arguments).await?;
     let selection = list.map_or_else(|| Ok(vec![true; rows.len()]), |list| parse_selection(&list, rows.len()))?;
     let restore = admin.prepare_restore(|index| selection.get(index as usize)?.then(|| rows[index as usize]))?;
-    let approval = create_approval(&admin.get_synchronized_status().await?.changes, restore.get_change().clone())?;
+    let (status, copy_count) = (admin.get_synchronized_status().await?, config.open()?.get_config().policy.copy_count);
+    ensure!(
+        WorkerShortage::find(&status.workers, copy_count) != Some(WorkerShortage::DisksFull),
+        "this operator is short of disk space: fewer than copy_count={copy_count} active workers have any; see `duet status`"
+    );
+    let approval = create_approval(&status.changes, restore.get_change().clone())?;
     admin.approve_restore(approval.sequence_number, &restore).await?;
     report_outcome(&admin, &approval).await
 }
