@@ -7,6 +7,6 @@ fault or with that worker stopped.
 
 **Cause.** `Scheduler::locate_blob` lists cordoned holders last, but ignores `deferred_fault`. The administrator's client tries the holders in that order, for 10 s each.
 
-**Fix.** A worker with a hung disk [fails the read](hung-restores-block-drains.md), cordoned or not.
+**Fix.** Holders with a deferred fault follow the healthy ones.
 
 **Test.** `an_administrators_download_does_not_wait_for_a_worker_whose_cordon_is_deferred`. Without the fix its download takes 21 s.

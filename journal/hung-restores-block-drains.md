@@ -9,9 +9,11 @@
 end every 23 s. Repairs with a healthy source get no slot. That fix separated a worker's permits by source, but not the scheduler's slots.
 
 **Fix.** Each earlier fix had reordered one caller's sources, and every caller that needed a hung disk still waited for its whole timeout. Now the worker with that disk ends the wait:
-once no operation has completed for 8 s, it fails other nodes' reads after 100 ms. It still starts one of them in 8 s, and any operation that completes ends the state,
-so a disk on which only writes or one file hang stays readable.
+once its reads have all hung for 10 s, it fails further ones after 100 ms. It still starts one in 10 s, and any read that completes ends the state.
 
-**Cost.** A read from a disk that needs 8 to 15 s for each operation can fail, and is repeated.
+The first version also counted hung writes, and ended reads in progress. A tester that is a language model showed that this made a disk with hung syncs and reads of 1 s unreadable,
+and one with reads of 8.5 s too.
 
-**Test.** `a_drain_does_not_wait_for_restores_from_hung_disks`. Without the fix its drain takes 66 s.
+**Cost.** Beside one file that hangs, the first slow read after 10 s without any fails. A read from the page cache hides a hung disk for another 10 s.
+
+**Tests.** `a_drain_does_not_wait_for_restores_from_hung_disks`, whose drain takes 66 s without the fix, and `a_slow_disk_stays_readable_even_if_one_file_hangs`.

@@ -330,11 +330,11 @@ impl Scheduler {
         !self.storage.get_holders(blob).is_empty()
     }
 
-    /// Returns the workers that store `blob`, and then those that have a damaged copy. Cordoned workers follow all
+    /// Returns the workers that store `blob`, and then those that have a damaged copy. Faulty workers follow all
     /// others, because their disks can hang.
     pub fn locate_blob(&self, blob: &BlobId) -> Vec<WorkerInfo> {
         let mut holders = Vec::from_iter(self.storage.list_all_holders(blob).map(|id| &self.membership.workers[&id]));
-        holders.sort_by_key(|worker| worker.state.get_fault().is_some());
+        holders.sort_by_key(|worker| (worker.state.get_fault().is_some(), worker.deferred_fault.is_some()));
         holders.into_iter().map(|worker| worker.info.clone()).collect()
     }
 

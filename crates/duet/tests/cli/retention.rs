@@ -142,8 +142,8 @@ async fn an_operator_copies_the_versions_that_only_the_other_retains() {
     wait_until("the helper has copied the files", are_copied).await;
 }
 
-#[tokio::test]
-async fn the_retention_of_one_operator_does_not_keep_the_disks_of_the_other_full() {
+/// Gives the helper too little space for what the leader retains, and waits until it takes uploads again.
+async fn overfill_helper() -> (TempDir, LocalCluster) {
     let (directory, cluster) = publish_versions(100).await;
     let model_count = 6;
     for worker in list_workers(&cluster, Party::Helper) {
@@ -158,6 +158,12 @@ async fn the_retention_of_one_operator_does_not_keep_the_disks_of_the_other_full
     let phones = Phones::open(directory.path());
     wait_until("an upload is acked", async || phones.upload().await.is_ok()).await;
     phones.count_updates(Version(LATEST_VERSION + 1)).await;
+    (directory, cluster)
+}
+
+#[tokio::test]
+async fn the_retention_of_one_operator_does_not_keep_the_disks_of_the_other_full() {
+    let (_directory, cluster) = overfill_helper().await;
     assert!(count_files(&cluster, Party::Helper, &["shard-3-"]) > 0, "the helper has deleted more than it had to");
     cluster.get_admin(Party::Leader).unwrap().download_model(Version(0)).await.unwrap();
 }
@@ -306,5 +312,38 @@ async fn restarted_workers_give_old_ledgers_the_latest_model_if_its_signatures_a
             assert!(read_export(file_name.as_str()) == read_export("expected.safetensors"));
         }
         cluster.stop_all().unwrap();
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no status counts the evicted files")]
+    async fn an_evicted_version_counts_as_lacking_copies() {
+        let (_directory, cluster) = overfill_helper().await;
+        let mut blob_count = 0;
+        for party in PARTIES {
+            let status = cluster.get_admin(party).unwrap().get_ledger_status().await.unwrap();
+            blob_count += status.progress.underreplicated_blob_count;
+        }
+        // Versions 0 and 1 have at least two shards and one list each.
+        assert!(blob_count >= 6, "no status counts the evicted files");
+    }
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a model that cannot be exported is listed")]
+    async fn a_model_is_not_listed_if_every_copy_of_a_shard_is_damaged() {
+        let (_directory, cluster) = publish_versions(100).await;
+        let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
+        workers.flat_map(|worker| list_files(worker, &["shard-1-0-"])).for_each(|path| fs::write(path, "x").unwrap());
+        for party in PARTIES {
+            assert!(cluster.get_admin(party).unwrap().download_model(Version(1)).await.is_err());
+        }
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        let models = list_models(&cluster, Party::Leader).await.unwrap();
+        assert!(!models.contains(&1), "a model that cannot be exported is listed");
     }
 }

@@ -1,6 +1,7 @@
 //! Writes a blob to several workers, and reads it from whichever node has it.
 
 pub(crate) mod disk;
+mod hang;
 mod reconstruction;
 mod repair;
 mod scrubber;
@@ -122,7 +123,8 @@ impl Storage {
         ReadBlob { id, searches_operator }: ReadBlob,
     ) -> Result<Payload> {
         if !searches_operator {
-            return self.store.serve_read(move |store| async move { store.read(id).await }).await?;
+            let store = self.store.clone();
+            return self.store.hang_detector.serve_read(async move { store.read(id).await }).await?;
         }
         let mut cordoned_holders = BTreeSet::new();
         match self.search_operator(id, &[], &mut cordoned_holders).await {

@@ -113,10 +113,11 @@ impl Storage {
         self: Arc<Self>,
         ReadDamagedCopies { id, searches_operator }: ReadDamagedCopies,
     ) -> Result<Vec<Payload>> {
-        Ok(match searches_operator {
-            true => self.collect_damaged_copies(id).await,
-            false => Vec::from_iter(self.store.serve_read(move |store| async move { store.salvage(id).await }).await?),
-        })
+        if searches_operator {
+            return Ok(self.collect_damaged_copies(id).await);
+        }
+        let store = self.store.clone();
+        Ok(Vec::from_iter(self.store.hang_detector.serve_read(async move { store.salvage(id).await }).await?))
     }
 
     /// Returns what is left of this operator's copies. A cordoned worker's counts, because a bad disk causes both.

@@ -15,8 +15,6 @@ struct State {
     start_times: BTreeMap<u64, Instant>,
     operation_count: u64,
     last_duration: Duration,
-    last_end_time: Option<Instant>,
-    last_trial_time: Option<Instant>,
 }
 
 impl OperationTimer {
@@ -25,23 +23,6 @@ impl OperationTimer {
     pub(super) fn get_duration(&self) -> Duration {
         let state = self.0.lock();
         state.start_times.values().next().map_or(Duration::ZERO, Instant::elapsed).max(state.last_duration)
-    }
-
-    /// Returns how long an operation has been in progress without any ending.
-    pub(super) fn get_stall_duration(&self) -> Duration {
-        let state = self.0.lock();
-        let Some(&start_time) = state.start_times.values().next() else { return Duration::ZERO };
-        state.last_end_time.map_or(start_time, |end_time| end_time.max(start_time)).elapsed()
-    }
-
-    /// Returns true at most once in `interval`.
-    pub(super) fn admit_trial(&self, interval: Duration) -> bool {
-        let mut state = self.0.lock();
-        let is_due = state.last_trial_time.is_none_or(|time| time.elapsed() >= interval);
-        if is_due {
-            state.last_trial_time = Some(Instant::now());
-        }
-        is_due
     }
 
     /// Runs `operation`, and keeps its duration.
@@ -62,9 +43,7 @@ impl OperationTimer {
             number
         };
         let _guard = scopeguard::guard((), |()| _ = self.0.lock().start_times.remove(&number));
-        let output = operation.await;
-        self.0.lock().last_end_time = Some(Instant::now());
-        output
+        operation.await
     }
 }
 

@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use duet_control::Fault;
 use duet_protocol::Party;
 use duet_server::api::RelaySegment;
-use duet_server::{MemoryFault, MemoryRegion};
 use duet_transport::{Method, Role, RpcError};
 use futures::FutureExt;
 use futures::future::ready;
@@ -78,34 +76,6 @@ fn an_upload_that_reached_one_operator_is_deleted_within_30_seconds_in_an_outage
         let max_seconds = stored_seconds.into_values().max().unwrap();
         assert!(max_seconds > 10, "no segment has stayed at the leader alone");
         max_seconds
-    });
-}
-
-/// Of the helper's three workers, one has a full disk. In the trigger, another is cordoned for a memory error that has ended.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds without an upload")]
-fn uploads_are_acked_if_copy_count_needs_a_worker_that_was_wrong() {
-    assert_within_limit("seconds without an upload", 15, |directory, has_trigger| {
-        let mut scenario = Scenario::start(
-            directory,
-            Options { worker_count: 3, phone_count: 20, catalog_rows: 3072, ..Options::default() },
-        );
-        let workers = scenario.list_workers(Party::Helper);
-        scenario.run_for(10);
-        let fault = MemoryFault { region: MemoryRegion::Shard, bit_index: 5, is_persistent: true };
-        scenario.set_memory_fault(workers[0], has_trigger.then_some(fault));
-        scenario.run_for(30);
-        assert_eq!(scenario.get_cordon(workers[0]), has_trigger.then_some(Fault::WrongResult));
-        scenario.set_memory_fault(workers[0], None);
-        scenario.set_disk_mode(&workers[1..2], DiskMode::Full);
-        scenario.run_for(5);
-        let upload_count = scenario.count_uploads();
-        let has_no_upload = |_: &u64| {
-            scenario.run_for(1);
-            scenario.count_uploads() == upload_count
-        };
-        (0..60).take_while(has_no_upload).count() as u64
     });
 }
 

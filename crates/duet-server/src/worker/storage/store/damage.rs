@@ -3,14 +3,13 @@
 //! An empty file named `damaged-` and the name of a blob's file marks that copy as damaged across restarts.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use duet_control::{Event, Fault};
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, hash_bytes};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use super::{BlobStore, Entry, format_name};
 use crate::worker::storage::disk::{is_disk_error, is_file_absent, is_file_unreadable};
@@ -18,10 +17,6 @@ use crate::worker::storage::disk::{is_disk_error, is_file_absent, is_file_unread
 pub(super) const MARKER_PREFIX: &str = "damaged-";
 /// After a failed read, a new copy counts only if it can be read back, for this long.
 const READ_BACK_DURATION: Duration = Duration::from_secs(60);
-/// A disk that completes no operation for this long counts as hung.
-const HANG_DURATION: Duration = Duration::from_secs(8);
-/// The wait for a read from a hung disk, which the page cache may still answer.
-const HUNG_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl BlobStore {
     /// Writes the markers of damaged copies, and deletes all others. Calls must not overlap.
@@ -95,32 +90,11 @@ impl BlobStore {
 
     /// Runs `read`, and reports a failure of the disk to the primary.
     async fn watch_read<T>(&self, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let result = self.timer.watch(read).await;
+        let result = self.timer.watch(self.hang_detector.watch_read(read)).await;
         if result.as_ref().is_err_and(is_disk_error) {
             *self.read_failure_time.lock() = Some(Instant::now());
             self.events.report_fault(self.worker, Fault::DiskFailed);
         }
         result
-    }
-
-    /// Runs another node's `read`, which fails if the disk hangs. The read then continues, so that its end shows a recovery.
-    pub(crate) async fn serve_read<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(Arc<Self>) -> F,
-    ) -> Result<T> {
-        let is_hung = || self.timer.get_stall_duration() >= HANG_DURATION;
-        let check_disk = || if is_hung() { Err(anyhow!("this worker's disk hangs")) } else { Ok(()) };
-        // Each read that hangs keeps a thread, so few are started.
-        if is_hung() && !self.timer.admit_trial(HANG_DURATION) {
-            sleep(HUNG_READ_TIMEOUT).await;
-            check_disk()?;
-        }
-        let mut task = tokio::spawn(read(self.clone()));
-        loop {
-            match timeout(HUNG_READ_TIMEOUT, &mut task).await {
-                Ok(output) => return Ok(output?),
-                Err(_) => check_disk()?,
-            }
-        }
     }
 }

@@ -27,6 +27,7 @@ use tokio::time::Instant;
 
 use self::damage::MARKER_PREFIX;
 use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent, is_process_error};
+use super::hang::HangDetector;
 use super::timer::OperationTimer;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
@@ -55,6 +56,7 @@ pub(crate) struct BlobStore {
     /// The release records that the directory held when it was opened.
     release_files: Vec<String>,
     timer: OperationTimer,
+    pub(super) hang_detector: HangDetector,
     /// When a write last succeeded.
     write_time: Mutex<Option<Instant>>,
     /// When a read last failed because of the disk.
@@ -120,6 +122,7 @@ impl BlobStore {
             disk,
             release_files,
             timer,
+            hang_detector: HangDetector::default(),
             write_time,
             read_failure_time: Mutex::default(),
             is_out_of_space: AtomicBool::new(false),
@@ -236,7 +239,7 @@ impl BlobStore {
 
     /// Returns the readable parts of this worker's copy, damaged or not, without verification.
     pub(super) async fn salvage(&self, id: BlobId) -> Option<Payload> {
-        self.disk.salvage_file(format_name(id)).await.ok()
+        self.hang_detector.watch_read(self.disk.salvage_file(format_name(id))).await.ok()
     }
 
     /// Deletes garbage in the background. A deletion that a crash undoes is ordered again.
