@@ -111,8 +111,6 @@ pub(crate) struct RequestVote {
     pub(crate) last_log_id: Encoded<Option<LogId>>,
     /// The vote of the primary that has asked the candidate to succeed it.
     pub(crate) transfer_from: Encoded<Option<Vote>>,
-    /// Keeps a candidate from winning over links that would not pass its entries.
-    padding: Padding,
 }
 
 /// Ends the lease of the primary with `vote`, and asks `successor` to campaign once it has stored `last_log_id`.
@@ -198,7 +196,6 @@ impl Peer {
             vote,
             last_log_id,
             transfer_from: Encoded(request.leadership_transfer_from),
-            padding: Padding::new(true),
         };
         let reply = self.call(request, VOTE_TIMEOUT).await?;
         Ok(VoteResponse::new(reply.vote.0, reply.last_log_id.0, reply.is_granted))
