@@ -5,6 +5,7 @@
 //! selected rows, [`train`], an upload, and [`Participation::record_ack`]. A [`Listener`] predicts and ranks.
 //! The operators run the [`Guard`] on each round's sums.
 
+mod calibration;
 mod cover;
 mod differential_privacy;
 mod disclosure;

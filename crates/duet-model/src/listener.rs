@@ -2,14 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::calibration::Calibration;
 use crate::linear::{Vector, dot};
 use crate::mark::awaits_reversal;
 use crate::regression::Regression;
 use crate::rule::select_usable_rows;
-use crate::{Rating, Row, Settings, Track};
+use crate::{MAX_RATING_COUNT, Rating, Row, Settings, Track};
 
 /// The weight in a ranking of the cosine between a track and the rated tracks (`journal/training-rule.md`).
 const SIMILARITY_WEIGHT: f32 = 1.5;
+/// Keeps the ridge of a very large library well above the rounding errors of the regression.
+const MIN_SAMPLE_SHARE: f32 = 0.1;
 
 /// One listener's taste, fitted to their ratings and one model version. It has no `Debug` output.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +20,7 @@ pub struct Listener {
     settings: Settings,
     vector: Vector,
     bias: f32,
+    calibration: Calibration,
     /// The direction of the mean rated embedding.
     history_direction: Vector,
 }
@@ -24,9 +28,18 @@ pub struct Listener {
 impl Listener {
     /// Fits a listener to any number of ratings. `fetched[i]` is the row of `ratings[i]`.
     pub fn fit(settings: &Settings, ratings: &[Rating], fetched: &[Row]) -> Self {
+        Self::fit_sample(settings, ratings, fetched, ratings.len())
+    }
+
+    /// Like [`Self::fit`] for the result of [`select_prediction_ratings`](crate::select_prediction_ratings) on
+    /// `total_rating_count` ratings. The vector is shrunk no more than in a fit to all of them.
+    pub fn fit_sample(settings: &Settings, ratings: &[Rating], fetched: &[Row], total_rating_count: usize) -> Self {
+        let sample_size = ratings.len().max(MAX_RATING_COUNT);
+        let sample_share = (sample_size as f32 / total_rating_count as f32).clamp(MIN_SAMPLE_SHARE, 1.0);
         let (ratings, fetched) = &select_usable_rows(ratings, fetched);
-        let Regression { vector, bias, center, .. } = Regression::solve_for_prediction(settings, ratings, fetched);
-        Self { settings: settings.clone(), vector, bias, history_direction: normalize(&center) }
+        let Regression { vector, bias, center, calibration, .. } =
+            Regression::solve_for_prediction(settings, ratings, fetched, sample_share);
+        Self { settings: settings.clone(), vector, bias, calibration, history_direction: normalize(&center) }
     }
 
     /// Predicts the listener's rating of a track, clamped to the rating range.
@@ -52,7 +65,7 @@ impl Listener {
     }
 
     fn predict_standardized(&self, track: &Track) -> f32 {
-        self.bias + track.bias + dot(&track.embedding, &self.vector)
+        self.bias + track.bias + self.calibration.compute_correction(track) + dot(&track.embedding, &self.vector)
     }
 
     fn score_row(&self, row: &Row) -> f32 {

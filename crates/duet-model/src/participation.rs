@@ -43,10 +43,28 @@ pub(crate) enum Role {
     Rater,
     /// The phone has contributed noise, and has not rated the row.
     Cover,
-    /// The phone has counted itself in this round. Until the ack, it is the version that the phone trained on.
+    /// Like [`Self::Counted`] with the round alone, so that only the mark of a reversal undoes it.
     RaterSince(u64),
-    /// The phone has contributed a rating, and the guard has reversed that round's change to the row.
+    /// The phone has contributed a rating, which a reversal, a restore or a rejection has kept out of the row.
     Reversed,
+    /// The phone has sealed an upload that counts it.
+    Counted {
+        /// The round of the ack. Without an ack, it is the version that the phone trained on.
+        round: u64,
+        /// The row's count lane in the version that the phone trained on.
+        prior_count: i32,
+        status: UploadStatus,
+    },
+}
+
+/// What a phone knows of the upload that counts it in a row.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum UploadStatus {
+    /// No later session has fetched the row.
+    Sealed,
+    Acked,
+    /// The upload has ended without an ack, and may have been applied all the same.
+    Unacked,
 }
 
 impl RowHistory {
@@ -72,10 +90,15 @@ impl Participation {
     pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
         self.record_update(pending);
         for (row_index, history) in &pending.histories {
-            if history.role == Role::RaterSince(history.version)
-                && let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role)
-            {
-                current.role = Role::RaterSince(round);
+            let role = match history.role {
+                Role::Counted { prior_count, status: UploadStatus::Sealed, .. } => {
+                    Role::Counted { round, prior_count, status: UploadStatus::Acked }
+                }
+                Role::RaterSince(version) if version == history.version => Role::RaterSince(round),
+                _ => continue,
+            };
+            if let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role) {
+                current.role = role;
             }
         }
         self.min_version = self.min_version.max(round.saturating_add(1));

@@ -3,6 +3,7 @@
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
+use crate::calibration::Calibration;
 use crate::linear::{Matrix, Vector, add_scaled, dot, invert, multiply};
 use crate::{DIMENSION, Rating, Row, Settings, Track};
 
@@ -10,7 +11,8 @@ use crate::{DIMENSION, Rating, Row, Settings, Track};
 const RIDGE: f32 = 0.7;
 /// The penalty on the listener's squared bias in training.
 const LISTENER_BIAS_PRIOR: f32 = 2.0;
-/// In a prediction, the penalty on the vector is this plus the mean eigenvalue of the Gram matrix.
+/// In a prediction, the penalty on the vector is this times the sampled share of the ratings, plus the mean eigenvalue
+/// of the Gram matrix.
 const MIN_PREDICTION_RIDGE: f32 = 0.12;
 /// In a prediction, the prior variance of the listener's bias is the first value plus the second times the squared mean
 /// of the targets. A large bias is thus shrunk less, as under a heavy-tailed prior.
@@ -32,7 +34,8 @@ pub(crate) struct Regression {
     pub bias: f32,
     /// The mean of the rated embeddings, shrunk toward zero. Centering on it eliminates the bias from the system.
     pub center: Vector,
-    /// Each standardized rating, less its track's bias.
+    pub calibration: Calibration,
+    /// Each standardized rating, less its track's calibrated bias.
     targets: Vec<f32>,
     /// The inverse of the regularized Gram matrix.
     inverse: Matrix,
@@ -43,7 +46,7 @@ pub(crate) struct Regression {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Training,
-    Prediction,
+    Prediction { sample_share: f32 },
 }
 
 impl Regression {
@@ -53,13 +56,14 @@ impl Regression {
     }
 
     /// Like [`Self::solve`], but keeps the privacy noise in the embeddings out of the listener's vector. Training
-    /// cannot do that, because a direction that it has only begun to learn looks like noise.
-    pub fn solve_for_prediction(settings: &Settings, ratings: &[Rating], fetched: &[Row]) -> Self {
-        Self::fit_ratings(settings, ratings, fetched, Purpose::Prediction)
+    /// cannot do that, because a direction that it has only begun to learn looks like noise. `ratings` are the
+    /// fraction `sample_share` of the listener's ratings.
+    pub fn solve_for_prediction(settings: &Settings, ratings: &[Rating], fetched: &[Row], sample_share: f32) -> Self {
+        Self::fit_ratings(settings, ratings, fetched, Purpose::Prediction { sample_share })
     }
 
     fn fit_ratings(settings: &Settings, ratings: &[Rating], fetched: &[Row], purpose: Purpose) -> Self {
-        let (tracks, targets): (Vec<Track>, Vec<f32>) = (ratings.iter().zip(fetched))
+        let (tracks, mut targets): (Vec<Track>, Vec<f32>) = (ratings.iter().zip(fetched))
             .map(|(rating, row)| {
                 let track = Track::decode(settings, row);
                 let target = settings.standardize_rating(rating.value) - track.bias;
@@ -67,9 +71,17 @@ impl Regression {
             })
             .unzip();
         let (mean, variance) = estimate_moments(&targets);
+        let mut calibration = Calibration::IDENTITY;
+        if purpose != Purpose::Training {
+            calibration = Calibration::fit(&tracks, &targets, variance / VARIANCE_PRIOR.0);
+            targets
+                .iter_mut()
+                .zip(&tracks)
+                .for_each(|(target, track)| *target -= calibration.compute_correction(track));
+        }
         let bias_prior = match purpose {
             Purpose::Training => LISTENER_BIAS_PRIOR,
-            Purpose::Prediction => variance / (BIAS_VARIANCE_PRIOR.0 + BIAS_VARIANCE_PRIOR.1 * mean * mean),
+            Purpose::Prediction { .. } => variance / (BIAS_VARIANCE_PRIOR.0 + BIAS_VARIANCE_PRIOR.1 * mean * mean),
         };
         let weight = tracks.len() as f32 + bias_prior;
         let mut center = [0.0; DIMENSION];
@@ -88,15 +100,15 @@ impl Regression {
         let mean_eigenvalue = (0..DIMENSION).map(|index| gram[index][index]).sum::<f32>() / DIMENSION as f32;
         let ridge = match purpose {
             Purpose::Training => RIDGE,
-            Purpose::Prediction => MIN_PREDICTION_RIDGE + mean_eigenvalue,
+            Purpose::Prediction { sample_share } => sample_share * MIN_PREDICTION_RIDGE + mean_eigenvalue,
         };
         for (index, row) in gram.iter_mut().enumerate() {
             row[index] += ridge;
         }
         invert(&mut gram);
         let (vector, bias) = (multiply(&gram, &moment), targets.iter().sum::<f32>() / weight);
-        let mut regression = Self { tracks, vector, bias, center, variance, targets, inverse: gram };
-        if purpose == Purpose::Prediction {
+        let mut regression = Self { tracks, vector, bias, center, calibration, variance, targets, inverse: gram };
+        if purpose != Purpose::Training {
             regression.vector = regression.shrink_vector(ridge, bias, weight);
         }
         regression.bias -= dot(&center, &regression.vector);

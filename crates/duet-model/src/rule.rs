@@ -4,15 +4,14 @@
 //! expectation-maximization for every row, whatever its popularity. `docs/learning.md` has the formulas.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::rngs::ChaCha12Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngExt, SeedableRng};
+use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
-use crate::participation::Role;
+use crate::participation::{Role, UploadStatus};
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
@@ -90,13 +89,14 @@ pub fn select_ratings(ratings: &[Rating], rng: &mut impl Rng) -> Vec<Rating> {
     ratings.sample(rng, MAX_RATING_COUNT).copied().collect()
 }
 
-/// Samples at most [`MAX_RATING_COUNT`] ratings for [`Listener::fit`](crate::Listener::fit). The rows must be distinct.
-/// The result depends only on the set of `ratings`.
+/// Selects at most [`MAX_RATING_COUNT`] ratings for [`Listener::fit_sample`](crate::Listener::fit_sample). The rows must be
+/// distinct. The result depends only on the set of `ratings`.
 pub fn select_prediction_ratings(ratings: &[Rating]) -> Vec<Rating> {
     let mut sorted_ratings = ratings.to_vec();
-    sorted_ratings.sort_unstable_by_key(|rating| rating.row);
-    // The sample needs no secret seed, because no update is computed from it.
-    select_ratings(&sorted_ratings, &mut ChaCha12Rng::seed_from_u64(0))
+    sorted_ratings.sort_unstable_by(|left, right| left.value.total_cmp(&right.value).then(left.row.cmp(&right.row)));
+    // Evenly spaced quantiles have the mean and the variance of all ratings, which a random sample only estimates.
+    let count = ratings.len().min(MAX_RATING_COUNT) as u64;
+    (0..count).map(|index| sorted_ratings[((2 * index + 1) * ratings.len() as u64 / (2 * count)) as usize]).collect()
 }
 
 /// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.
@@ -122,7 +122,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
         let usable_index = if awaits_reversal(row) { None } else { usable_indices.next() };
         let previous_role = history.role;
         if let Some(disclosure) = disclosure {
-            let is_first = history.is_countable(row);
+            let is_first = history.is_countable(settings, row, disclosure);
             let (bias, embedding) = match usable_index {
                 Some(index) => regression.compute_gradient(index),
                 None if is_rated && is_first => {
@@ -133,7 +133,11 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             let mut contribution = Contribution { embedding, bias, is_first };
             contribution.convert_to_step(settings, row, disclosure, &regression.vector, rng);
             history.role = match (is_rated, contribution.is_first, history.role) {
-                (true, true, _) => Role::RaterSince(input.version),
+                // The leader can withhold any ack, so a phone without one counts itself again only once.
+                (true, true, Role::Counted { .. }) => Role::RaterSince(input.version),
+                (true, true, _) => {
+                    Role::Counted { round: input.version, prior_count: row[COUNT_LANE], status: UploadStatus::Sealed }
+                }
                 (false, true, _) => Role::Cover,
                 (true, false, Role::Cover) => Role::Rater,
                 // The row's count is at its cap, and a rare row is sent once.

@@ -83,7 +83,7 @@ fn serve_rows(rows: &[Row]) -> Vec<Row> {
 fn fit_listener(settings: &Settings, ratings: &[Rating], served_rows: &[Row]) -> Listener {
     let selected_ratings = select_prediction_ratings(ratings);
     let fetched = Vec::from_iter(selected_ratings.iter().map(|rating| served_rows[rating.row as usize]));
-    Listener::fit(settings, &selected_ratings, &fetched)
+    Listener::fit_sample(settings, &selected_ratings, &fetched, ratings.len())
 }
 
 fn compute_ndcg(ranked_rows: impl Iterator<Item = u32>, relevant_rows: &[Option<u32>]) -> f64 {

@@ -230,11 +230,12 @@ impl Phone {
         let fetches = self.fetch_batches(&batches).await?;
         let parameters = self.connection.get_deployment().get_parameters().apply_changes(fetches[0].changed_parameters);
         let mut rows = fetches.iter().flat_map(|fetched| &fetched.rows);
-        let (ratings, rated_rows): (Vec<_>, Vec<_>) =
+        let (fetched_ratings, rated_rows): (Vec<_>, Vec<_>) =
             selected_ratings.into_iter().filter_map(|rating| Some((rating, (*rows.next()?)?))).unzip();
         let fetched = candidates.iter().zip(rows).filter_map(|(&index, row)| Some((index, row.as_ref()?)));
         let unrated = fetched.filter(|(index, _)| excluded_rows.insert(*index));
-        Ok(Listener::fit(&parameters.learning, &ratings, &rated_rows).rank(unrated, count))
+        Ok(Listener::fit_sample(&parameters.learning, &fetched_ratings, &rated_rows, ratings.len())
+            .rank(unrated, count))
     }
 
     /// Returns one fetch for each of `batches`, none of them from before the highest `change_count` seen.

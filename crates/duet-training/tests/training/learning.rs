@@ -162,7 +162,7 @@ fn assert_metrics_match_phones(rating_count: u32) {
         let selected_ratings = select_prediction_ratings(ratings);
         let rated_rows = Vec::from_iter(selected_ratings.iter().map(|rating| served_rows[rating.row as usize]));
         let unrated = (0..).zip(&served_rows).filter(|(row, _)| ratings.iter().all(|rating| rating.row != *row));
-        let ranked = Listener::fit(&settings, &selected_ratings, &rated_rows).rank(unrated, 10);
+        let ranked = Listener::fit_sample(&settings, &selected_ratings, &rated_rows, ratings.len()).rank(unrated, 10);
         // NDCG is 1 only if the relevant tracks are a prefix of the list.
         let relevant = ranked.into_iter().take_while(|rating| f64::from(rating.value) >= settings.rating_mean);
         let held_out =
@@ -256,6 +256,47 @@ fn embeddings_that_hold_only_noise_cost_less_than_half_a_percent() {
     assert!(ratio < 1.005, "ratio={ratio}");
 }
 
+/// The baseline has the same rows, but fits each listener to all ratings, as centralized training does.
+#[test]
+fn predictions_for_large_libraries_are_within_1_percent_of_a_fit_to_all_ratings() {
+    let options = GeneratorOptions {
+        seed: 1,
+        user_count: 300,
+        track_count: 1_500,
+        ratings_per_user: 1_000..=1_000,
+        zipf_exponent: 1.0,
+    };
+    let plan = create_plan(Dataset::generate(&options), 300, 10);
+    let (curve, rows) = train_plan(&plan, 0);
+    let mut squared_error = 0.0;
+    for (ratings, held_out) in plan.dataset.ratings.iter().zip(plan.dataset.test_ratings.values()) {
+        let rated_rows = Vec::from_iter(ratings.iter().map(|rating| rows[rating.row as usize]));
+        let listener = Listener::fit(&plan.settings, ratings, &rated_rows);
+        for test in held_out {
+            squared_error += f64::from(listener.predict(&rows[test.row.unwrap() as usize]) - test.value).powi(2);
+        }
+    }
+    let ratio = curve[10].test_rmse / (squared_error / plan.dataset.count_test_ratings() as f64).sqrt();
+    assert!(ratio < 1.01, "a fit to all ratings predicts better: the ratio of test RMSE is {ratio}");
+}
+
+/// Half of the listeners prefer the 200 most popular tracks, and the others prefer the rest. Rounds of 5 teach the
+/// embeddings little. The noise of 0.6 and the preference of 0.5 leave about 0.78 to any fit of biases alone.
+#[test]
+fn predictions_learn_what_a_low_rater_count_implies() {
+    let (mut dataset, mut rng) = (generate_large_libraries(), ChaCha12Rng::seed_from_u64(1));
+    let mut draw_value = |user: u32, row: u32| {
+        0.6 * rng.sample::<f32, _>(StandardNormal) + if (row < 200) == user.is_multiple_of(2) { 0.5 } else { -0.5 }
+    };
+    for (user, ratings) in (0..).zip(&mut dataset.ratings) {
+        ratings.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row));
+        let held_out = dataset.test_ratings.get_mut(&Some(user)).unwrap();
+        held_out.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row.unwrap()));
+    }
+    let (curve, _) = train_plan(&create_plan(dataset, 5, 1), 0);
+    assert!(curve.last().unwrap().test_rmse < 0.95 * 0.78, "{:?}", curve.last());
+}
+
 mod known_issues {
     use duet_training::hostile::{HostileValues, select_target_rows};
 
@@ -268,32 +309,6 @@ mod known_issues {
     fn training_with_200_rounds_an_epoch_beats_biases_alone() {
         let ratio = measure_rmse_ratio_to_biases(&create_plan(generate_large_libraries(), 5, 10));
         assert!(ratio < 1.0, "biases alone predict better: the ratio of test RMSE is {ratio}");
-    }
-
-    /// The baseline has the same rows, but fits each listener to all ratings, as centralized training does.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a fit to all ratings predicts better")]
-    fn predictions_for_large_libraries_are_within_1_percent_of_a_fit_to_all_ratings() {
-        let options = GeneratorOptions {
-            seed: 1,
-            user_count: 300,
-            track_count: 1_500,
-            ratings_per_user: 1_000..=1_000,
-            zipf_exponent: 1.0,
-        };
-        let plan = create_plan(Dataset::generate(&options), 300, 10);
-        let (curve, rows) = train_plan(&plan, 0);
-        let mut squared_error = 0.0;
-        for (ratings, held_out) in plan.dataset.ratings.iter().zip(plan.dataset.test_ratings.values()) {
-            let rated_rows = Vec::from_iter(ratings.iter().map(|rating| rows[rating.row as usize]));
-            let listener = Listener::fit(&plan.settings, ratings, &rated_rows);
-            for test in held_out {
-                squared_error += f64::from(listener.predict(&rows[test.row.unwrap() as usize]) - test.value).powi(2);
-            }
-        }
-        let ratio = curve[10].test_rmse / (squared_error / plan.dataset.count_test_ratings() as f64).sqrt();
-        assert!(ratio < 1.01, "a fit to all ratings predicts better: the ratio of test RMSE is {ratio}");
     }
 
     /// A forgery in every round confirms itself, as a real hit does.

@@ -272,31 +272,77 @@ fn a_forgery_of_any_size_removes_no_noise_from_a_rare_row() {
     }
 }
 
+#[test]
+fn raters_count_themselves_again_after_a_restore_removes_them() {
+    let mut deployment = Deployment::new(1, 20);
+    deployment.run_epochs(1);
+    deployment.restore_row(ZERO);
+    deployment.run_epochs(6);
+    assert_eq!(deployment.row[COUNT_LANE], 20, "the row has lost its raters");
+}
+
+#[test]
+fn raters_count_themselves_again_after_their_uploads_are_rejected() {
+    let mut deployment = Deployment::new(1, 12);
+    for index in 0..8 {
+        let update = deployment.train_phone(index);
+        deployment.phones[index].record_update(&update.pending);
+    }
+    deployment.run_epochs(6);
+    assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
+}
+
+#[test]
+fn only_the_raters_that_a_restore_removes_count_themselves_again() {
+    for (kept_count, phone_count) in [(0, 2), (1, 2), (1, 20), (2, 3), (19, 20), (5, 300), (20, 20), (2, 2)] {
+        for epoch_counts in [[1, 1], [1, 4], [4, 1], [4, 4]] {
+            let mut deployment = Deployment::new(1, kept_count);
+            deployment.run_epochs(epoch_counts[0]);
+            let earlier_row = deployment.row;
+            deployment.phones.resize(phone_count, Participation::default());
+            deployment.run_epochs(epoch_counts[1]);
+            for _ in 0..2 {
+                deployment.restore_row(earlier_row);
+                deployment.run_epochs(6);
+                let counts = [deployment.run_epochs(1), deployment.row[COUNT_LANE] as usize];
+                assert_eq!(counts, [phone_count; 2], "kept_count={kept_count}, epoch_counts={epoch_counts:?}");
+            }
+        }
+    }
+}
+
+/// The leader denies every upload of phone 0, and applies all of them or none.
+#[test]
+fn rejections_make_no_rater_repeat_a_rare_row_or_raise_a_correct_count() {
+    // The phone's expected totals in the count lane and the activity lane.
+    for (phone_count, is_applied, expected) in
+        [(1, false, [1, 1]), (1, true, [1, 1]), (9, false, [1, 8]), (9, true, [1, 8])]
+    {
+        let (mut deployment, mut total) = (Deployment::new(1, phone_count), ZERO);
+        for _ in 0..8 {
+            let (update, mut phone) = (deployment.train_phone(0), deployment.phones.remove(0));
+            let lanes = update.rows.first().map_or(ZERO, |(_, lanes)| *lanes);
+            add_lanes(&mut total, &lanes);
+            phone.record_update(&update.pending);
+            deployment.run_round(if is_applied { lanes } else { ZERO });
+            deployment.phones.insert(0, phone);
+        }
+        assert_eq!(total[COUNT_LANE..=ACTIVITY_LANE], expected, "phone_count={phone_count}, is_applied={is_applied}");
+    }
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "the row has lost its raters")]
-    fn raters_count_themselves_again_after_a_restore_removes_them() {
-        let mut deployment = Deployment::new(1, 20);
+    fn raters_count_themselves_again_with_several_rounds_an_epoch() {
+        let mut deployment = Deployment::new(4, 400);
         deployment.run_epochs(1);
         deployment.restore_row(ZERO);
         deployment.run_epochs(6);
-        assert_eq!(deployment.row[COUNT_LANE], 20, "the row has lost its raters");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the row has lost its raters")]
-    fn raters_count_themselves_again_after_their_uploads_are_rejected() {
-        let mut deployment = Deployment::new(1, 12);
-        for index in 0..8 {
-            let update = deployment.train_phone(index);
-            deployment.phones[index].record_update(&update.pending);
-        }
-        deployment.run_epochs(6);
-        assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
+        assert_eq!(deployment.row[COUNT_LANE], 400, "the row has lost its raters");
     }
 
     /// The sums are those of a real hit that lasts for an eighth of an epoch.
