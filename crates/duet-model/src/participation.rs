@@ -48,13 +48,20 @@ pub(crate) enum Role {
     /// The phone has contributed a rating, which a reversal, a restore or a rejection has kept out of the row.
     Reversed,
     /// The phone has sealed an upload that counts it.
-    Counted {
-        /// The round of the ack. Without an ack, it is the version that the phone trained on.
-        round: u64,
-        /// The row's count lane in the version that the phone trained on.
-        prior_count: i32,
-        status: UploadStatus,
-    },
+    Counted(CountRecord),
+    /// Like [`Self::Reversed`] for a cover row. It returns as a rated row does, so that the count does not tell them apart.
+    ReversedCover,
+}
+
+/// What a phone needs to tell whether a row's rater count includes it.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CountRecord {
+    /// The round of the ack. Without an ack, it is the version that the phone trained on.
+    pub round: u64,
+    /// The row's count lane in the version that the phone trained on.
+    pub prior_count: i32,
+    pub status: UploadStatus,
+    pub is_cover: bool,
 }
 
 /// What a phone knows of the upload that counts it in a row.
@@ -65,6 +72,13 @@ pub(crate) enum UploadStatus {
     Acked,
     /// The upload has ended without an ack, and may have been applied all the same.
     Unacked,
+}
+
+impl Role {
+    /// Returns whether the phone has contributed only noise to the row.
+    pub fn is_cover(self) -> bool {
+        matches!(self, Self::Cover | Self::ReversedCover | Self::Counted(CountRecord { is_cover: true, .. }))
+    }
 }
 
 impl RowHistory {
@@ -91,8 +105,8 @@ impl Participation {
         self.record_update(pending);
         for (row_index, history) in &pending.histories {
             let role = match history.role {
-                Role::Counted { prior_count, status: UploadStatus::Sealed, .. } => {
-                    Role::Counted { round, prior_count, status: UploadStatus::Acked }
+                Role::Counted(record) if record.status == UploadStatus::Sealed => {
+                    Role::Counted(CountRecord { round, status: UploadStatus::Acked, ..record })
                 }
                 Role::RaterSince(version) if version == history.version => Role::RaterSince(round),
                 _ => continue,

@@ -11,7 +11,7 @@ use rand_distr::StandardNormal;
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
-use crate::participation::{Role, UploadStatus};
+use crate::participation::{CountRecord, Role, UploadStatus};
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
@@ -96,7 +96,10 @@ pub fn select_prediction_ratings(ratings: &[Rating]) -> Vec<Rating> {
     sorted_ratings.sort_unstable_by(|left, right| left.value.total_cmp(&right.value).then(left.row.cmp(&right.row)));
     // Evenly spaced quantiles have the mean and the variance of all ratings, which a random sample only estimates.
     let count = ratings.len().min(MAX_RATING_COUNT) as u64;
-    (0..count).map(|index| sorted_ratings[((2 * index + 1) * ratings.len() as u64 / (2 * count)) as usize]).collect()
+    let indices = (0..count).map(|index| (2 * index + 1) * ratings.len() as u64 / (2 * count));
+    let mut selected_ratings = Vec::from_iter(indices.map(|index| sorted_ratings[index as usize]));
+    selected_ratings.sort_unstable_by_key(|rating| rating.row);
+    selected_ratings
 }
 
 /// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.
@@ -134,12 +137,16 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             contribution.convert_to_step(settings, row, disclosure, &regression.vector, rng);
             history.role = match (is_rated, contribution.is_first, history.role) {
                 // The leader can withhold any ack, so a phone without one counts itself again only once.
-                (true, true, Role::Counted { .. }) => Role::RaterSince(input.version),
-                (true, true, _) => {
-                    Role::Counted { round: input.version, prior_count: row[COUNT_LANE], status: UploadStatus::Sealed }
-                }
-                (false, true, _) => Role::Cover,
-                (true, false, Role::Cover) => Role::Rater,
+                (true, true, Role::Counted(_)) => Role::RaterSince(input.version),
+                (false, true, Role::Counted(_)) => Role::Cover,
+                (_, true, _) => Role::Counted(CountRecord {
+                    round: input.version,
+                    prior_count: row[COUNT_LANE],
+                    status: UploadStatus::Sealed,
+                    is_cover: !is_rated,
+                }),
+                (true, false, role) if role.is_cover() => Role::Rater,
+                (false, false, Role::ReversedCover) => Role::Cover,
                 // The row's count is at its cap, and a rare row is sent once.
                 (true, false, Role::Uncounted | Role::Reversed) if disclosure.rate == 0.0 => Role::Rater,
                 (_, false, role) => role,
@@ -148,7 +155,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             contributions.push(contribution);
         }
         let has_changed = !awaits_reversal(row) || history.role != previous_role;
-        if has_changed && (is_rated || history.role == Role::Cover) {
+        if has_changed && (is_rated || history.role.is_cover()) {
             pending.histories.push((row_index, history));
         }
     }

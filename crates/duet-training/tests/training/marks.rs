@@ -19,6 +19,8 @@ struct Deployment {
     state: GuardState,
     findings: Findings,
     phones: Vec<Participation>,
+    /// The number of phones, from index 0, that have the row as a cover row instead.
+    cover_count: usize,
 }
 
 impl Deployment {
@@ -30,19 +32,21 @@ impl Deployment {
             state: GuardState::default(),
             findings: Findings::default(),
             phones: vec![Participation::default(); phone_count],
+            cover_count: 0,
         }
     }
 
     fn train_phone(&self, index: usize) -> Update {
         let mut row = self.row;
         row[MARK_LANE] = self.findings.marks.get(&0).map_or(0, |mark| mark.encode() as i32);
-        let ratings = &[Rating { row: 0, value: 5.0 }];
+        let is_rated = index >= self.cover_count;
+        let ratings: &[Rating] = if is_rated { &[Rating { row: 0, value: 5.0 }] } else { &[] };
         let input = SessionInput {
             version: self.version,
             has_changed_parameters: false,
             ratings,
             rated_rows: &[row],
-            cover_rows: &[],
+            cover_rows: if is_rated { &[] } else { &[(0, row)] },
         };
         let mut rng = ChaCha12Rng::seed_from_u64(self.version << 32 | index as u64);
         train(&self.settings, &self.phones[index], input, &mut rng)
@@ -308,6 +312,21 @@ fn only_the_raters_that_a_restore_removes_count_themselves_again() {
                 assert_eq!(counts, [phone_count; 2], "kept_count={kept_count}, epoch_counts={epoch_counts:?}");
             }
         }
+    }
+}
+
+/// Otherwise a restore would show which of a row's contributions were ratings.
+#[test]
+fn cover_returns_after_a_restore_as_ratings_do() {
+    for (phone_count, epoch_count) in [(1, 1), (2, 1), (2, 3), (3, 1), (3, 3), (20, 3)] {
+        let [expected, mixed, all_cover] = [0, 1, phone_count].map(|cover_count| {
+            let mut deployment = Deployment { cover_count, ..Deployment::new(1, phone_count) };
+            deployment.run_epochs(epoch_count);
+            deployment.restore_row(ZERO);
+            [(); 6].map(|()| (deployment.run_round(ZERO), deployment.row[COUNT_LANE] as usize))
+        });
+        assert_eq!([mixed, all_cover], [expected; 2], "phone_count={phone_count}, epoch_count={epoch_count}");
+        assert_eq!(expected[5].1, phone_count);
     }
 }
 
