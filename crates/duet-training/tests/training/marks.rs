@@ -330,6 +330,33 @@ fn cover_returns_after_a_restore_as_ratings_do() {
     }
 }
 
+/// A phone sends one rare row in a session, so the raters of a restored row can return in different rounds.
+#[test]
+fn raters_who_return_one_by_one_after_a_restore_repeat_together() {
+    for (rater_count, epoch_count) in [(2, 1), (2, 3), (5, 1), (5, 2), (40, 1), (40, 3)] {
+        for idle_round_count in [1, 2, 12] {
+            let mut deployment = Deployment::new(1, rater_count);
+            deployment.run_epochs(epoch_count);
+            deployment.restore_row(ZERO);
+            let mut phones = std::mem::take(&mut deployment.phones);
+            let ratings = &Vec::from_iter((0..299).map(|row| Rating { row, value: 5.0 }));
+            let (version, rated_rows) = (deployment.version, &[ZERO; 299]);
+            let input = SessionInput { version, has_changed_parameters: false, ratings, rated_rows, cover_rows: &[] };
+            for phone in &mut phones {
+                let update = train(&deployment.settings, phone, input, &mut ChaCha12Rng::seed_from_u64(1));
+                assert_ne!(update.rows[0].0, 0, "the phone must send another rare row first");
+                phone.record_ack(&update.pending, version);
+            }
+            deployment.run_epochs(idle_round_count);
+            let counts = [1, 1, 0, 0].map(|return_count| {
+                deployment.phones.extend(phones.drain(..return_count));
+                deployment.run_round(ZERO)
+            });
+            assert_eq!(counts, [1, 1, 2, 2], "{:?}", (rater_count, epoch_count, idle_round_count));
+        }
+    }
+}
+
 /// The leader denies every upload of phone 0, and applies all of them or none.
 #[test]
 fn rejections_make_no_rater_repeat_a_rare_row_or_raise_a_correct_count() {
