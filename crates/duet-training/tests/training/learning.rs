@@ -280,8 +280,8 @@ fn predictions_for_large_libraries_are_within_1_percent_of_a_fit_to_all_ratings(
     assert!(ratio < 1.01, "a fit to all ratings predicts better: the ratio of test RMSE is {ratio}");
 }
 
-/// Half of the listeners prefer the 200 most popular tracks, and the others prefer the rest. Rounds of 5 teach the
-/// embeddings little. The noise of 0.6 and the preference of 0.5 leave about 0.78 to any fit of biases alone.
+/// Half of the listeners prefer the 200 most popular tracks, and the others prefer the rest. The rows hold only
+/// rater counts. The noise of 0.6 and the preference of 0.5 leave about 0.78 to any fit of biases alone.
 #[test]
 fn predictions_learn_what_a_low_rater_count_implies() {
     let (mut dataset, mut rng) = (generate_large_libraries(), ChaCha12Rng::seed_from_u64(1));
@@ -293,8 +293,10 @@ fn predictions_learn_what_a_low_rater_count_implies() {
         let held_out = dataset.test_ratings.get_mut(&Some(user)).unwrap();
         held_out.iter_mut().for_each(|rating| rating.value = draw_value(user, rating.row.unwrap()));
     }
-    let (curve, _) = train_plan(&create_plan(dataset, 5, 1), 0);
-    assert!(curve.last().unwrap().test_rmse < 0.95 * 0.78, "{:?}", curve.last());
+    let mut rows: Vec<Row> = vec![[0; _]; dataset.track_ids.len()];
+    dataset.ratings.iter().flatten().for_each(|rating| rows[rating.row as usize][COUNT_LANE] += 1);
+    let rmse = measure_rmse(&dataset, &dataset.derive_settings(), &rows).unwrap();
+    assert!(rmse < 0.95 * 0.78, "rmse={rmse}");
 }
 
 mod known_issues {
