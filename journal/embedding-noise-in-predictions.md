@@ -24,7 +24,29 @@ The new penalty helps a baseline too. Against biases that use it, the model was 
 
 **What is left.** The third cause is open. In `training_with_200_rounds_an_epoch_beats_biases_alone`, rounds of 5 phones send 52,323 first contributions for 156,520 ratings.
 The model's biases alone give 0.867, the whole model 0.850 and the baseline 0.840. Of 23 variants of the steps, the decay and the penalties, none was below 0.849.
-Sending more rare rows would weaken privacy, and was not tried.
+
+[Calibrating the biases](predictions-trusted-every-bias.md) narrows the gap on public data, but not in that test.
+
+| RMSE at 200 rounds an epoch | Before | Calibrated | Biases alone |
+|---|---|---|---|
+| MovieLens 100K | 0.9809 | 0.9665 | 0.9414 |
+| Amazon Digital Music | 0.9087 | 0.8991 | 0.8971 |
+| Last.fm 2K | 0.8245 | 0.8154 | 0.8152 |
+
+Further changes of the training rule were measured with seed 8, and none was kept. Only more singleton updates gain over 1%, and they weaken privacy, as do the two changes before them.
+
+| Change | The test's generator | MovieLens 100K, validation lines |
+|---|---|---|
+| None | 0.8636 | 0.9761 |
+| Ridge 0.3 | 0.8675 | 0.9764 |
+| Ridge 1.5 | 0.8643 | 0.9763 |
+| Gain `C / 10` | 0.8665 | 0.9760 |
+| Gain `3 + C / 3` | 0.8620 | 0.9772 |
+| Gain `3 + C / 30` | 0.8678 | 0.9752 |
+| The gradient tripled before clipping | 0.8635 | 0.9753 |
+| No noise on the residual | 0.8622 | 0.9728 |
+| 20 expected singleton updates in a first session, instead of 10 | 0.8468 | 0.9640 |
+| 40 of them | 0.8271 | 0.9506 |
 
 **Cost.** A fit has one more matrix-vector product for each rating.
 

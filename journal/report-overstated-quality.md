@@ -19,8 +19,6 @@ The report and the phones now agree to four decimals in those three seeds. Train
 | Last.fm 2K | 5 | 0.8066 | 0.8066 | 0.8196 |
 | MovieLens Latest Small | 20 | 0.8776 | 0.8788 | 0.8762 |
 
-**What is left.** MovieLens Latest Small is outside the promised 1%, and was before this fix: the documented 0.8751 was from version 0.2.2.
-No fix was tried. The data set is not in the repository, so the expected failure
-`predictions_for_large_libraries_are_within_1_percent_of_a_fit_to_all_ratings` shows only the cost of the sample, on generated ratings.
+MovieLens Latest Small was thus outside the promised 1%, which has [its own fix](predictions-trusted-every-bias.md).
 
 **Tests.** `metrics_sample_a_large_library_as_a_phone_does` and `metrics_predict_from_served_rows`.
