@@ -72,7 +72,8 @@ impl Regression {
             .unzip();
         let (mean, variance) = estimate_moments(&targets);
         let mut calibration = Calibration::IDENTITY;
-        if purpose != Purpose::Training {
+        // With the operators' noise, a low rater count says little about a track.
+        if purpose != Purpose::Training && settings.noise.is_none() {
             calibration = Calibration::fit(&tracks, &targets, variance / VARIANCE_PRIOR.0);
             targets
                 .iter_mut()
