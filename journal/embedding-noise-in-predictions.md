@@ -29,6 +29,8 @@ The model's biases alone give 0.867, the whole model 0.850 and the baseline 0.84
 
 | RMSE at 200 rounds an epoch | Before | Calibrated | Biases alone |
 |---|---|---|---|
+| goodbooks-10k | 0.8276 | 0.8246 | 0.852 |
+| Million Song Dataset | 0.7542 | 0.7517 | 0.757 |
 | MovieLens 100K | 0.9809 | 0.9665 | 0.9414 |
 | Amazon Digital Music | 0.9087 | 0.8991 | 0.8971 |
 | Last.fm 2K | 0.8245 | 0.8154 | 0.8152 |

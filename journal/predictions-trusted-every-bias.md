@@ -30,7 +30,7 @@ The constants were chosen with seed 7, on generated ratings and on a validation 
 
 The differential-privacy mode has no calibration, because its counts are noisy. With it, mean test RMSE of 8 runs on Amazon Digital Music at a noise multiplier of 5 rose from 0.9552 to 0.9606.
 
-**Cost.** On generated ratings, where neither slope has an effect, RMSE rises by up to 0.3%. NDCG@10 changes by less than 0.002 on the four sets above.
+**Cost.** On generated ratings, where neither slope has an effect, RMSE rises by up to 0.5%: from 0.7394 to 0.7430 in `duet leakage`. NDCG@10 changes by less than 0.002 on the four sets above.
 
 `one_upload_ruins_a_model_without_the_guard` expected 1.5 times the clean RMSE, and got 1.28 because listeners now discount ruined biases. It keeps its upload and its limit, and measures listeners
 without ratings.

@@ -9,6 +9,7 @@
 | `the_model_recovers_from_a_forged_hit_within_5_rounds` | 116% | 109% |
 
 Before the [stability factor](oscillating-training.md) and the new prediction, the last two were 3.9% and 92%.
+With calibrated predictions the three are 4.8%, 5.9% and 33%.
 
 **Attempt.** Phones added a pull to the gradient, before clipping, that takes an embedding back to the norm 0.7 in one epoch. It passes no test, and was not kept
 because it would also shrink imported embeddings, whose norm may be larger.
