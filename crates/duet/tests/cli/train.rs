@@ -6,6 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use duet_config::files::read_json;
+use duet_model::{COUNT_LANE, Row};
 use duet_training::model_file::read_rows;
 use duet_training::{Dataset, GeneratorOptions};
 use serde_json::{Value, json};
@@ -59,8 +60,8 @@ async fn the_private_model_equals_the_plaintext_model() {
 }
 
 /// Injects an upload in round 2 whose rows cycle through `row_values` in both shards, and checks that a cluster's model equals
-/// the plaintext one. Returns the ratios of the cluster's test RMSE to that of a clean run, in versions 3 and 8.
-async fn measure_injection(row_values: &[Vec<i32>]) -> [f64; 2] {
+/// the plaintext one. Returns the ratios of the cluster's test RMSE to that of a clean run, in versions 3 and 8, and its rows.
+async fn measure_injection(row_values: &[Vec<i32>]) -> ([f64; 2], Vec<Row>) {
     let directory = write_ratings(150, 1_100, 150);
     let directory = directory.path();
     let clean = train_model(directory, "clean", "--epochs 8 --plaintext").await;
@@ -75,10 +76,11 @@ async fn measure_injection(row_values: &[Vec<i32>]) -> [f64; 2] {
     let [private_rows, plaintext_rows] =
         ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
     assert!(private_rows == plaintext_rows, "the models differ");
-    [3, 8].map(|version| {
+    let ratios = [3, 8].map(|version| {
         let get_rmse = |report: &Value| report["learning_curve"][version]["test_rmse"].as_f64().unwrap();
         get_rmse(&private) / get_rmse(&clean)
-    })
+    });
+    (ratios, private_rows)
 }
 
 /// Returns a row that fails, and a row with a forged hit, which is not reversed.
@@ -88,14 +90,16 @@ fn create_mixed_rows() -> [Vec<i32>; 2] {
 
 #[tokio::test]
 async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
-    let ratios = measure_injection(&create_mixed_rows()).await;
-    assert!(ratios[0] > 1.2, "{ratios:?}");
+    let (_, rows) = measure_injection(&create_mixed_rows()).await;
+    // A forged hit adds 80 raters. It fails only on a row that more than 71 of the 150 honest uploads contribute to.
+    assert!(rows.iter().skip(4).step_by(8).all(|row| row[COUNT_LANE] > 71), "a forged hit was not applied");
+    assert!(rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20), "a failed row was not reversed");
 }
 
 /// The upload raises RMSE by 1.8% until it is reversed.
 #[tokio::test]
 async fn a_cluster_recovers_from_a_faulty_upload_within_5_rounds() {
-    let ratios = measure_injection(&[vec![1 << 30; 68]]).await;
+    let (ratios, _) = measure_injection(&[vec![1 << 30; 68]]).await;
     assert!(ratios[0] > 1.01 && ratios[1] < 1.005, "{ratios:?}");
 }
 
@@ -242,7 +246,7 @@ mod known_issues {
     #[ignore = "known issue"]
     #[should_panic(expected = "the forged hit leaves an RMSE ratio of")]
     async fn a_cluster_recovers_from_a_forged_hit_within_5_rounds() {
-        let [_, ratio] = measure_injection(&create_mixed_rows()).await;
+        let ([_, ratio], _) = measure_injection(&create_mixed_rows()).await;
         assert!(ratio < 1.005, "the forged hit leaves an RMSE ratio of {ratio}");
     }
 }
