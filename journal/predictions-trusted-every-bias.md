@@ -32,8 +32,10 @@ The differential-privacy mode has no calibration, because its counts are noisy. 
 
 **Cost.** On generated ratings, where neither slope has an effect, RMSE rises by up to 0.5%: from 0.7394 to 0.7430 in `duet leakage`. NDCG@10 changes by less than 0.002 on the four sets above.
 
-`one_upload_ruins_a_model_without_the_guard` expected 1.5 times the clean RMSE, and got 1.28 because listeners now discount ruined biases. It keeps its upload and its limit, and measures listeners
-without ratings. `an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext` took 1.2 times the clean RMSE as proof that its upload was applied, and got 1.12. It now checks the
-lanes of every injected row.
+`one_upload_ruins_a_model_without_the_guard` expected 1.5 times the clean RMSE, and got 1.28 because listeners now discount ruined biases.
+`an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext` took 1.2 times the clean RMSE as proof that its upload was applied, and got 1.12.
 
 **Tests.** `predictions_learn_what_a_low_rater_count_implies` and `predictions_for_large_libraries_are_within_1_percent_of_a_fit_to_all_ratings`.
+
+**Review.** A tester that is a language model found both changed tests weaker in part, and its assertions were added. The test without the guard requires 2.2 times the RMSE for listeners
+without ratings and 1.25 times for the others, where it required 1.5 for the latter. The injected update must raise RMSE 1.1 times, where it was 1.2, and its lanes are checked as well.

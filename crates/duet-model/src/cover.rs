@@ -5,6 +5,7 @@
 
 use rand::{Rng, RngExt};
 
+use crate::participation::Role;
 use crate::{MAX_RATING_COUNT, Participation, Rating};
 
 /// The most cover rows of one phone. It bounds the share of cover in the model, however long training lasts.
@@ -22,7 +23,7 @@ pub fn select_cover_rows(
 ) -> Vec<u32> {
     let histories = &participation.histories;
     let mut rows: Vec<u32> =
-        histories.iter().filter(|(_, history)| history.role.is_cover()).map(|(&row, _)| row).collect();
+        histories.iter().filter(|(_, history)| history.role == Role::Cover).map(|(&row, _)| row).collect();
     let candidate = rng.random_range(0..catalog_row_count.max(1));
     if rows.len() < MAX_COVER_ROW_COUNT && candidate < catalog_row_count && !histories.contains_key(&candidate) {
         rows.push(candidate);

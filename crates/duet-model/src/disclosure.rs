@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
 use crate::mark::awaits_reversal;
-use crate::participation::{CountRecord, Role, RowHistory, UploadStatus};
+use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT, count_local_raters};
 use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings};
 
@@ -87,7 +87,7 @@ pub(crate) fn choose_disclosures(
             first_session: previous.map_or(first_session, |previous| previous.first_session),
             version,
             activity: row[ACTIVITY_LANE],
-            role: previous.map_or(Role::Uncounted, |previous| previous.get_role(settings, row, version)),
+            role: previous.map_or(Role::Uncounted, |previous| previous.get_role(row, version)),
         };
         if awaits_reversal(row) {
             (history.version, history.activity) =
@@ -98,15 +98,15 @@ pub(crate) fn choose_disclosures(
         let disclosure = match &settings.noise {
             Some(noise) => (is_rated && session < noise.max_session_count && !awaits_reversal(row))
                 .then(|| Disclosure::create_noiseless(repeat_count)),
-            None if !is_rated && !history.role.is_cover() => {
+            None if !is_rated && history.role != Role::Cover => {
                 cover_index = (rng.random::<f32>() < policy.compute_cover_probability(row)).then_some(index);
                 None
             }
             None => {
                 let disclosure = policy.disclose_if_frequent(row, previous, repeat_count);
                 // Anyone can cause a reversal, so one must not make a phone send a rare row twice while the lists vary.
-                let is_unsent = history.role == Role::Uncounted
-                    || matches!(history.role, Role::Reversed | Role::ReversedCover) && policy.absence == 0.0;
+                let is_unsent =
+                    history.role == Role::Uncounted || history.role == Role::Reversed && policy.absence == 0.0;
                 if disclosure.is_none() && is_unsent {
                     rare_indices.push(index);
                 }
@@ -145,12 +145,6 @@ fn choose_bootstrap_rows(mut indices: Vec<usize>, version: u64, fetched: &[Row],
     indices.into_iter().take_while(is_within_budget).collect()
 }
 
-/// Returns whether a phone counts itself again when the lanes of `row` show that it is missing. The count must be exact, and
-/// all rounds must have the same devices, because their lists would otherwise tie the phone to the row a second time.
-fn can_repair_counts(settings: &Settings, row: &Row) -> bool {
-    settings.rounds_per_epoch == 1 && settings.noise.is_none() && !awaits_reversal(row)
-}
-
 /// Returns the operators' rate of a row whose lanes are unreliable.
 fn get_confirmed_rate(row: &Row) -> Option<ConfirmedRate> {
     Mark::from_fetched_row(row)?.get_rate()
@@ -180,10 +174,7 @@ impl Policy {
         let (rate, round_count) = self.measure_rate(row, previous)?;
         // With one round an epoch, only the repeats of a row's new raters can confirm their number.
         let is_new = previous.is_none_or(|previous| !previous.is_established(self.version, repeat_count));
-        // The rate in a restored row's mark falls while its raters count themselves again.
-        let is_restarting =
-            row[ACTIVITY_LANE] == row[COUNT_LANE] && get_confirmed_rate(row).is_some_and(|mark| mark.is_restored);
-        let min_rate = if self.absence == 0.0 && (is_new || is_restarting) { rate.min(BASE_RATE) } else { 0.0 };
+        let min_rate = if self.absence == 0.0 && is_new { rate.min(BASE_RATE) } else { 0.0 };
         // A mean over more than an epoch is weak evidence that the other raters are still contributing.
         let assured_rate = limit_rate(row, rate).max(min_rate) * (self.rounds_per_epoch / round_count).min(1.0);
         let is_frequent = self.is_open(row, repeat_count)
@@ -269,50 +260,25 @@ impl Policy {
 
 impl RowHistory {
     /// Returns whether the phone's next contribution adds it to the rater count of `row`.
-    pub fn is_countable(&self, settings: &Settings, row: &Row, disclosure: Disclosure) -> bool {
-        let is_missing = match self.role {
-            Role::Uncounted | Role::Reversed | Role::ReversedCover => true,
-            // The lanes already show that the row has more contributors than raters, and the phone contributes anyway.
-            Role::Counted(CountRecord { status: UploadStatus::Unacked, .. }) => {
-                can_repair_counts(settings, row) && disclosure.rate > row[COUNT_LANE] as f32
-            }
-            _ => false,
-        };
-        is_missing && row[COUNT_LANE] < MAX_RATER_COUNT as i32
+    pub fn is_countable(&self, row: &Row) -> bool {
+        matches!(self.role, Role::Uncounted | Role::Reversed) && row[COUNT_LANE] < MAX_RATER_COUNT as i32
     }
 
-    /// Returns the phone's role in `row` of `version`, whose mark or count may show that it no longer includes the phone.
-    fn get_role(&self, settings: &Settings, row: &Row, version: u64) -> Role {
-        let is_reversed = |round| Mark::from_fetched_row(row).is_some_and(|mark| mark.reverses_round(round, version));
-        // A session's version follows the round of the last ack, so its count is higher unless the row has lost that round.
-        let is_removed = |record: CountRecord| {
-            can_repair_counts(settings, row)
-                && record.status == UploadStatus::Acked
-                && row[COUNT_LANE] <= record.prior_count
-        };
-        match self.role {
-            Role::RaterSince(round) if is_reversed(round) => Role::Reversed,
-            Role::Counted(record) if is_reversed(record.round) || is_removed(record) => {
-                if record.is_cover {
-                    Role::ReversedCover
-                } else {
-                    Role::Reversed
-                }
-            }
-            Role::Counted(record) if record.status == UploadStatus::Sealed => {
-                Role::Counted(CountRecord { status: UploadStatus::Unacked, ..record })
-            }
-            role => role,
+    /// Returns the phone's role in `row` of `version`, whose mark may say that the count no longer includes the phone.
+    fn get_role(&self, row: &Row, version: u64) -> Role {
+        match (self.role, Mark::from_fetched_row(row)) {
+            (Role::RaterSince(round), Some(mark)) if mark.reverses_round(round, version) => Role::Reversed,
+            (role, _) => role,
         }
     }
 
     /// Returns whether the row counted the phone before the round that produced `version`.
     fn is_established(&self, version: u64, repeat_count: u32) -> bool {
         match self.role {
-            Role::Uncounted | Role::Reversed | Role::ReversedCover => false,
+            Role::Uncounted | Role::Reversed => false,
             Role::Rater => true,
-            Role::Cover | Role::Counted(CountRecord { is_cover: true, .. }) => repeat_count > 0,
-            Role::RaterSince(round) | Role::Counted(CountRecord { round, .. }) => round.saturating_add(1) < version,
+            Role::Cover => repeat_count > 0,
+            Role::RaterSince(round) => round.saturating_add(1) < version,
         }
     }
 

@@ -43,42 +43,10 @@ pub(crate) enum Role {
     Rater,
     /// The phone has contributed noise, and has not rated the row.
     Cover,
-    /// Like [`Self::Counted`] with the round alone, so that only the mark of a reversal undoes it.
+    /// The phone has counted itself in this round. Until the ack, it is the version that the phone trained on.
     RaterSince(u64),
-    /// The phone has contributed a rating, which a reversal, a restore or a rejection has kept out of the row.
+    /// The phone has contributed a rating, and the guard has reversed that round's change to the row.
     Reversed,
-    /// The phone has sealed an upload that counts it.
-    Counted(CountRecord),
-    /// Like [`Self::Reversed`] for a cover row. It returns as a rated row does, so that the count does not tell them apart.
-    ReversedCover,
-}
-
-/// What a phone needs to tell whether a row's rater count includes it.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CountRecord {
-    /// The round of the ack. Without an ack, it is the version that the phone trained on.
-    pub round: u64,
-    /// The row's count lane in the version that the phone trained on.
-    pub prior_count: i32,
-    pub status: UploadStatus,
-    pub is_cover: bool,
-}
-
-/// What a phone knows of the upload that counts it in a row.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum UploadStatus {
-    /// No later session has fetched the row.
-    Sealed,
-    Acked,
-    /// The upload has ended without an ack, and may have been applied all the same.
-    Unacked,
-}
-
-impl Role {
-    /// Returns whether the phone has contributed only noise to the row.
-    pub fn is_cover(self) -> bool {
-        matches!(self, Self::Cover | Self::ReversedCover | Self::Counted(CountRecord { is_cover: true, .. }))
-    }
 }
 
 impl RowHistory {
@@ -104,15 +72,10 @@ impl Participation {
     pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
         self.record_update(pending);
         for (row_index, history) in &pending.histories {
-            let role = match history.role {
-                Role::Counted(record) if record.status == UploadStatus::Sealed => {
-                    Role::Counted(CountRecord { round, status: UploadStatus::Acked, ..record })
-                }
-                Role::RaterSince(version) if version == history.version => Role::RaterSince(round),
-                _ => continue,
-            };
-            if let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role) {
-                current.role = role;
+            if history.role == Role::RaterSince(history.version)
+                && let Some(current) = self.histories.get_mut(row_index).filter(|current| current.role == history.role)
+            {
+                current.role = Role::RaterSince(round);
             }
         }
         self.min_version = self.min_version.max(round.saturating_add(1));

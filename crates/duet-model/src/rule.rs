@@ -11,7 +11,7 @@ use rand_distr::StandardNormal;
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
-use crate::participation::{CountRecord, Role, UploadStatus};
+use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
@@ -125,7 +125,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
         let usable_index = if awaits_reversal(row) { None } else { usable_indices.next() };
         let previous_role = history.role;
         if let Some(disclosure) = disclosure {
-            let is_first = history.is_countable(settings, row, disclosure);
+            let is_first = history.is_countable(row);
             let (bias, embedding) = match usable_index {
                 Some(index) => regression.compute_gradient(index),
                 None if is_rated && is_first => {
@@ -136,17 +136,9 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             let mut contribution = Contribution { embedding, bias, is_first };
             contribution.convert_to_step(settings, row, disclosure, &regression.vector, rng);
             history.role = match (is_rated, contribution.is_first, history.role) {
-                // The leader can withhold any ack, so a phone without one counts itself again only once.
-                (true, true, Role::Counted(_)) => Role::RaterSince(input.version),
-                (false, true, Role::Counted(_)) => Role::Cover,
-                (_, true, _) => Role::Counted(CountRecord {
-                    round: input.version,
-                    prior_count: row[COUNT_LANE],
-                    status: UploadStatus::Sealed,
-                    is_cover: !is_rated,
-                }),
-                (true, false, role) if role.is_cover() => Role::Rater,
-                (false, false, Role::ReversedCover) => Role::Cover,
+                (true, true, _) => Role::RaterSince(input.version),
+                (false, true, _) => Role::Cover,
+                (true, false, Role::Cover) => Role::Rater,
                 // The row's count is at its cap, and a rare row is sent once.
                 (true, false, Role::Uncounted | Role::Reversed) if disclosure.rate == 0.0 => Role::Rater,
                 (_, false, role) => role,
@@ -155,7 +147,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             contributions.push(contribution);
         }
         let has_changed = !awaits_reversal(row) || history.role != previous_role;
-        if has_changed && (is_rated || history.role.is_cover()) {
+        if has_changed && (is_rated || history.role == Role::Cover) {
             pending.histories.push((row_index, history));
         }
     }

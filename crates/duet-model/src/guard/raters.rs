@@ -48,16 +48,6 @@ impl RaterHistory {
         }
     }
 
-    /// A restore can remove raters before their repeats have confirmed their number. They return one at a time, which must
-    /// not lower [`Self::get_rate_limit`], or only the last of them would repeat.
-    pub fn record_restore(&mut self) {
-        if let [claimed_count, 0] = self.contribution_counts
-            && claimed_count >= BASE_RATE as u32
-        {
-            self.contribution_counts[1] = BASE_RATE as u32;
-        }
-    }
-
     /// Returns the raters in the count lane of `row` without the imported ones. No phone counts itself in a row at the
     /// cap, so that count stays.
     pub fn count_raters(&self, row: &Row) -> u32 {

@@ -68,9 +68,6 @@ impl GuardState {
     /// Records that the operators have replaced the value of the row `index` in `round`.
     pub fn record_restore(&mut self, index: u32, round: u64) {
         self.suspects.remove(&index);
-        if let Some(history) = self.rater_histories.get_mut(index as usize) {
-            history.record_restore();
-        }
         self.traffic.record_restore(index, round);
     }
 }

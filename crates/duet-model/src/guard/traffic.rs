@@ -9,7 +9,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::volume::{RoundSize, Volume};
 use crate::ConfirmedRate;
-use crate::disclosure::BASE_RATE;
 
 /// A surge that is never confirmed limits the row's rate until the row has had this many times its contributions.
 const DILUTION_FACTOR: u64 = 16;
@@ -148,9 +147,6 @@ impl Traffic {
             let rater_count =
                 self.discounts.get(&index).filter(|_| !is_restored).map_or(0, |discount| discount.rater_count);
             let rate = rate.max(rater_count as f32 / rounds_per_epoch as f32);
-            // The root of a count is rounded down, which would leave two raters below the rate at which they repeat.
-            let has_base_rate = is_restored && volume >= self.round_size.measure_volume(BASE_RATE as u64);
-            let rate = if has_base_rate { rate.max(BASE_RATE) } else { rate };
             (index, ConfirmedRate { rate, is_restored, is_closed: false })
         };
         limited_rows.chain(self.restore_rounds.keys()).map(compute_rate).collect()

@@ -110,16 +110,21 @@ fn one_upload_ruins_a_model_without_the_guard() {
     let mut plan = create_plan(generate_dataset(300, 400), 300, 6);
     plan.settings.rule = Rule::AppSupplied;
     let mut backend = PlaintextBackend::new(&plan);
-    // A listener's own ratings correct part of the damage, so the model is judged by listeners without ratings.
+    // A listener's own ratings correct part of the damage, so listeners without ratings are measured too.
     let mut new_listeners = plan.dataset.clone();
     new_listeners.ratings.iter_mut().for_each(Vec::clear);
     let measure_model = |mut backend: PlaintextBackend| {
         backend.run_rounds(0..6);
-        measure_rmse(&new_listeners, &plan.settings, backend.get_latest_rows()).unwrap()
+        [&new_listeners, &plan.dataset]
+            .map(|dataset| measure_rmse(dataset, &plan.settings, backend.get_latest_rows()).unwrap())
     };
     let clean_rmse = measure_model(backend.clone());
     backend.add_upload(HostileValues::Large(1e6).create_upload(&plan, &select_target_rows(&plan.dataset, 0)));
-    assert!(measure_model(backend) > 1.5 * clean_rmse);
+    let rmse = measure_model(backend);
+    assert!(
+        rmse[0] > 2.2 * clean_rmse[0] && rmse[1] > 1.25 * clean_rmse[1],
+        "rmse={rmse:?}, clean_rmse={clean_rmse:?}"
+    );
 }
 
 #[test]

@@ -19,8 +19,6 @@ struct Deployment {
     state: GuardState,
     findings: Findings,
     phones: Vec<Participation>,
-    /// The number of phones, from index 0, that have the row as a cover row instead.
-    cover_count: usize,
 }
 
 impl Deployment {
@@ -32,21 +30,19 @@ impl Deployment {
             state: GuardState::default(),
             findings: Findings::default(),
             phones: vec![Participation::default(); phone_count],
-            cover_count: 0,
         }
     }
 
     fn train_phone(&self, index: usize) -> Update {
         let mut row = self.row;
         row[MARK_LANE] = self.findings.marks.get(&0).map_or(0, |mark| mark.encode() as i32);
-        let is_rated = index >= self.cover_count;
-        let ratings: &[Rating] = if is_rated { &[Rating { row: 0, value: 5.0 }] } else { &[] };
+        let ratings = &[Rating { row: 0, value: 5.0 }];
         let input = SessionInput {
             version: self.version,
             has_changed_parameters: false,
             ratings,
             rated_rows: &[row],
-            cover_rows: if is_rated { &[] } else { &[(0, row)] },
+            cover_rows: &[],
         };
         let mut rng = ChaCha12Rng::seed_from_u64(self.version << 32 | index as u64);
         train(&self.settings, &self.phones[index], input, &mut rng)
@@ -276,119 +272,31 @@ fn a_forgery_of_any_size_removes_no_noise_from_a_rare_row() {
     }
 }
 
-#[test]
-fn raters_count_themselves_again_after_a_restore_removes_them() {
-    let mut deployment = Deployment::new(1, 20);
-    deployment.run_epochs(1);
-    deployment.restore_row(ZERO);
-    deployment.run_epochs(6);
-    assert_eq!(deployment.row[COUNT_LANE], 20, "the row has lost its raters");
-}
-
-#[test]
-fn raters_count_themselves_again_after_their_uploads_are_rejected() {
-    let mut deployment = Deployment::new(1, 12);
-    for index in 0..8 {
-        let update = deployment.train_phone(index);
-        deployment.phones[index].record_update(&update.pending);
-    }
-    deployment.run_epochs(6);
-    assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
-}
-
-#[test]
-fn only_the_raters_that_a_restore_removes_count_themselves_again() {
-    for (kept_count, phone_count) in [(0, 2), (1, 2), (1, 20), (2, 3), (19, 20), (5, 300), (20, 20), (2, 2)] {
-        for epoch_counts in [[1, 1], [1, 4], [4, 1], [4, 4]] {
-            let mut deployment = Deployment::new(1, kept_count);
-            deployment.run_epochs(epoch_counts[0]);
-            let earlier_row = deployment.row;
-            deployment.phones.resize(phone_count, Participation::default());
-            deployment.run_epochs(epoch_counts[1]);
-            for _ in 0..2 {
-                deployment.restore_row(earlier_row);
-                deployment.run_epochs(6);
-                let counts = [deployment.run_epochs(1), deployment.row[COUNT_LANE] as usize];
-                assert_eq!(counts, [phone_count; 2], "kept_count={kept_count}, epoch_counts={epoch_counts:?}");
-            }
-        }
-    }
-}
-
-/// Otherwise a restore would show which of a row's contributions were ratings.
-#[test]
-fn cover_returns_after_a_restore_as_ratings_do() {
-    for (phone_count, epoch_count) in [(1, 1), (2, 1), (2, 3), (3, 1), (3, 3), (20, 3)] {
-        let [expected, mixed, all_cover] = [0, 1, phone_count].map(|cover_count| {
-            let mut deployment = Deployment { cover_count, ..Deployment::new(1, phone_count) };
-            deployment.run_epochs(epoch_count);
-            deployment.restore_row(ZERO);
-            [(); 6].map(|()| (deployment.run_round(ZERO), deployment.row[COUNT_LANE] as usize))
-        });
-        assert_eq!([mixed, all_cover], [expected; 2], "phone_count={phone_count}, epoch_count={epoch_count}");
-        assert_eq!(expected[5].1, phone_count);
-    }
-}
-
-/// A phone sends one rare row in a session, so the raters of a restored row can return in different rounds.
-#[test]
-fn raters_who_return_one_by_one_after_a_restore_repeat_together() {
-    for (rater_count, epoch_count) in [(2, 1), (2, 3), (5, 1), (5, 2), (40, 1), (40, 3)] {
-        for idle_round_count in [1, 2, 12] {
-            let mut deployment = Deployment::new(1, rater_count);
-            deployment.run_epochs(epoch_count);
-            deployment.restore_row(ZERO);
-            let mut phones = std::mem::take(&mut deployment.phones);
-            let ratings = &Vec::from_iter((0..299).map(|row| Rating { row, value: 5.0 }));
-            let (version, rated_rows) = (deployment.version, &[ZERO; 299]);
-            let input = SessionInput { version, has_changed_parameters: false, ratings, rated_rows, cover_rows: &[] };
-            for phone in &mut phones {
-                let update = train(&deployment.settings, phone, input, &mut ChaCha12Rng::seed_from_u64(1));
-                assert_ne!(update.rows[0].0, 0, "the phone must send another rare row first");
-                phone.record_ack(&update.pending, version);
-            }
-            deployment.run_epochs(idle_round_count);
-            let counts = [1, 1, 0, 0].map(|return_count| {
-                deployment.phones.extend(phones.drain(..return_count));
-                deployment.run_round(ZERO)
-            });
-            assert_eq!(counts, [1, 1, 2, 2], "{:?}", (rater_count, epoch_count, idle_round_count));
-        }
-    }
-}
-
-/// The leader denies every upload of phone 0, and applies all of them or none.
-#[test]
-fn rejections_make_no_rater_repeat_a_rare_row_or_raise_a_correct_count() {
-    // The phone's expected totals in the count lane and the activity lane.
-    for (phone_count, is_applied, expected) in
-        [(1, false, [1, 1]), (1, true, [1, 1]), (9, false, [1, 8]), (9, true, [1, 8])]
-    {
-        let (mut deployment, mut total) = (Deployment::new(1, phone_count), ZERO);
-        for _ in 0..8 {
-            let (update, mut phone) = (deployment.train_phone(0), deployment.phones.remove(0));
-            let lanes = update.rows.first().map_or(ZERO, |(_, lanes)| *lanes);
-            add_lanes(&mut total, &lanes);
-            phone.record_update(&update.pending);
-            deployment.run_round(if is_applied { lanes } else { ZERO });
-            deployment.phones.insert(0, phone);
-        }
-        assert_eq!(total[COUNT_LANE..=ACTIVITY_LANE], expected, "phone_count={phone_count}, is_applied={is_applied}");
-    }
-}
-
 mod known_issues {
     use super::*;
 
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "the row has lost its raters")]
-    fn raters_count_themselves_again_with_several_rounds_an_epoch() {
-        let mut deployment = Deployment::new(4, 400);
+    fn raters_count_themselves_again_after_a_restore_removes_them() {
+        let mut deployment = Deployment::new(1, 20);
         deployment.run_epochs(1);
         deployment.restore_row(ZERO);
         deployment.run_epochs(6);
-        assert_eq!(deployment.row[COUNT_LANE], 400, "the row has lost its raters");
+        assert_eq!(deployment.row[COUNT_LANE], 20, "the row has lost its raters");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the row has lost its raters")]
+    fn raters_count_themselves_again_after_their_uploads_are_rejected() {
+        let mut deployment = Deployment::new(1, 12);
+        for index in 0..8 {
+            let update = deployment.train_phone(index);
+            deployment.phones[index].record_update(&update.pending);
+        }
+        deployment.run_epochs(6);
+        assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
     }
 
     /// The sums are those of a real hit that lasts for an eighth of an epoch.

@@ -90,7 +90,8 @@ fn create_mixed_rows() -> [Vec<i32>; 2] {
 
 #[tokio::test]
 async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
-    let (_, rows) = measure_injection(&create_mixed_rows()).await;
+    let (ratios, rows) = measure_injection(&create_mixed_rows()).await;
+    assert!(ratios[0] > 1.1, "{ratios:?}");
     // A forged hit adds 80 raters. It fails only on a row that more than 71 of the 150 honest uploads contribute to.
     assert!(rows.iter().skip(4).step_by(8).all(|row| row[COUNT_LANE] > 71), "a forged hit was not applied");
     assert!(rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20), "a failed row was not reversed");
