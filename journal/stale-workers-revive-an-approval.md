@@ -12,7 +12,7 @@ endorse the change or to sign its block, and a withdrawal must reach a member of
 intersect the earlier sets too, because a backup can hold those. Ending every approval with its term was rejected, because each failover would need an administrator.
 
 **Cost.** An approval must be repeated after an upgrade from 0.3.0, and after a failover without a quorum of its witnesses. If too many witnesses are gone,
-`duet withdraw` applies but fails, until the next approval. Each status carries up to 144 bytes for each set of witnesses, and 16 more for each change of the sets.
+`duet withdraw` applies but fails, until the first approval after an agreed change. Each status carries up to 152 bytes for each set of witnesses, and 16 more for each change of the sets.
 
 **Limit.** A worker whose own disk is restored to a time between the approval and the withdrawal counts as a witness.
 

@@ -32,7 +32,7 @@ pub use eviction::EvictionTimer;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership};
-pub use ledger_record::LedgerRecord;
+pub use ledger_record::{DiskId, LedgerRecord};
 pub use messages::{
     Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand,
     WorkerLoad, may_use_reserve,

@@ -25,6 +25,8 @@ pub struct Registration {
     pub info: WorkerInfo,
     /// Distinguishes the worker's process from others with the same address.
     pub incarnation: u64,
+    /// Distinguishes the worker's disk from others that it has had.
+    pub disk_id: crate::DiskId,
     /// Why an earlier primary has cordoned the worker, if it has.
     pub cordon: Option<Fault>,
     /// The period of its latest cordon, which may have ended.

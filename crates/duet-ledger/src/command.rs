@@ -43,6 +43,8 @@ pub enum Command {
     BackfillModels(Vec<SignedModel>),
     /// Sets the version before which this operator stores no blob that only the other operator keeps.
     SetEvictionEnd(Version),
+    /// Records that a member of every quorum of witnesses stores these settings, which hold a withdrawal.
+    ConfirmWithdrawal(Box<Settings>),
 }
 
 /// A block that the leader has committed and signed.

@@ -111,7 +111,10 @@ impl Ledger {
             Command::Commit(head) => self.match_pending(head).map(drop),
             Command::Adopt(checkpoint) => self.check_checkpoint(checkpoint),
             Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
-            Command::Configure(_) | Command::ChangeSetting(..) | Command::MergeSettings(_) => Ok(()),
+            Command::Configure(_)
+            | Command::ChangeSetting(..)
+            | Command::MergeSettings(_)
+            | Command::ConfirmWithdrawal(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
             Command::BackfillModels(models) => self.chain.check_models(models),
             Command::SetRetention(_)
@@ -203,6 +206,7 @@ impl Ledger {
             Command::Configure(change) => self.settings.apply_legacy_change(change),
             Command::ChangeSetting(change, term_id) => self.settings.apply_change(change, term_id),
             Command::MergeSettings(settings) => self.settings.merge(&settings),
+            Command::ConfirmWithdrawal(stored) => self.settings.confirm_withdrawal(&stored),
             Command::Backfill(versions) => {
                 self.chain.check_records(&versions)?;
                 self.chain.add_records(versions);

@@ -39,7 +39,7 @@ pub struct Settings {
     pub draining_addresses: BTreeSet<String>,
     /// The latest approval, which may have been used. See [`Ledger::get_approval`](crate::Ledger::get_approval).
     pub approval: Option<Arc<Approval>>,
-    /// The witnesses of the latest approval, also after its withdrawal. A backup can hold any prefix of the list.
+    /// The witnesses of each approval without a confirmed withdrawal. A backup can hold any prefix of the list.
     pub(crate) witness_sets: Vec<WitnessSet>,
     /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
     pub first_key_expiry: Day,
@@ -212,8 +212,8 @@ impl Settings {
                 Some(SettingKey::SealingKey)
             }
             Change::SetApproval(approval) => {
-                if approval.is_some() && approval != self.approval {
-                    self.witness_sets.clear();
+                if let Some(approval) = &approval {
+                    self.witness_sets.retain(|set| set.sequence_number >= approval.sequence_number);
                 }
                 self.approval = approval;
                 Some(SettingKey::Approval)

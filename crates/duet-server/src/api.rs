@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
-    AbsentVersions, AddressInUse, Admission, ChangeStatus, Event, Fitness, Impairment, LedgerRecord, Objection,
+    AbsentVersions, AddressInUse, Admission, ChangeStatus, DiskId, Event, Fitness, Impairment, LedgerRecord, Objection,
     PeerStatus, Progress, Registration, Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage,
     WorkerStatus,
 };
@@ -188,8 +188,8 @@ define_methods! {
     Worker SetMemoryFault { fault: Option<MemoryFault> } -> u64, callers: [ADMIN];
     /// Returns the number of bits that a worker which allows memory faults has flipped.
     Worker CountBitFlips {} -> u64, callers: [ADMIN];
-    /// Stores the later facts of `record` durably on this worker.
-    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> Result<(), Failure>, callers: [COORDINATOR, WORKER];
+    /// Stores the later facts of `record` durably on this worker, and returns the ID of the disk.
+    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> Result<DiskId, Failure>, callers: [COORDINATOR, WORKER];
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.

@@ -83,7 +83,7 @@ impl Cosigner {
     /// Returns whether the primary of `term_id` knows that the pending approval in `ledger` has no confirmed withdrawal.
     pub fn is_approval_current(&self, ledger: &Ledger, scheduler: &Scheduler, term_id: Option<TermId>) -> bool {
         let Some(approval) = ledger.get_approval() else { return false };
-        let list_ids = || scheduler.list_workers().iter().map(|worker| worker.info.get_id().0).collect();
+        let list_ids = || scheduler.list_witnesses().map(|(_, witness_id)| witness_id).collect();
         // An endorsement shows that the quorum had registered earlier in this term.
         self.get_endorsement().is_some_and(|endorsement| endorsement.approval_hash == approval.compute_hash())
             || ledger.get_settings().has_witness_quorum(term_id, &list_ids())

@@ -74,6 +74,11 @@ impl Scheduler {
         self.membership.workers.iter().map(get_status).collect()
     }
 
+    /// Returns each registered worker with its ID as a witness of approvals.
+    pub fn list_witnesses(&self) -> impl Iterator<Item = (WorkerId, u64)> {
+        self.membership.workers.iter().map(|(&id, worker)| (id, worker.disk_id.derive_witness_id(id)))
+    }
+
     /// Returns the outstanding work.
     pub fn get_progress(&self, chain: &Chain) -> Progress {
         Progress {

@@ -2,6 +2,7 @@
 //!
 //! A restored ledger does not know which workers exist, so each approval names its witnesses. A later term uses the
 //! approval once a quorum of them has registered, and a withdrawal succeeds once a member of every quorum stores it.
+//! A witness is a worker with one particular disk, so a worker whose disk is replaced has another ID.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,8 @@ const MAX_WITNESS_COUNT: usize = 16;
 pub(crate) struct WitnessSet {
     /// The term of that command, whose primary knows every later withdrawal.
     term_id: TermId,
+    /// That of the approval. No restore can revive an approval with a lower number than a later one.
+    pub(super) sequence_number: u64,
     worker_ids: BTreeSet<u64>,
     quorum_size: u32,
 }
@@ -40,14 +43,16 @@ impl Settings {
     pub fn add_witnesses(&mut self, term_id: TermId, worker_ids: impl Iterator<Item = u64>, copy_count: usize) {
         let worker_ids = BTreeSet::from_iter(worker_ids.take(MAX_WITNESS_COUNT.max(copy_count)));
         let quorum_size = (worker_ids.len() + 1).saturating_sub(copy_count).max(copy_count) as u32;
-        self.witness_sets.push(WitnessSet { term_id, worker_ids, quorum_size });
+        let sequence_number = self.approval.as_ref().map_or(0, |approval| approval.sequence_number);
+        self.witness_sets.push(WitnessSet { term_id, sequence_number, worker_ids, quorum_size });
         self.derive_revision(SettingKey::Approval);
     }
 
-    /// Stops counting the worker `worker_id` as a witness, because it has lost its copy of the settings.
-    pub fn remove_witness(&mut self, worker_id: u64) {
-        if self.witness_sets.last_mut().is_some_and(|set| set.worker_ids.remove(&worker_id)) {
-            self.derive_revision(SettingKey::Approval);
+    /// Drops the witnesses, because a member of every quorum stores the withdrawal in `stored`, unless the approval has
+    /// changed since. It takes no revision, which could conflict with a later approval.
+    pub(crate) fn confirm_withdrawal(&mut self, stored: &Self) {
+        if self.revisions.get(&SettingKey::Approval) == stored.revisions.get(&SettingKey::Approval) {
+            self.witness_sets.clear();
         }
     }
 }

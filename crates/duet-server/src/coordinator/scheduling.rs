@@ -63,7 +63,7 @@ impl PrimaryState {
         request: Register,
     ) -> Result<Result<(Admission, WorkerSecrets), AddressInUse>> {
         self.handle_worker_blocks(&request.record.acked_blocks);
-        self.restore_settings(request.registration.info.get_id(), &request.record.settings).await?;
+        self.restore_settings(&request.record.settings).await?;
         self.has_registration.store(true, Ordering::Relaxed);
         let coordinator = &self.coordinator;
         let secrets = coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party);

@@ -2,13 +2,13 @@
 //!
 //! The other operator does not have them, so after a restore or a recovery only that copy can bring them back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use duet_control::{LedgerRecord, TIMING, WithdrawalError, WorkerId, WorkerStatus};
+use duet_control::{LedgerRecord, TIMING, WithdrawalError, WorkerStatus};
 use duet_ledger::{Approval, Change, Command, CosignedChange, Settings};
 use duet_model::Rule;
 use duet_transport::Side;
@@ -55,14 +55,11 @@ impl PrimaryState {
         self.has_registration.load(Ordering::Relaxed) || self.get_time() >= TIMING.registration_period
     }
 
-    /// Commits the changes in the `copy` of the worker `worker_id` that the ledger lacks.
-    pub(super) async fn restore_settings(&self, worker_id: WorkerId, copy: &Settings) -> Result<()> {
-        let has_approval = self.coordinator.read_ledger(|ledger| ledger.get_approval().is_some());
+    /// Commits the changes in a worker's `copy` that the ledger lacks.
+    pub(super) async fn restore_settings(&self, copy: &Settings) -> Result<()> {
         let is_changed = self.update_settings(|settings| {
             if !settings.covers(copy) {
                 settings.reconcile_copy(copy, self.term_id);
-            } else if has_approval && *copy == Settings::default() {
-                settings.remove_witness(worker_id.0);
             }
         });
         if is_changed.await? {
@@ -88,12 +85,24 @@ impl PrimaryState {
         self.commit_command(Command::MergeSettings(Box::new(settings))).await.map(|()| true)
     }
 
+    /// Returns the registered workers with their witness IDs, those without a fault first.
+    fn list_witnesses(&self) -> Vec<(WorkerStatus, u64)> {
+        let scheduler = self.scheduler.lock();
+        let (mut workers, ids) = (scheduler.list_workers(), BTreeMap::from_iter(scheduler.list_witnesses()));
+        workers.sort_by_key(|worker| worker.state.get_fault().is_some());
+        Vec::from_iter(workers.into_iter().map(|worker| {
+            let witness_id = ids[&worker.info.get_id()];
+            (worker, witness_id)
+        }))
+    }
+
     /// Makes `workers` the witnesses of `approval`, unless they include a quorum of its witnesses or are too few.
-    async fn record_witnesses(&self, approval: &Arc<Approval>, workers: &[WorkerStatus]) -> Result<()> {
+    async fn record_witnesses(&self, approval: &Arc<Approval>, workers: &[(WorkerStatus, u64)]) -> Result<()> {
         let copy_count = self.coordinator.policy.copy_count;
         let update = |settings: &mut Settings| {
-            let workers = workers.iter().filter(|worker| !settings.draining_addresses.contains(&worker.info.address));
-            let ids = Vec::from_iter(workers.map(|worker| worker.info.get_id().0));
+            let workers =
+                workers.iter().filter(|(worker, _)| !settings.draining_addresses.contains(&worker.info.address));
+            let ids = Vec::from_iter(workers.map(|(_, witness_id)| *witness_id));
             if settings.approval.as_ref() == Some(approval)
                 && ids.len() >= copy_count
                 && !settings.has_witness_quorum(None, &ids.iter().copied().collect())
@@ -125,50 +134,58 @@ impl PrimaryState {
     /// enough of the approval's witnesses. The error describes `change`.
     async fn store_settings(&self, change: &Change) -> Result<()> {
         let (client, copy_count) = (&self.coordinator.client, self.coordinator.policy.copy_count);
-        let (mut stored_ids, mut stored_count) = (BTreeSet::new(), 0);
+        let (mut stored_ids, mut stored_addresses) = (BTreeSet::new(), BTreeSet::new());
         let store = async {
             loop {
-                let mut workers = self.scheduler.lock().list_workers();
-                workers.sort_by_key(|worker| worker.state.get_fault().is_some());
+                let mut workers = self.list_witnesses();
                 if let Change::SetApproval(Some(approval)) = change {
                     self.record_witnesses(approval, &workers).await?;
                 }
                 // The settings are read after `workers`, so that they cover the copies with which those have registered.
                 let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
-                workers.retain(|worker| !stored_ids.contains(&worker.info.get_id().0));
+                workers.retain(|(_, witness_id)| !stored_ids.contains(witness_id));
                 let request = &StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
                 let settings = &request.record.settings;
                 let needs_witnesses = *change == Change::SetApproval(None) && settings.approval.is_none();
-                let calls = Vec::from_iter(workers.into_iter().map(|worker| async move {
+                let calls = Vec::from_iter(workers.into_iter().map(|(worker, _)| async move {
                     let result =
                         client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout).await;
-                    matches!(result, Ok(Ok(()))).then_some(worker.info)
+                    Some((result.ok()?.ok()?, worker.info))
                 }));
                 let mut results = stream::iter(calls).buffer_unordered(MAX_DIRECT_COPY_COUNT);
                 while let Some(result) = results.next().await {
-                    let Some(worker) = result else { continue };
-                    stored_ids.insert(worker.get_id().0);
+                    let Some((disk_id, worker)) = result else { continue };
+                    stored_ids.insert(disk_id.derive_witness_id(worker.get_id()));
                     // The disk of a draining worker may be erased.
-                    stored_count += usize::from(!settings.draining_addresses.contains(&worker.address));
-                    if stored_count >= copy_count
+                    if !settings.draining_addresses.contains(&worker.address) {
+                        stored_addresses.insert(worker.address);
+                    }
+                    if stored_addresses.len() >= copy_count
                         && (!needs_witnesses || settings.intersects_witness_quorums(&stored_ids))
                     {
-                        return Ok(());
+                        return anyhow::Ok(
+                            needs_witnesses.then(|| Command::ConfirmWithdrawal(Box::new(settings.clone()))),
+                        );
                     }
                 }
                 sleep(TIMING.retry_delay).await;
             }
         };
         if let Ok(result) = timeout(STORE_TIMEOUT, store).await {
-            return result;
+            if let Some(confirmation) = result? {
+                // The withdrawal is stored even if this fails. The next one then needs the same witnesses again.
+                _ = self.commit_command(confirmation).await;
+            }
+            return Ok(());
         }
+        let stored_count = stored_addresses.len();
         let effect = describe_effect(change);
         let risk =
             format!("{effect} in this operator's ledger, but that may not outlast a restore of the coordinators");
         if stored_count >= copy_count {
             bail!(
-                "{risk}, because too few of the workers that stored the approval have stored it; start them and repeat \
-                 this command, or never start them with their old disks"
+                "{risk}, because too few of the workers that stored the approval, or an earlier one whose withdrawal \
+                 failed, have stored it; start them and repeat this command, or never start them with their old disks"
             );
         }
         let remedy = match change {

@@ -1,14 +1,15 @@
 //! Keeps this worker's [`LedgerRecord`] on its disk.
 //!
-//! The file holds the encoded record and its hash. A damaged one is ignored, because the other workers have the record too.
+//! The file holds the encoded record, the [`DiskId`] and their hash. A damaged one is ignored, as if the disk were new.
 //! One that cannot be read may be intact, so the worker neither registers nor writes the file until a read succeeds.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{LedgerRecord, TIMING};
+use duet_control::{DiskId, LedgerRecord, TIMING};
 use duet_ledger::AckedBlock;
 use duet_protocol::hash_bytes;
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -24,20 +25,31 @@ pub const LEDGER_RECORD_FILE: &str = "ledger-record-v1";
 #[derive(Default)]
 pub(crate) struct LedgerRecorder {
     latest: watch::Sender<LedgerRecord>,
-    /// What would survive a loss of power. It is `None` until the file has been read.
+    /// What would survive a loss of power. It is `None` until this process has written the file, because one that an
+    /// earlier process left may not be synced.
     durable: watch::Sender<Option<LedgerRecord>>,
+    /// It is `None` until the worker may register.
+    disk_id: watch::Sender<Option<DiskId>>,
 }
 
 impl LedgerRecorder {
     /// Reads the file, and then writes each later record, including those in the primary's statuses.
     pub(super) async fn run(self: Arc<Self>, store: Arc<BlobStore>, view: Arc<View>) -> Result<()> {
-        match read_record(&store).await {
-            Ok(stored) => self.merge_record(&stored),
-            Err(error) => tracing::error!(error = format!("{error:#}"), "ignoring the file {LEDGER_RECORD_FILE}"),
-        }
-        // A file that an earlier process left may not be synced, so it is written again.
-        self.durable.send_replace(Some(LedgerRecord::default()));
+        let stored = read_record(&store).await.unwrap_or_else(|error| {
+            tracing::error!(error = format!("{error:#}"), "ignoring the file {LEDGER_RECORD_FILE}");
+            None
+        });
+        let is_new_disk = stored.is_none();
+        let (record, disk_id) = stored.unwrap_or_else(|| (LedgerRecord::default(), DiskId(rand::random())));
+        self.merge_record(&record);
         let follow_statuses = async {
+            if is_new_disk {
+                // A worker that cannot write must register too. It confirms no record before its ID is durable, so a
+                // lost ID can only defer an approval.
+                let wait = wait_for_value(&self.durable, |durable| durable.as_ref().map(drop));
+                _ = timeout(TIMING.report_interval, wait).await;
+            }
+            self.disk_id.send_replace(Some(disk_id));
             loop {
                 let status = view.wait_for_status(|status| !self.latest.borrow().covers(&status.ledger_record)).await;
                 self.merge_record(&status.ledger_record);
@@ -45,14 +57,14 @@ impl LedgerRecorder {
         };
         tokio::select! {
             never = follow_statuses => never,
-            never = self.write_records(&store) => never,
+            never = self.write_records(&store, disk_id) => never,
         }
     }
 
-    /// Returns the record once the file has been read.
-    pub(super) async fn get_record(&self) -> LedgerRecord {
-        wait_for_value(&self.durable, |durable| durable.as_ref().map(drop)).await;
-        self.latest.borrow().clone()
+    /// Returns the record and the disk's ID once the file has been read.
+    pub(super) async fn get_record(&self) -> (LedgerRecord, DiskId) {
+        let disk_id = self.get_disk_id().await;
+        (self.latest.borrow().clone(), disk_id)
     }
 
     /// Returns the latest known block of the term of `block`, whose record covers `block` too.
@@ -70,20 +82,25 @@ impl LedgerRecorder {
     pub(super) async fn handle_store_record(
         self: Arc<Self>,
         request: StoreLedgerRecord,
-    ) -> Result<Result<(), Failure>> {
-        let result = self.store_record(&request.record).await;
+    ) -> Result<Result<DiskId, Failure>> {
+        let result = self.store_record(&request.record).and_then(|()| self.get_disk_id().map(Ok)).await;
         Ok(result.map_err(|error| Failure::from_outage("a worker cannot write to its disk", error)))
+    }
+
+    async fn get_disk_id(&self) -> DiskId {
+        wait_for_value(&self.disk_id, |disk_id| *disk_id).await
     }
 
     fn merge_record(&self, record: &LedgerRecord) {
         self.latest.send_modify(|latest| latest.merge(record));
     }
 
-    async fn write_records(&self, store: &BlobStore) -> Result<()> {
+    async fn write_records(&self, store: &BlobStore, disk_id: DiskId) -> Result<()> {
         loop {
-            let durable = self.durable.borrow().clone().unwrap_or_default();
-            let record = wait_for_value(&self.latest, |latest| (!durable.covers(latest)).then(|| latest.clone())).await;
-            let content = borsh::to_vec(&record)?;
+            let durable = self.durable.borrow().clone();
+            let needs_write = |latest: &LedgerRecord| durable.as_ref().is_none_or(|durable| !durable.covers(latest));
+            let record = wait_for_value(&self.latest, |latest| needs_write(latest).then(|| latest.clone())).await;
+            let content = borsh::to_vec(&(&record, disk_id))?;
             let bytes = [&content[..], &hash_bytes(&content).0].concat();
             match store.write_file(LEDGER_RECORD_FILE.into(), bytes.into()).await {
                 Ok(()) => _ = self.durable.send_replace(Some(record)),
@@ -94,12 +111,12 @@ impl LedgerRecorder {
 }
 
 /// Fails only if the file's bytes are invalid. Repeats the read after any I/O error, because an ignored file is overwritten.
-pub(super) async fn read_record(store: &BlobStore) -> Result<LedgerRecord> {
+pub(super) async fn read_record(store: &BlobStore) -> Result<Option<(LedgerRecord, DiskId)>> {
     let mut logged_error = String::new();
     let bytes = loop {
         match store.get_disk().read_file(LEDGER_RECORD_FILE.into()).await {
             Ok(bytes) => break bytes,
-            Err(error) if is_file_absent(&error) => return Ok(LedgerRecord::default()),
+            Err(error) if is_file_absent(&error) => return Ok(None),
             Err(error) if error.to_string() == logged_error => {}
             Err(error) => {
                 tracing::error!(
@@ -114,5 +131,5 @@ pub(super) async fn read_record(store: &BlobStore) -> Result<LedgerRecord> {
     };
     let (content, hash) = bytes.split_last_chunk().context("it is truncated")?;
     ensure!(hash_bytes(content).0 == *hash, "it does not match its hash");
-    Ok(borsh::from_slice(content)?)
+    Ok(Some(borsh::from_slice(content)?))
 }

@@ -140,7 +140,7 @@ impl PrimarySession {
 
     async fn register_session(&self, session: Session) -> Result<()> {
         self.network.check_own_address().await?;
-        let record = self.recorder.get_record().await;
+        let (record, disk_id) = self.recorder.get_record().await;
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         self.storage.store.report_damaged_copies();
@@ -152,6 +152,7 @@ impl PrimarySession {
             session,
             info: self.identity.info.clone(),
             incarnation: self.identity.incarnation,
+            disk_id,
             cordon: self.view.get_state().get_fault(),
             cordon_period: self.cordon_period.lock().map(|(period, time)| period.add_elapsed_time(time.elapsed())),
             role: self.view.get_role(),

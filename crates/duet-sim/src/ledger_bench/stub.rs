@@ -106,6 +106,7 @@ impl StubWorker {
             session,
             info,
             incarnation: 0,
+            disk_id: Default::default(),
             cordon: None,
             cordon_period: None,
             role: Default::default(),

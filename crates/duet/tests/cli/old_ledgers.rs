@@ -208,10 +208,7 @@ async fn restore_both_ledgers(cluster: &LocalCluster, phones: &Phones) -> Verifi
     start_nodes(cluster, &coordinators);
     let ack = phones.upload().await.unwrap();
 
-    let has_record = |node: &&Node| {
-        let mut entries = fs::read_dir(&node.data_directory).unwrap();
-        entries.any(|entry| entry.unwrap().path().join(LEDGER_RECORD_FILE).exists())
-    };
+    let has_record = |node: &&Node| read_acked_height(node) > 0;
     let leader_workers = list_nodes(cluster, &[Party::Leader], NodeRole::Worker);
     assert!(leader_workers.iter().any(has_record), "the ack precedes its record");
     wait_until("every worker has the record", async || leader_workers.iter().all(has_record)).await;
@@ -913,6 +910,7 @@ async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
 }
 
 const HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config helper/duet.toml";
+const OTHER_HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 200 --config helper/duet.toml";
 const LEADER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config leader/duet.toml";
 const HELPER_WITHDRAWAL: &str = "withdraw --config helper/duet.toml";
 
@@ -1017,6 +1015,98 @@ async fn a_worker_that_has_lost_its_disk_is_no_witness_of_an_approval() {
     start_nodes(&cluster, &workers[2..]);
     let changes = wait_for_helper_workers(&cluster, 3).await.changes;
     assert!(changes.agreed_count == 0 && changes.own_approval.is_none(), "{changes:?}");
+}
+
+#[tokio::test]
+async fn a_wiped_worker_is_no_witness_of_an_approval_that_another_worker_restores_later() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    back_up_running_node(&cluster, coordinators[0]);
+    run_duet(directory, HELPER_APPROVAL).await;
+    tokio::time::sleep(RECORD_DELAY).await;
+    kill_nodes(&cluster, &workers[..1]);
+    run_duet(directory, HELPER_WITHDRAWAL).await;
+    run_duet(directory, LEADER_APPROVAL).await;
+
+    kill_nodes(&cluster, &[coordinators[0], workers[2]]);
+    wipe_nodes(&cluster, &workers[1..2]);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &[coordinators[0], workers[1]]);
+    wait_for_helper_workers(&cluster, 1).await;
+    start_nodes(&cluster, &workers[..1]);
+    wait_for_helper_workers(&cluster, 2).await;
+    tokio::time::sleep(2 * RECORD_DELAY).await;
+    start_nodes(&cluster, &workers[2..]);
+    let changes = wait_for_helper_workers(&cluster, 3).await.changes;
+    assert!(changes.agreed_count == 0 && changes.own_approval.is_none(), "{changes:?}");
+}
+
+#[tokio::test]
+async fn an_approval_outlasts_a_restore_to_an_earlier_one_if_a_wiped_witness_registers_first() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    run_duet(directory, OTHER_HELPER_APPROVAL).await;
+    back_up_running_node(&cluster, coordinators[0]);
+    run_duet(directory, HELPER_WITHDRAWAL).await;
+    run_duet(directory, HELPER_APPROVAL).await;
+
+    kill_nodes(&cluster, &[&coordinators, &workers[1..]].concat());
+    wipe_nodes(&cluster, &workers[..1]);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &[coordinators[0], workers[0]]);
+    wait_for_helper_workers(&cluster, 1).await;
+    start_nodes(&cluster, &workers[1..]);
+    assert!(wait_for_helper_workers(&cluster, 4).await.changes.own_approval.is_some(), "the approval is lost");
+    assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+}
+
+#[tokio::test]
+async fn workers_that_restart_during_the_first_setting_remain_witnesses() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    // The command must not wait for the registration period, so that the paused workers are still registered.
+    tokio::time::sleep(RECORD_DELAY).await;
+    workers[..2].iter().for_each(|worker| cluster.pause(worker.id).unwrap());
+    run_duet(directory, HELPER_APPROVAL).await;
+    let nodes = [&coordinators, &workers[..2]].concat();
+    kill_nodes(&cluster, &nodes);
+    start_nodes(&cluster, &nodes);
+    wait_for_helper_workers(&cluster, 4).await;
+    tokio::time::sleep(RECORD_DELAY).await;
+    assert_eq!(wait_for_helper_workers(&cluster, 4).await.changes.deferral_reason, None);
+    assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+}
+
+#[tokio::test]
+async fn a_withdrawal_needs_the_witnesses_of_an_earlier_approval_until_that_is_withdrawn_or_void() {
+    for repeats_withdrawal in [true, false] {
+        let (directory, cluster) = start_cluster_with_four_workers().await;
+        let (directory, [_, workers]) = (directory.path(), list_helper_nodes(&cluster));
+        let (witnesses, others) = workers.split_at(2);
+        kill_nodes(&cluster, others);
+        wait_for_helper_workers(&cluster, 2).await;
+        run_duet(directory, HELPER_APPROVAL).await;
+        start_nodes(&cluster, others);
+        wait_for_helper_workers(&cluster, 4).await;
+        kill_nodes(&cluster, witnesses);
+        assert_failure(directory, HELPER_WITHDRAWAL, "too few of the workers that stored the approval").await;
+        wait_for_helper_workers(&cluster, 2).await;
+        run_duet(directory, OTHER_HELPER_APPROVAL).await;
+        assert_failure(directory, HELPER_WITHDRAWAL, "too few of the workers that stored the approval").await;
+
+        start_nodes(&cluster, witnesses);
+        wait_for_helper_workers(&cluster, 4).await;
+        if repeats_withdrawal {
+            assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
+        } else {
+            run_duet(directory, HELPER_APPROVAL).await;
+            assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+        }
+        kill_nodes(&cluster, witnesses);
+        wait_for_helper_workers(&cluster, 2).await;
+        run_duet(directory, OTHER_HELPER_APPROVAL).await;
+        run_duet(directory, HELPER_WITHDRAWAL).await;
+    }
 }
 
 mod known_issues {

@@ -1,7 +1,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use duet_control::LedgerRecord;
+use duet_control::{DiskId, LedgerRecord};
 use duet_protocol::Digest;
 use futures::future::BoxFuture;
 use rustix::io::Errno;
@@ -334,6 +334,7 @@ async fn no_read_error_discards_the_ledger_record() {
     let store = open_faulty_store(&disk, 0);
     let mut record = LedgerRecord::default();
     record.settings.is_paused = true;
+    let record = (record, DiskId(7));
     let content = borsh::to_vec(&record).unwrap();
     disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &hash_bytes(&content).0].concat().into());
     for errno in (1..=133).map(Errno::from_raw_os_error).filter(|errno| *errno != Errno::NOENT) {
@@ -342,7 +343,7 @@ async fn no_read_error_discards_the_ledger_record() {
             tokio::time::sleep(Duration::from_secs(10)).await;
             *disk.read_error.lock() = None;
         };
-        assert_eq!(tokio::join!(read_record(&store), end_fault).0.ok().as_ref(), Some(&record), "{errno:?}");
+        assert_eq!(tokio::join!(read_record(&store), end_fault).0.unwrap().as_ref(), Some(&record), "{errno:?}");
     }
     disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &[0; 32]].concat().into());
     assert!(read_record(&store).await.is_err());
@@ -352,7 +353,7 @@ async fn no_read_error_discards_the_ledger_record() {
 async fn a_ledger_record_is_not_absent_while_its_volume_is_detached() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path(), None).unwrap();
-    assert_eq!(read_record(&store).await.unwrap(), LedgerRecord::default());
+    assert_eq!(read_record(&store).await.unwrap(), None);
     fs::rename(get_blob_directory(directory.path()), directory.path().join("detached")).unwrap();
     tokio::time::timeout(Duration::from_secs(10), read_record(&store)).await.unwrap_err();
 }
