@@ -910,7 +910,7 @@ async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
 }
 
 const HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config helper/duet.toml";
-const OTHER_HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 200 --config helper/duet.toml";
+const OTHER_HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 400 --config helper/duet.toml";
 const LEADER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config leader/duet.toml";
 const HELPER_WITHDRAWAL: &str = "withdraw --config helper/duet.toml";
 
@@ -937,7 +937,7 @@ async fn a_withdrawal_ends_an_approval_that_only_stopped_workers_know() {
         let (directory, cluster) = start_cluster(1, 2).await;
         let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
         for name in ["leader", "helper"].into_iter().filter(|_| has_earlier_change) {
-            run_duet(directory, &format!("parameters --rounds-per-epoch 200 --config {name}/duet.toml")).await;
+            run_duet(directory, &format!("parameters --rounds-per-epoch 400 --config {name}/duet.toml")).await;
         }
         back_up_running_node(&cluster, coordinators[0]);
         run_duet(directory, HELPER_APPROVAL).await;
