@@ -44,8 +44,8 @@ const PLAY_NOUN_RANK: usize = 2;
 const GENERIC_NOUN_RANK: usize = 3;
 const RATING: Vocabulary = Vocabulary {
     nouns: &[
-        &["rating"],
-        &["score", "star", "overall"],
+        &["rating", "star"],
+        &["score", "overall"],
         &["weight", "play", "playcount", "listen", "listencount", "stream", "streamcount", "scrobble", "scrobblecount"],
         &["count"],
         &["label", "value"],
@@ -59,8 +59,17 @@ const RATING: Vocabulary = Vocabulary {
 const AGGREGATE_WORDS: [&str; 5] = ["avg", "average", "mean", "median", "global"];
 /// Words that start the name of a count, as in `num_plays`.
 const COUNT_WORDS: [&str; 4] = ["n", "num", "number", "total"];
-/// Names that describe a track, but do not select its column.
-const TRACK_ATTRIBUTE_NAMES: [&str; 2] = ["title", "isrc"];
+/// Names of the user, the track and the rating that apply only if no other column can take the role.
+const SECONDARY_NAMES: [&str; 3] = [
+    "account accountid member memberid person personid usercode",
+    "title isrc songcode trackcode",
+    "y cnt liked preference userpreference scaledrating normalizedrating numberofplays playscount timesplayed",
+];
+/// Words that make a column a second rating, in addition to the nouns of [`RATING`].
+const PREFERENCE_WORDS: [&str; 2] = ["liked", "preference"];
+/// A name that has only these words and nouns of [`RATING`] describes one rating, and not its track.
+const EVENT_WORDS: &str = "time timestamp ts date datetime unix unixtime utc uts ms at on first last created updated \
+                           added rated played listened event review comment text country count id";
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
@@ -106,8 +115,8 @@ impl ColumnNames {
         [USER, TRACK, RATING].iter().filter(|vocabulary| !self.find_columns(vocabulary).is_empty()).count()
     }
 
-    /// Returns the named columns. Otherwise it returns the first three that hold neither row numbers nor times, if no
-    /// name contradicts that order. `text_columns` are the columns that are known to hold no numbers.
+    /// Returns the named columns. A header that names none counts as absent, so the columns are the first three that
+    /// hold neither row numbers nor times. `text_columns` are the columns that are known to hold no numbers.
     pub fn choose_columns(&self, text_columns: &[usize]) -> Result<Columns, String> {
         let matches = [USER, TRACK, RATING].map(|vocabulary| self.find_columns(&vocabulary));
         for (role, columns) in ROLE_NAMES.iter().zip(&matches) {
@@ -115,30 +124,44 @@ impl ColumnNames {
                 return Err(format!("the header names the {role} in columns {} and {}", first + 1, second + 1));
             }
         }
-        let named = matches.map(|columns| columns.first().copied());
+        let candidates = self.list_candidates();
+        let named: [_; 3] = std::array::from_fn(|role| {
+            let secondary = candidates.iter().find(|&&column| self.has_secondary_name(column, role));
+            matches[role].first().or(secondary.filter(|_| candidates.len() == ROLE_NAMES.len())).copied()
+        });
         self.check_alternatives(named, text_columns)?;
         let Some(missing_role) = named.iter().position(Option::is_none) else {
             return Ok(Columns(named.map(Option::unwrap_or_default)));
         };
-        let candidates: Vec<usize> = (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect();
-        let fits_role = |(role, &column): (usize, &usize)| {
-            named[role].map_or_else(|| self.list_possible_roles(column)[role], |named| named == column)
-        };
+        let has_no_names = self.count_named_roles() == 0 && named[..2] == [None; 2];
+        let fits_role = |(role, &column): (usize, &usize)| self.list_possible_roles(column)[role];
         match candidates.first_chunk() {
-            Some(columns)
-                if (candidates.len() == 3 || named == [None; 3]) && columns.iter().enumerate().all(fits_role) =>
-            {
-                Ok(Columns(*columns))
-            }
+            Some(columns) if has_no_names && columns.iter().enumerate().all(fits_role) => Ok(Columns(*columns)),
             _ => Err(format!("the header does not name a {} column", ROLE_NAMES[missing_role])),
         }
     }
 
-    /// Returns whether the name of `column` allows it to be taken by position for the user, the track and the rating.
+    /// Returns the columns that hold neither row numbers nor times.
+    fn list_candidates(&self) -> Vec<usize> {
+        (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect()
+    }
+
+    fn has_secondary_name(&self, column: usize, role: usize) -> bool {
+        contains_word(SECONDARY_NAMES[role], &self.0[column].concat())
+    }
+
+    /// Returns a column other than `columns` whose name does not rule out a rating.
+    pub fn find_possible_rating(&self, columns: Columns) -> Option<usize> {
+        self.list_candidates()
+            .into_iter()
+            .find(|column| !columns.0.contains(column) && self.list_possible_roles(*column)[2])
+    }
+
+    /// Returns whether the name of `column` allows it to hold the user, the track and the rating.
     fn list_possible_roles(&self, column: usize) -> [bool; 3] {
         let words = &self.0[column];
         let describes_user = USER.has_noun(words);
-        let describes_track = TRACK.has_noun(words) || TRACK_ATTRIBUTE_NAMES.contains(&&*words.concat());
+        let describes_track = TRACK.has_noun(words) || self.has_secondary_name(column, 1);
         let describes_rating = RATING.has_noun(words);
         [
             !(describes_track || describes_rating),
@@ -159,13 +182,10 @@ impl ColumnNames {
         text_columns: &[usize],
     ) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
-        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks, unless it has the noun of a
-        // role that needs it.
-        let unknown_column = (0..self.0.len()).find(|&column| {
-            !self.is_row_number_or_time(column)
+        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks.
+        let unknown_column = self.list_candidates().into_iter().find(|&column| {
+            ![user, rating].contains(&Some(column))
                 && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
-                && (user.is_some() || !USER.has_noun(&self.0[column]))
-                && (rating.is_some() || !RATING.has_noun(&self.0[column]))
         });
         // Beside `listener_id`, `is_premium_user` is an attribute.
         let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
@@ -212,34 +232,33 @@ impl ColumnNames {
                     !is_plain_rating
                 }
                 Some(_) => true,
+                None if PREFERENCE_WORDS.contains(&&*words[words.len() - 1]) => true,
                 None => RATING.has_noun(words) && !self.is_row_number_or_time(column),
             }
         })
     }
 
-    /// Returns the columns that can distinguish two tracks with the same title. There are none if the track column is
-    /// named as an ID. If it is named as a title or its values have spaces, they are all columns that can describe a
-    /// track, and otherwise those that describe the artist.
-    pub fn list_track_attributes(
-        &self,
-        columns: Columns,
-        track_has_spaces: bool,
-        text_columns: &[usize],
-    ) -> Vec<usize> {
-        let has_titles = match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {
-            None | Some([""]) => track_has_spaces,
-            Some(suffixes) if suffixes.contains(&"title") => true,
-            Some(_) => return Vec::new(),
-        };
+    /// Returns the columns that can distinguish two tracks with the same title: all but those whose names are known to
+    /// describe the user or one rating. There are none if the track column is named as an ID.
+    pub fn list_track_attributes(&self, columns: Columns) -> Vec<usize> {
+        let suffixes = TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]);
+        if !matches!(suffixes, None | Some([""] | ["name", ..])) {
+            return Vec::new();
+        }
         let is_attribute = |&column: &usize| {
             let words = &self.0[column];
-            let can_describe_track = self.list_possible_roles(column)[1]
-                || text_columns.contains(&column) && !USER.has_noun(words) && !is_id_or_aggregate(words);
-            !columns.0.contains(&column)
-                && (TRACK.rank_name(words).is_some() || can_describe_track && !self.is_row_number_or_time(column))
-                && (has_titles || words.concat().contains("artist"))
+            let is_event_word =
+                |word: &String| contains_word(EVENT_WORDS, word) || RATING.has_noun(std::slice::from_ref(word));
+            let describes_line = ROW_NUMBER_NAMES.contains(&&*words.concat())
+                || USER.has_noun(words)
+                || words != &["id"] && words.iter().all(is_event_word);
+            !columns.0.contains(&column) && (self.describes_track(column) || !describes_line)
         };
         (0..self.0.len()).filter(is_attribute).collect()
+    }
+
+    pub fn describes_track(&self, column: usize) -> bool {
+        TRACK.has_noun(&self.0[column]) || self.0[column].concat().contains("artist")
     }
 
     /// Returns the columns whose names have the best rank.
@@ -282,6 +301,10 @@ impl Vocabulary {
         });
         ranks.min()
     }
+}
+
+fn contains_word(list: &str, word: &str) -> bool {
+    list.split(' ').any(|entry| entry == word)
 }
 
 /// Returns whether a name is like `playlist_id`, `avg_rating` or `rating_count`, none of which is one user's rating.

@@ -1,11 +1,21 @@
 //! Decides which lines of a table hold data, and which of their fields to read.
 
-use super::columns::{ColumnNames, ROLE_NAMES, is_id_name};
-use super::records::{COMMENT_MARKERS, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, Table, is_number};
-use super::{Columns, ParseError, ReadOptions};
+use std::collections::{HashMap, HashSet};
 
-/// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
-const MISSING_VALUES: [&str; 8] = ["na", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
+use super::columns::{ColumnNames, ROLE_NAMES, is_id_name};
+use super::records::{
+    COMMENT_MARKERS, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value, is_number,
+};
+use super::{Columns, MIN_TIMESTAMP, ParseError, ReadOptions};
+
+/// What SQL, pandas and spreadsheets write for a missing ID.
+const MISSING_IDS: [&str; 4] = ["NULL", "\\N", "<NA>", "#N/A"];
+/// Values that can be either a missing ID or a name.
+const AMBIGUOUS_IDS: [&str; 6] = ["NA", "N/A", "NaN", "nan", "null", "None"];
+/// With fewer lines than this, including the header, distinct values in the first column are no sign of a matrix.
+const MIN_MATRIX_LINE_COUNT: usize = 3;
+/// With fewer repeats of tracks than this, the users can agree on every rating by chance.
+const MIN_REPEAT_COUNT: usize = 10;
 /// A line with this many numbers and no column names is more likely a row of a matrix than one rating.
 const MIN_MATRIX_NUMBER_COUNT: usize = 10;
 /// The same if the header seems to name all three columns, as tracks with the titles `Song` and `Stars` do.
@@ -36,13 +46,14 @@ impl Layout {
             let line = header.as_ref().map_or(0, |header| header.line);
             (header, None, line)
         };
+        let is_row = |record: &Record| record.line > preamble_end && !record.is_comment && record.has_number();
+        let list_rows = || table.split_records().flatten().filter(is_row);
         if options.columns.is_none() {
-            check_list_format(&sample, header.as_ref())?;
+            check_list_format(&sample, header.as_ref(), list_rows())?;
         }
         let (columns, track_attributes) = match (options.columns, &header) {
             (None, Some(header)) => {
                 let names = ColumnNames::new(&header.fields);
-                let is_row = |record: &Record| record.line > header.line && !record.is_comment && record.has_number();
                 let list_values =
                     |column| sample.iter().filter(|row| is_row(row)).filter_map(move |row| row.fields.get(column));
                 let text_columns =
@@ -50,15 +61,29 @@ impl Layout {
                 let columns = names.choose_columns(&text_columns).map_err(|reason| {
                     ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
                 })?;
-                let has_spaces = list_values(columns.0[1]).any(|track| track.contains(' '));
-                // Sorted track IDs can increase throughout the sample, so only the whole table identifies row IDs.
-                let has_row_ids = || {
-                    let ids =
-                        table.split_records().flatten().filter(is_row).map(|row| row.fields[0].parse::<u64>().ok());
-                    !is_id_name(&header.fields[0]) && ids.is_sorted_by(|left, right| left.is_some() && left < right)
+                if let Some(other) = names.find_possible_rating(columns)
+                    && has_one_rating_per_track(list_rows(), columns)
+                {
+                    let reason = format!(
+                        "column {} has one value for each track, so the user's rating can be in column {}; \
+                         select the user, track and rating with --columns",
+                        columns.0[2] + 1,
+                        other + 1
+                    );
+                    return Err(ParseError::Line(header.line, reason));
+                }
+                let list_integers = |column| list_rows().map(move |row| row.fields.get(column)?.parse::<u64>().ok());
+                let has_row_ids = |column| {
+                    let mut ids = HashSet::new();
+                    header.fields[column].eq_ignore_ascii_case("id")
+                        && list_integers(column).all(|id| id.is_some() && ids.insert(id))
                 };
-                let mut attributes = names.list_track_attributes(columns, has_spaces, &text_columns);
-                attributes.retain(|&column| column > 0 || !has_row_ids());
+                let mut attributes = names.list_track_attributes(columns);
+                attributes.retain(|&column| !has_row_ids(column));
+                // Integers are not titles, but each artist or album can have its own numbering.
+                if !attributes.is_empty() && list_integers(columns.0[1]).all(|id| id.is_some()) {
+                    attributes.retain(|&column| names.describes_track(column));
+                }
                 (columns, attributes)
             }
             (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), Vec::new()),
@@ -87,6 +112,12 @@ impl Layout {
                 None => Err(format!("expected the {name} in column {column}, but found {field_count} column(s)")),
                 Some("") => Err(format!("the {name} in column {column} is empty")),
                 Some(field) if field.contains('\n') => Err(format!("the {name} in column {column} has a line break")),
+                Some(field) if role < 2 && MISSING_IDS.contains(&field) => Err(format!(
+                    "the {name} in column {column} is {field}, which marks a missing value; remove the line"
+                )),
+                Some(field) if role < 2 && self.reference.is_some() && AMBIGUOUS_IDS.contains(&field) => Err(format!(
+                    "the {name} {field:?} can be a missing value; remove the line, or confirm with --columns"
+                )),
                 Some(field) if role < 2 && is_rounded_id(field) => {
                     Err(format!("the {name} {field:?} was rounded when it was saved; export the column as text"))
                 }
@@ -161,12 +192,14 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
     let refuse_line = |record: &Record, reason: &str| {
         Err(ParseError::Line(record.line, format!("{reason}; pass --header true if it is a header, or --header false")))
     };
+    if let Some(header) = header.filter(|header| count_named_roles(header) < ROLE_NAMES.len())
+        && let Some(row) = first_row.into_iter().chain([header]).find(|row| resembles_data(row, sample))
+    {
+        return refuse_line(row, "the line has no number, but resembles a data line with an invalid rating");
+    }
     match (header, first_row) {
         (None, Some(row)) if has_numbered_columns(row) => {
             refuse_line(row, "the line can be a rating, or the column numbers that pandas writes as a header")
-        }
-        (Some(header), Some(row)) if count_named_roles(header) == 0 && resembles_data(row, sample) => {
-            refuse_line(row, "the line has no number, but resembles a data line with an invalid rating")
         }
         (Some(header), _) if header.is_comment && delimiter == b' ' => {
             // The comment marker is not a column.
@@ -261,27 +294,57 @@ fn has_counts(comment: &Record, delimiter: u8) -> bool {
 
 /// Returns whether `values` has a value that is not missing, and none that resembles a rating, as `4/5` does.
 fn is_text<'a>(values: impl Iterator<Item = &'a str>) -> bool {
-    let mut values =
-        values.filter(|value| !value.is_empty() && !MISSING_VALUES.contains(&&*value.to_lowercase())).peekable();
+    let mut values = values.filter(|value| !value.is_empty() && !is_missing_value(value)).peekable();
     values.peek().is_some() && values.all(|value| !is_number(value) && !value.starts_with(char::is_numeric))
 }
 
 /// Refuses a matrix of users and tracks, whose first three columns would read as ratings.
-fn check_list_format(sample: &[Record], header: Option<&Record>) -> Result<(), ParseError> {
-    let min_number_count = match header.map(|header| ColumnNames::new(&header.fields).count_named_roles()) {
-        Some(role_count) if role_count == ROLE_NAMES.len() => MIN_NAMED_MATRIX_NUMBER_COUNT,
-        _ => MIN_MATRIX_NUMBER_COUNT,
-    };
+fn check_list_format(
+    sample: &[Record],
+    header: Option<&Record>,
+    all_rows: impl Iterator<Item = Record>,
+) -> Result<(), ParseError> {
+    let role_count = header.map_or(0, |header| ColumnNames::new(&header.fields).count_named_roles());
+    let min_number_count =
+        if role_count == ROLE_NAMES.len() { MIN_NAMED_MATRIX_NUMBER_COUNT } else { MIN_MATRIX_NUMBER_COUNT };
     let mut rows = sample.iter().filter(|record| !record.is_comment && record.has_number()).peekable();
     // A header of numeric IDs, as in `user_id,1,2,3`, has the form of a rating.
     let is_matrix_header = |row: &Record| row.count_used_fields() > ROLE_NAMES.len() && is_id_name(&row.fields[0]);
     let is_wide = |row: &&Record| row.fields.iter().filter(|field| is_number(field)).count() >= min_number_count;
     let reason = "the table resembles a matrix with one column for each track or user; \
                   write one rating on each line, or select the user, track and rating with --columns";
-    match rows.next_if(|row| header.is_none() && is_matrix_header(row)).or_else(|| rows.find(is_wide)) {
+    let is_narrow = role_count == 0
+        && count_matrix_rows(all_rows)
+            .is_some_and(|count| count + usize::from(header.is_some()) >= MIN_MATRIX_LINE_COUNT);
+    match rows.next_if(|row| is_narrow || header.is_none() && is_matrix_header(row)).or_else(|| rows.find(is_wide)) {
         Some(row) => Err(ParseError::Line(row.line, reason.into())),
         None => Ok(()),
     }
+}
+
+/// Returns the number of `rows` if each has a distinct first field and three or more others that can all be ratings.
+fn count_matrix_rows(mut rows: impl Iterator<Item = Record>) -> Option<usize> {
+    let is_cell = |field: &str| match field.replace(',', ".").parse::<f32>() {
+        Ok(value) => value.is_nan() || value < MIN_TIMESTAMP,
+        Err(_) => field.is_empty() || is_missing_value(field),
+    };
+    let (mut ids, mut column_count) = (HashSet::new(), 0);
+    let is_matrix = rows.all(|row| {
+        column_count = column_count.max(row.count_used_fields());
+        row.fields.iter().skip(1).all(is_cell) && ids.insert(row.fields[0].to_owned())
+    });
+    (is_matrix && column_count > MIN_FIELD_COUNT).then_some(ids.len())
+}
+
+/// Returns whether the rating differs between tracks but never between users, as a track's mean does.
+fn has_one_rating_per_track(mut rows: impl Iterator<Item = Record>, columns: Columns) -> bool {
+    let (mut ratings, mut row_count) = (HashMap::new(), 0);
+    let is_constant = rows.all(|row| {
+        let [_, track, rating] = columns.0.map(|column| row.fields.get(column).unwrap_or_default());
+        row_count += 1;
+        ratings.entry(track.to_owned()).or_insert_with(|| rating.to_owned()) == rating
+    });
+    is_constant && row_count >= ratings.len() + MIN_REPEAT_COUNT && ratings.values().min() != ratings.values().max()
 }
 
 /// Returns whether the fields are 0, 1, 2 and so on, after the empty name of an index column.
@@ -292,8 +355,7 @@ fn has_numbered_columns(record: &Record) -> bool {
 /// Returns whether `row` has a missing value, or shares its user or its track with a line of ratings.
 fn resembles_data(row: &Record, sample: &[Record]) -> bool {
     let shares_id = |record: &Record| record.fields.iter().zip(&row.fields).take(2).any(|(left, right)| left == right);
-    row.fields.iter().any(|field| MISSING_VALUES.contains(&&*field.to_lowercase()))
-        || sample.iter().any(|record| record.has_number() && shares_id(record))
+    row.fields.iter().any(is_missing_value) || sample.iter().any(|record| record.has_number() && shares_id(record))
 }
 
 /// Spreadsheets write a number of 12 or more digits as `9.78044E+12`, and `%g` one of 7 or more as `1.23456e+07`. Both merge

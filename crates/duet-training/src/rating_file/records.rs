@@ -12,6 +12,8 @@ pub(super) const SAMPLE_RECORD_COUNT: usize = 100;
 /// A user, a track and a rating.
 pub(super) const MIN_FIELD_COUNT: usize = 3;
 pub(super) const COMMENT_MARKERS: [char; 2] = ['#', '%'];
+/// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
+const MISSING_VALUES: [&str; 9] = ["na", "<na>", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
 const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
 
 /// Delimited text.
@@ -90,7 +92,13 @@ impl Table {
         if !record.fields[0].starts_with(COMMENT_MARKERS) {
             return Some(false);
         }
-        if record.has_few_fields() || !record.has_number() || self.is_matrix_market() {
+        let has_rating = !record.has_few_fields() && record.has_number();
+        // As in `#1fan,7,` and `#1fan,Home,NA`.
+        let has_missing_rating = !record.fields[0].contains(' ')
+            && record.fields.len() >= MIN_FIELD_COUNT
+            && record.count_used_fields() > 1
+            && (record.has_few_fields() || record.fields.iter().any(is_missing_value));
+        if !(has_rating || has_missing_rating) || self.is_matrix_market() {
             return Some(true);
         }
         if source.trim_start().starts_with('"') {
@@ -126,6 +134,10 @@ impl Record {
 /// Returns whether `field` is a number with any separators.
 pub(super) fn is_number(field: &str) -> bool {
     field.replace([',', '.'], "").parse::<f64>().is_ok()
+}
+
+pub(super) fn is_missing_value(field: &str) -> bool {
+    MISSING_VALUES.iter().any(|value| field.eq_ignore_ascii_case(value))
 }
 
 impl Dialect {

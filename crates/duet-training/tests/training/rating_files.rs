@@ -544,19 +544,111 @@ fn three_consecutive_names_in_a_comment_can_be_a_header() {
     }
 }
 
+#[test]
+fn equal_titles_with_different_durations_are_not_merged() {
+    let text = b"user,track_name,duration_ms,rating\na,Home,201000,4\na,Home,185000,2\n";
+    assert!(read_dataset(text, None, ReadOptions::default()).is_err(), "the two tracks are merged");
+}
+
+#[test]
+fn a_column_with_an_unknown_name_is_not_misread() {
+    let texts = [
+        "genre,track_id,rating\nrock,7,4\n",
+        "user,track,liked,rating\na,7,1,3.85\n",
+        "user,song,singer,rating\na,Home,x,4\na,Home,y,2\n",
+    ];
+    assert_all_refused(&texts);
+}
+
+fn assert_all_refused(texts: &[&str]) {
+    let count = texts.iter().filter(|text| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_ok()).count();
+    assert!(count == 0, "{count} of {} files are misread", texts.len());
+}
+
+#[test]
+fn a_file_without_a_rating_column_is_refused() {
+    let texts = [
+        "user_id,track_id,last_played,skip_count\na,7,1700000000,4\n",
+        "user_id,track_id,timestamp,skip_count\na,7,1700000000,4\n",
+        "user_id,artist_id,play_rank\na,7,4\n",
+    ];
+    assert_all_refused(&texts);
+}
+
+#[test]
+fn a_narrow_matrix_of_users_and_tracks_is_refused() {
+    let result = read_dataset(b"id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
+    assert!(result.is_err(), "the matrix is read as a list");
+}
+
+#[test]
+fn a_header_with_one_plausible_reading_is_not_refused() {
+    for text in [
+        "user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n",
+        "id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n",
+        "user_id,artist_id,cnt\na,7,4\n",
+        "user_id,track_id,user_preference\na,7,4\n",
+        "user_id,track_id,stars,plays\na,7,4,90\n",
+    ] {
+        let expected = if text.contains("Home") { "a/Home=4 b/Home=2" } else { "a/7=4" };
+        assert_eq!(describe_ratings(text, ReadOptions::default()), expected);
+    }
+}
+
+#[test]
+fn a_column_with_an_unknown_name_distinguishes_equal_titles_on_any_line() {
+    let lines = String::from_iter((0..200).map(|index| format!("a,{index},1,4\n")));
+    for name in ["singer", "year", "release_date", "length_ms", "track_time"] {
+        let text = format!("user,song,{name},rating\n{lines}a,Home,1,4\nb,Home,2,2\n");
+        assert_columns_required(&text, "line 203: the track \"Home\" has \"2\"", "1,2,4");
+    }
+    let create_text = |name| format!("user,track,{name},rating\na,7,x,4\nb,7,y,2\n");
+    assert_columns_required(&create_text("album"), "line 3: the track \"7\" has \"y\"", "1,2,4");
+    assert_eq!(describe_ratings(create_text("device"), ReadOptions::default()), "a/7=4 b/7=2");
+}
+
+#[test]
+fn a_rating_that_depends_only_on_the_track_is_refused_beside_an_unknown_column() {
+    let lines = (0..20).map(|user| format!("{user},{0},{1},3.{0}\n", user % 3, user % 2));
+    let text = format!("user_id,track_id,thumb,rating\n{}", String::from_iter(lines));
+    assert_columns_required(&text, "line 1: column 4 has one value for each track", "1,2,3");
+    describe_ratings(text + "20,0,1,5\n", ReadOptions::default());
+}
+
+#[test]
+fn a_table_with_a_repeated_user_is_not_a_matrix() {
+    for (header, line) in [("", 1), ("id,Help,Low,Home\n", 2)] {
+        let text = format!("{header}a,5,3,0\nb,4,1,\nc,2,1,NA\n");
+        assert_columns_required(&text, &format!("line {line}: the table resembles a matrix"), "1,2,3");
+        assert_eq!(describe_ratings(text + "c,9,2,0\n", ReadOptions::default()), "a/5=3 b/4=1 c/2=1 c/9=2");
+    }
+}
+
+#[test]
+fn a_line_with_a_missing_value_is_refused() {
+    for (text, expected) in [
+        ("a,7,4\n#1fan,7,\n", "line 2: the line starts like a comment"),
+        ("a,x,4\n#1fan,x,NA\n", "line 2: the line starts like a comment"),
+        ("test_user,x,NA\nb,y,2\n", "line 1: the line has no number"),
+        ("who,what,y\na,x,NA\nb,y,2\n", "line 2: the line has no number"),
+        ("a,7,4\nNULL,7,2\n", "line 2: the user in column 1 is NULL"),
+        ("a\t7\t4\nb\t\\N\t2\n", "line 2: the track in column 2 is \\N"),
+        ("a,7,4\nb,NA,2\n", "line 2: the track \"NA\" can be a missing value"),
+    ] {
+        let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().expect(text).to_string();
+        assert!(message.contains(expected), "{text:?}: {message}");
+    }
+    assert_columns_required("a,None,4\n", "can be a missing value", "1,2,3");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "8 of 8 files are refused")]
+    #[should_panic(expected = "3 of 3 files are refused")]
     fn a_file_with_one_plausible_reading_is_not_refused() {
         let cases = [
-            ("user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n", None),
-            ("id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n", None),
-            ("user_id,artist_id,cnt\na,7,4\n", None),
-            ("user_id,track_id,user_preference\na,7,4\n", None),
-            ("user_id,track_id,stars,plays\na,7,4,90\n", None),
             ("# Music ratings dataset\na 7 4\n", None),
             ("# Play counts, one line per user and track, no header\na,7,4\n", None),
             ("# exported with pandas\n0 1 2\na 7 4\n", Some(true)),
@@ -570,47 +662,8 @@ mod known_issues {
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "the two tracks are merged")]
-    fn equal_titles_with_different_durations_are_not_merged() {
-        let text = b"user,track_name,duration_ms,rating\na,Home,201000,4\na,Home,185000,2\n";
-        assert!(read_dataset(text, None, ReadOptions::default()).is_err(), "the two tracks are merged");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
     #[should_panic(expected = "3 of 3 files are misread")]
-    fn a_column_with_an_unknown_name_is_not_misread() {
-        let texts = [
-            "genre,track_id,rating\nrock,7,4\n",
-            "user,track,liked,rating\na,7,1,3.85\n",
-            "user,song,singer,rating\na,Home,x,4\na,Home,y,2\n",
-        ];
-        assert_all_refused(&texts);
-    }
-
-    fn assert_all_refused(texts: &[&str]) {
-        let count =
-            texts.iter().filter(|text| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_ok()).count();
-        assert!(count == 0, "{count} of {} files are misread", texts.len());
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "3 of 3 files are misread")]
-    fn a_file_without_a_rating_column_is_refused() {
-        let texts = [
-            "user_id,track_id,last_played,skip_count\na,7,1700000000,4\n",
-            "user_id,track_id,timestamp,skip_count\na,7,1700000000,4\n",
-            "user_id,artist_id,play_rank\na,7,4\n",
-        ];
-        assert_all_refused(&texts);
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the matrix is read as a list")]
-    fn a_narrow_matrix_of_users_and_tracks_is_refused() {
-        let result = read_dataset(b"id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
-        assert!(result.is_err(), "the matrix is read as a list");
+    fn a_table_without_known_names_is_not_misread() {
+        assert_all_refused(&["cancion,usuario,nota\n7,a,4\n", "5,3,0,1\n4,0,0,1\n5,1,0,5\n", "id,1,2\na,5,3\nb,4,0\n"]);
     }
 }
