@@ -9,7 +9,6 @@
 **Fix.** A comment with two counts cannot select other columns than 1,2,3. The file is refused instead. A single digit is no count, because it can be a column
 number.
 
-**Cost.** Such a file needs `--columns` or `--header false`. Of 140 generated files, 16 that were read correctly before the checks for ambiguous headers are
-still refused.
+**Cost.** Such a file needs `--columns` or `--header false`.
 
 **Test.** `a_comment_with_counts_does_not_select_columns`.

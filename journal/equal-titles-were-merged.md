@@ -6,10 +6,12 @@
 
 **Cause.** Only one column, with a name such as `artist` or `artist_name`, was compared between the lines of a title.
 
-**Fix.** If the track column is named as a title or its values have spaces, every column is compared that is not named for the user, a rating or a time. A plain
-`track` without spaces usually holds IDs, so only the columns with `artist` in their names are compared. `user,song,singer,rating` is therefore still merged if
-no title in the first 100 lines has a space.
+**Fix.** Unless the track column is named as an ID, every other column is compared over the whole file. Only a name that is known to describe the user or one rating is exempt, so an
+unknown name causes a refusal. If every track is an integer, only the columns named for a track, an album or an artist are compared.
 
-**Cost.** A file such as `user,track_name,rating,country` needs `--columns`. The reader keeps the compared fields of each track in memory.
+The first fix looked for titles by a space in the first 100 lines, and exempted every name with a word of time. It still merged titles beside `singer` and `duration_ms`.
 
-**Test.** `equal_titles_are_refused_if_another_column_distinguishes_them`.
+**Cost.** A file such as `user,track,rating,device` needs `--columns` unless its tracks are integers. The reader keeps the compared fields of each track in memory.
+
+**Tests.** `equal_titles_are_refused_if_another_column_distinguishes_them`, `equal_titles_with_different_durations_are_not_merged` and
+`a_column_with_an_unknown_name_distinguishes_equal_titles_on_any_line`.

@@ -8,7 +8,6 @@
 
 **Fix.** Three consecutive words that name the user, the track and the rating in another order cause a refusal.
 
-**Cost.** A sentence with such words needs `--header false`. Of 140 generated files, 16 that were read correctly before the checks for ambiguous headers are
-still refused.
+**Cost.** A sentence with such words needs `--header false`.
 
 **Test.** `three_consecutive_names_in_a_comment_can_be_a_header`.

@@ -8,7 +8,6 @@
 
 **Fix.** A label of one word is removed first, and a comment with two counts is skipped.
 
-**Cost.** Of 140 generated files, 16 that were read correctly before the checks for ambiguous headers are still refused. Four of them have a comment such as `#
-Music ratings dataset`.
+**Cost.** None. A comment such as `# Music ratings dataset` is [still refused](unambiguous-headers-were-refused.md) above a table with spaces.
 
 **Test.** `a_comment_with_a_label_or_counts_is_skipped`.

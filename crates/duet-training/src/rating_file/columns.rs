@@ -61,15 +61,15 @@ const AGGREGATE_WORDS: [&str; 5] = ["avg", "average", "mean", "median", "global"
 const COUNT_WORDS: [&str; 4] = ["n", "num", "number", "total"];
 /// Names of the user, the track and the rating that apply only if no other column can take the role.
 const SECONDARY_NAMES: [&str; 3] = [
-    "account accountid member memberid person personid usercode",
+    "account accountid member memberid person personid usercode usermboxsha1",
     "title isrc songcode trackcode",
     "y cnt liked preference userpreference scaledrating normalizedrating numberofplays playscount timesplayed",
 ];
 /// Words that make a column a second rating, in addition to the nouns of [`RATING`].
 const PREFERENCE_WORDS: [&str; 2] = ["liked", "preference"];
 /// A name that has only these words and nouns of [`RATING`] describes one rating, and not its track.
-const EVENT_WORDS: &str = "time timestamp ts date datetime unix unixtime utc uts ms at on first last created updated \
-                           added rated played listened event review comment text country count id";
+const EVENT_WORDS: &str = "time timestamp ts date datetime unix unixtime utc uts local ms at on first last start end \
+                           created updated modified added rated played listened event review comment text country count id";
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
@@ -251,6 +251,7 @@ impl ColumnNames {
                 |word: &String| contains_word(EVENT_WORDS, word) || RATING.has_noun(std::slice::from_ref(word));
             let describes_line = ROW_NUMBER_NAMES.contains(&&*words.concat())
                 || USER.has_noun(words)
+                || matches!(RATING.rank_name(words), Some((PLAY_NOUN_RANK, ..)))
                 || words != &["id"] && words.iter().all(is_event_word);
             !columns.0.contains(&column) && (self.describes_track(column) || !describes_line)
         };

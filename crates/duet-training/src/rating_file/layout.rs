@@ -183,9 +183,14 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
     }
     let count_named_roles = |record: &Record| ColumnNames::new(&record.fields).count_named_roles();
     let preamble = sample.iter().take_while(|record| !is_table_row(record) || !record.has_number());
+    // With spaces, the label in `# Format: user track rating` would shift the columns.
+    let has_label = |record: &Record| {
+        let first_word = record.fields.iter().find(|field| field.contains(char::is_alphanumeric));
+        delimiter == b' ' && ColumnNames::new(first_word).count_named_roles() == 0
+    };
     // A comment or a short line is a header only if its names say so.
     let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment {
-        true => count_named_roles(record) == ROLE_NAMES.len(),
+        true => count_named_roles(record) == ROLE_NAMES.len() && !has_label(record),
         false => !record.has_few_fields() || count_named_roles(record) > 1,
     });
     let header = candidates.max_by_key(|record| count_named_roles(record));
@@ -271,7 +276,9 @@ fn parse_commented_names(comment: &Record, row: &Record, delimiter: u8) -> Optio
         };
         is_header.then_some(names)
     });
-    names.or_else(|| find_consecutive_names(text))
+    let words = ColumnNames::new(&comment.fields);
+    let names_all_roles = delimiter == " " && !comment.has_number() && words.count_named_roles() == ROLE_NAMES.len();
+    names.or(names_all_roles.then_some(words)).or_else(|| find_consecutive_names(text))
 }
 
 /// Returns three consecutive words of `text` that name the user, the track and the rating, in any order.

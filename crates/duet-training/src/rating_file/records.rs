@@ -94,7 +94,8 @@ impl Table {
         }
         let has_rating = !record.has_few_fields() && record.has_number();
         // As in `#1fan,7,` and `#1fan,Home,NA`.
-        let has_missing_rating = !record.fields[0].contains(' ')
+        let has_missing_rating = self.dialect.delimiter != b' '
+            && !record.fields[0].contains(' ')
             && record.fields.len() >= MIN_FIELD_COUNT
             && record.count_used_fields() > 1
             && (record.has_few_fields() || record.fields.iter().any(is_missing_value));

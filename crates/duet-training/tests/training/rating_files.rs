@@ -641,6 +641,16 @@ fn a_line_with_a_missing_value_is_refused() {
     assert_columns_required("a,None,4\n", "can be a missing value", "1,2,3");
 }
 
+#[test]
+fn a_label_in_a_comment_does_not_shift_the_columns() {
+    for comment in ["# Format: user track rating", "# MovieLens user item rating", "# My data user track time rating"] {
+        assert_columns_required(&format!("{comment}\na 7 4 9\n"), "the comment can be a header", "1,2,3");
+    }
+    for comment in ["# Format: user track rating", "#Source - web export"] {
+        assert_eq!(describe_ratings(format!("{comment}\na 7 4\n"), ReadOptions::default()), "a/7=4");
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -1,0 +1,13 @@
+# Missing values were skipped or became IDs
+
+**Found by** a tester, a language model, as leads.
+
+**How it showed.** The lines `#1fan,7,` and, below a header with no known name, `a,x,NA` were skipped. All lines with the user `NULL` or `\N` became one user. The exit status was 0.
+
+**Cause.** A line with `#` and no rating was always a comment. Only the first line without a number was compared with the data, although a later one could become the header. IDs were not checked.
+
+**Fix.** Such lines are refused until `--comments` or `--header` is given. The markers of SQL, pandas and spreadsheets are refused as IDs.
+
+**Cost.** A user or a track with a name such as `None` needs `--columns`, and one named `NULL` must be renamed.
+
+**Test.** `a_line_with_a_missing_value_is_refused`.
