@@ -9,7 +9,7 @@
 **Fix.** A header that names one role must name all three. Names that the position used to supply, such as `account`, `title` and `cnt`, are listed. A header with no known name
 is still read by position, as 0.3.0 documents, so `cancion,usuario,nota` swaps users and tracks.
 
-**Cost.** A header such as `user_id,anime_id,rating` or `source,target,weight` needs `--columns`. Of a tester's 140 generated files, 92 are read correctly, none is misread and 48 are
-refused. Twelve of those have equal titles, and the other 36 have usable columns. Before, 93 were read correctly, 1 was misread and 46 were refused, 35 of them with usable columns.
+**Cost.** A header such as `user_id,anime_id,rating` or `source,target,weight` needs `--columns`. Of a tester's 140 generated files, 95 are read correctly, none is misread and 45 are
+refused. Twelve of those have equal titles, and the other 33 have usable columns. Before, 93 were read correctly, 1 was misread and 46 were refused, 35 of them with usable columns.
 
 **Tests.** `a_file_without_a_rating_column_is_refused` and `a_column_with_an_unknown_name_is_not_misread`. `a_table_without_known_names_is_not_misread` is expected to fail.
