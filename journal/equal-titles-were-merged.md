@@ -6,12 +6,14 @@
 
 **Cause.** Only one column, with a name such as `artist` or `artist_name`, was compared between the lines of a title.
 
-**Fix.** Unless the track column is named as an ID, every other column is compared over the whole file. Only a name that is known to describe the user or one rating is exempt, so an
-unknown name causes a refusal. If every track is an integer, only the columns named for a track, an album or an artist are compared.
+**Fix.** If the track column is named as a title or its values have spaces, every column is compared that is not named for the user, a rating or a time. A plain
+`track` without spaces usually holds IDs, so only the columns with `artist` in their names are compared.
 
-The first fix looked for titles by a space in the first 100 lines, and exempted every name with a word of time. It still merged titles beside `singer` and `duration_ms`.
+Any other column is compared if it is constant for at least 10 titles with several users, and for four times as many as it varies for. A name such as `singer` or `duration_ms`
+needs less evidence. Titles with a digit and no space count as IDs. An attempt to compare all columns but a list of names was undone: it refused files with `scrobbled_at`,
+`device` or `row_id`. Equal titles are therefore still merged beside an unknown name if few titles repeat.
 
-**Cost.** A file such as `user,track,rating,device` needs `--columns` unless its tracks are integers. The reader keeps the compared fields of each track in memory.
+**Cost.** A file such as `user,track_name,rating,country` needs `--columns`. The reader keeps the compared fields of each track in memory, and makes one more pass to find them.
 
-**Tests.** `equal_titles_are_refused_if_another_column_distinguishes_them`, `equal_titles_with_different_durations_are_not_merged` and
-`a_column_with_an_unknown_name_distinguishes_equal_titles_on_any_line`.
+**Test.** `equal_titles_are_refused_if_another_column_distinguishes_them`, `equal_titles_with_different_durations_are_not_merged` and
+`a_column_distinguishes_titles_only_if_it_is_constant_for_most`.

@@ -6,8 +6,8 @@
 
 **Cause.** The comment was the header, and `Format:` was the name of its first column.
 
-**Fix.** With spaces, a comment is the header only if its first word is a known name. Any other comment [never selects columns](commented-header-was-ignored.md).
+**Fix.** With spaces, a comment is the header only if its first word names a role, a time or an ID. Any other comment [never selects columns](commented-header-was-ignored.md).
 
-**Cost.** A table with spaces below `# id user track rating` needs `--columns`.
+**Cost.** A table with spaces below `# session user track rating` needs `--columns`.
 
 **Test.** `a_label_in_a_comment_does_not_shift_the_columns`.

@@ -8,6 +8,8 @@
 
 **Fix.** Such lines are refused until `--comments` or `--header` is given. The markers of SQL, pandas and spreadsheets are refused as IDs.
 
-**Cost.** A user or a track with a name such as `None` needs `--columns`, and one named `NULL` must be renamed.
+The first version also refused the names `None`, `NA` and `NaN` and the title `NULL`, which are text again.
+
+**Cost.** A user named `NULL` needs `--columns`.
 
 **Test.** `a_line_with_a_missing_value_is_refused`.

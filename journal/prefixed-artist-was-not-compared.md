@@ -6,7 +6,8 @@
 
 **Cause.** The [fix for equal titles](equal-titles-were-merged.md) skipped every column with the noun of a user or a rating in its name.
 
-**Fix.** A column with the noun of a track, an album or an artist in its name is compared, whatever its other words are.
+**Fix.** A column whose name ends in the noun of an artist is compared whatever precedes it. So is a text column with a rating's noun, such as
+`stream_artist_names`.
 
 **Cost.** Such a file needs `--columns`.
 

@@ -6,10 +6,10 @@
 
 **Cause.** If a header had exactly three columns that were not times or row numbers, a role without a name went to the column in its position, unless a list of words ruled that out.
 
-**Fix.** A header that names one role must name all three. Names that the position used to supply, such as `account`, `title` and `cnt`, are listed. A header with no known name
-is still read by position, as 0.3.0 documents, so `cancion,usuario,nota` swaps users and tracks.
+**Fix.** If the header names the user or the track, the third column is the rating only if its name has a word of feedback, such as `vote` or `frequency`, and none such as `rank`.
+A header with no known name is still read by position, as 0.3.0 documents, so `cancion,usuario,nota` swaps users and tracks. The first attempt required known names for all
+three roles. It was undone because it refused `user_id,music_id,rating`, and took the title of a review for the track.
 
-**Cost.** A header such as `user_id,anime_id,rating` or `source,target,weight` needs `--columns`. Of a tester's 140 generated files, 95 are read correctly, none is misread and 45 are
-refused. Twelve of those have equal titles, and the other 33 have usable columns. Before, 93 were read correctly, 1 was misread and 46 were refused, 35 of them with usable columns.
+**Cost.** A header such as `user_id,track_id,nota` needs `--columns`.
 
 **Tests.** `a_file_without_a_rating_column_is_refused` and `a_column_with_an_unknown_name_is_not_misread`. `a_table_without_known_names_is_not_misread` is expected to fail.

@@ -44,8 +44,8 @@ const PLAY_NOUN_RANK: usize = 2;
 const GENERIC_NOUN_RANK: usize = 3;
 const RATING: Vocabulary = Vocabulary {
     nouns: &[
-        &["rating", "star"],
-        &["score", "overall"],
+        &["rating"],
+        &["score", "star", "overall"],
         &["weight", "play", "playcount", "listen", "listencount", "stream", "streamcount", "scrobble", "scrobblecount"],
         &["count"],
         &["label", "value"],
@@ -59,17 +59,15 @@ const RATING: Vocabulary = Vocabulary {
 const AGGREGATE_WORDS: [&str; 5] = ["avg", "average", "mean", "median", "global"];
 /// Words that start the name of a count, as in `num_plays`.
 const COUNT_WORDS: [&str; 4] = ["n", "num", "number", "total"];
-/// Names of the user, the track and the rating that apply only if no other column can take the role.
-const SECONDARY_NAMES: [&str; 3] = [
-    "account accountid member memberid person personid usercode usermboxsha1",
-    "title isrc songcode trackcode",
-    "y cnt liked preference userpreference scaledrating normalizedrating numberofplays playscount timesplayed",
-];
-/// Words that make a column a second rating, in addition to the nouns of [`RATING`].
-const PREFERENCE_WORDS: [&str; 2] = ["liked", "preference"];
-/// A name that has only these words and nouns of [`RATING`] describes one rating, and not its track.
-const EVENT_WORDS: &str = "time timestamp ts date datetime unix unixtime utc uts local ms at on first last start end \
-                           created updated modified added rated played listened event review comment text country count id";
+/// Names that describe a track, but do not select its column.
+const TRACK_ATTRIBUTE_NAMES: [&str; 4] = ["title", "isrc", "genre", "singer"];
+/// Words that usually describe a track, although `duration` and `year` can describe one play.
+const TRACK_ATTRIBUTE_WORDS: [&str; 6] = ["singer", "isrc", "duration", "length", "release", "year"];
+/// Words that do not select a rating column, but allow the column in the rating's position to be one.
+const FEEDBACK_WORDS: &str = "r y w cnt val target label value rate rated grade vote like liked love loved favorite \
+                              favourite thumb pref preference feedback relevance affinity interest confidence strength \
+                              freq frequency played listened playtime playcnt interaction click clicked view purchase \
+                              quantity hour minute";
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
@@ -115,8 +113,8 @@ impl ColumnNames {
         [USER, TRACK, RATING].iter().filter(|vocabulary| !self.find_columns(vocabulary).is_empty()).count()
     }
 
-    /// Returns the named columns. A header that names none counts as absent, so the columns are the first three that
-    /// hold neither row numbers nor times. `text_columns` are the columns that are known to hold no numbers.
+    /// Returns the named columns. Otherwise it returns the first three that hold neither row numbers nor times, if no
+    /// name contradicts that order. `text_columns` are the columns that are known to hold no numbers.
     pub fn choose_columns(&self, text_columns: &[usize]) -> Result<Columns, String> {
         let matches = [USER, TRACK, RATING].map(|vocabulary| self.find_columns(&vocabulary));
         for (role, columns) in ROLE_NAMES.iter().zip(&matches) {
@@ -124,49 +122,50 @@ impl ColumnNames {
                 return Err(format!("the header names the {role} in columns {} and {}", first + 1, second + 1));
             }
         }
-        let candidates = self.list_candidates();
-        let named: [_; 3] = std::array::from_fn(|role| {
-            let secondary = candidates.iter().find(|&&column| self.has_secondary_name(column, role));
-            matches[role].first().or(secondary.filter(|_| candidates.len() == ROLE_NAMES.len())).copied()
-        });
+        let named = matches.map(|columns| columns.first().copied());
         self.check_alternatives(named, text_columns)?;
         let Some(missing_role) = named.iter().position(Option::is_none) else {
             return Ok(Columns(named.map(Option::unwrap_or_default)));
         };
-        let has_no_names = self.count_named_roles() == 0 && named[..2] == [None; 2];
-        let fits_role = |(role, &column): (usize, &usize)| self.list_possible_roles(column)[role];
+        let candidates: Vec<usize> = (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect();
+        let fits_role = |(role, &column): (usize, &usize)| {
+            let is_plausible = role < 2 || named == [None; 3] || is_feedback_name(&self.0[column]);
+            named[role].map_or_else(|| is_plausible && self.list_possible_roles(column)[role], |named| named == column)
+        };
         match candidates.first_chunk() {
-            Some(columns) if has_no_names && columns.iter().enumerate().all(fits_role) => Ok(Columns(*columns)),
+            Some(columns)
+                if (candidates.len() == 3 || named == [None; 3]) && columns.iter().enumerate().all(fits_role) =>
+            {
+                Ok(Columns(*columns))
+            }
             _ => Err(format!("the header does not name a {} column", ROLE_NAMES[missing_role])),
         }
     }
 
-    /// Returns the columns that hold neither row numbers nor times.
-    fn list_candidates(&self) -> Vec<usize> {
-        (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect()
+    /// Returns a column other than `columns` that can hold a rating, and whether it is named like `liked`.
+    pub fn find_possible_rating(&self, columns: Columns) -> Option<(usize, bool)> {
+        let is_possible = |&column: &usize| {
+            let words = &self.0[column];
+            !(columns.0.contains(&column)
+                || self.is_row_number_or_time(column)
+                || is_id_or_aggregate(words)
+                || is_id_name(&words.concat())
+                || TRACK_ATTRIBUTE_NAMES.contains(&&*words.concat()))
+        };
+        let candidates = (0..self.0.len()).filter(is_possible);
+        candidates.map(|column| (column, is_preference_name(&self.0[column]))).min_by_key(|&(_, is_named)| !is_named)
     }
 
-    fn has_secondary_name(&self, column: usize, role: usize) -> bool {
-        contains_word(SECONDARY_NAMES[role], &self.0[column].concat())
-    }
-
-    /// Returns a column other than `columns` whose name does not rule out a rating.
-    pub fn find_possible_rating(&self, columns: Columns) -> Option<usize> {
-        self.list_candidates()
-            .into_iter()
-            .find(|column| !columns.0.contains(column) && self.list_possible_roles(*column)[2])
-    }
-
-    /// Returns whether the name of `column` allows it to hold the user, the track and the rating.
+    /// Returns whether the name of `column` allows it to be taken by position for the user, the track and the rating.
     fn list_possible_roles(&self, column: usize) -> [bool; 3] {
         let words = &self.0[column];
         let describes_user = USER.has_noun(words);
-        let describes_track = TRACK.has_noun(words) || self.has_secondary_name(column, 1);
+        let describes_track = TRACK.has_noun(words) || TRACK_ATTRIBUTE_NAMES.contains(&&*words.concat());
         let describes_rating = RATING.has_noun(words);
         [
             !(describes_track || describes_rating),
             !(describes_user || describes_rating),
-            !(describes_user || describes_track || is_id_or_aggregate(words)),
+            is_preference_name(words) || !(describes_user || describes_track || is_id_or_aggregate(words)),
         ]
     }
 
@@ -182,10 +181,13 @@ impl ColumnNames {
         text_columns: &[usize],
     ) -> Result<(), String> {
         let is_album_or_artist = |&column: &usize| matches!(TRACK.rank_name(&self.0[column]), Some((1.., _, _)));
-        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks.
-        let unknown_column = self.list_candidates().into_iter().find(|&column| {
-            ![user, rating].contains(&Some(column))
+        // Beside `artist`, a column of unknown meaning such as `isrc` can hold the tracks, unless it has the noun of a
+        // role that needs it.
+        let unknown_column = (0..self.0.len()).find(|&column| {
+            !self.is_row_number_or_time(column)
                 && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
+                && (user.is_some() || !USER.has_noun(&self.0[column]))
+                && (rating.is_some() || !(RATING.has_noun(&self.0[column]) || self.0[column] == ["cnt"]))
         });
         // Beside `listener_id`, `is_premium_user` is an attribute.
         let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
@@ -232,34 +234,52 @@ impl ColumnNames {
                     !is_plain_rating
                 }
                 Some(_) => true,
-                None if PREFERENCE_WORDS.contains(&&*words[words.len() - 1]) => true,
                 None => RATING.has_noun(words) && !self.is_row_number_or_time(column),
             }
         })
     }
 
-    /// Returns the columns that can distinguish two tracks with the same title: all but those whose names are known to
-    /// describe the user or one rating. There are none if the track column is named as an ID.
-    pub fn list_track_attributes(&self, columns: Columns) -> Vec<usize> {
-        let suffixes = TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]);
-        if !matches!(suffixes, None | Some([""] | ["name", ..])) {
-            return Vec::new();
-        }
+    /// Returns the columns that can distinguish two tracks with the same title. There are none if the track column is
+    /// named as an ID. If it is named as a title or its values have spaces, they are all columns that can describe a
+    /// track, and otherwise those that describe the artist.
+    pub fn list_track_attributes(
+        &self,
+        columns: Columns,
+        track_has_spaces: bool,
+        text_columns: &[usize],
+    ) -> Vec<usize> {
+        let Some(is_title) = self.classify_track_name(columns) else { return Vec::new() };
+        let has_titles = is_title || track_has_spaces;
         let is_attribute = |&column: &usize| {
             let words = &self.0[column];
-            let is_event_word =
-                |word: &String| contains_word(EVENT_WORDS, word) || RATING.has_noun(std::slice::from_ref(word));
-            let describes_line = ROW_NUMBER_NAMES.contains(&&*words.concat())
-                || USER.has_noun(words)
-                || matches!(RATING.rank_name(words), Some((PLAY_NOUN_RANK, ..)))
-                || words != &["id"] && words.iter().all(is_event_word);
-            !columns.0.contains(&column) && (self.describes_track(column) || !describes_line)
+            let can_describe_track = self.list_possible_roles(column)[1]
+                || text_columns.contains(&column) && !USER.has_noun(words) && !is_id_or_aggregate(words);
+            !columns.0.contains(&column)
+                && (TRACK.rank_name(words).is_some() || can_describe_track && !self.is_row_number_or_time(column))
+                && (has_titles || words.concat().contains("artist"))
         };
         (0..self.0.len()).filter(is_attribute).collect()
     }
 
-    pub fn describes_track(&self, column: usize) -> bool {
-        TRACK.has_noun(&self.0[column]) || self.0[column].concat().contains("artist")
+    /// Returns the columns whose values can show that they distinguish two tracks with the same title.
+    pub fn list_attribute_candidates(&self, columns: Columns) -> Vec<usize> {
+        let can_have_titles = self.classify_track_name(columns).is_some();
+        let is_candidate = |column: &usize| !columns.0.contains(column) && !USER.has_noun(&self.0[*column]);
+        (0..self.0.len()).filter(|column| can_have_titles && is_candidate(column)).collect()
+    }
+
+    pub fn suggests_track_attribute(&self, column: usize) -> bool {
+        let words = &self.0[column];
+        !RATING.has_noun(words)
+            && (TRACK.has_noun(words) || words.iter().any(|word| TRACK_ATTRIBUTE_WORDS.contains(&&**word)))
+    }
+
+    /// Returns whether the track column is named as a title, or `None` if it is named as an ID.
+    fn classify_track_name(&self, columns: Columns) -> Option<bool> {
+        match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {
+            None | Some([""]) => Some(false),
+            Some(suffixes) => suffixes.contains(&"title").then_some(true),
+        }
     }
 
     /// Returns the columns whose names have the best rank.
@@ -304,8 +324,23 @@ impl Vocabulary {
     }
 }
 
-fn contains_word(list: &str, word: &str) -> bool {
-    list.split(' ').any(|entry| entry == word)
+/// Returns whether a name is like `vote` or `scaled_rating`, and unlike `age`, `skip_count` or `play_rank`.
+fn is_feedback_name(words: &[String]) -> bool {
+    let singulars = Vec::from_iter(words.iter().map(|word| word.strip_suffix('s').unwrap_or(word)));
+    (RATING.has_noun(words) || FEEDBACK_WORDS.split(' ').any(|word| singulars.contains(&word)))
+        && !singulars.iter().any(|word| matches!(*word, "rank" | "position" | "order" | "skip"))
+}
+
+/// Returns whether a name is like `liked` or `user_preference`, and unlike `last_liked`.
+fn is_preference_name(words: &[String]) -> bool {
+    matches!(words.concat().trim_start_matches("user"), "liked" | "preference")
+}
+
+/// Returns whether `word` is like `user`, `timestamp` or `session_id`, and unlike the label `Format:`.
+pub(super) fn is_column_name(word: &str) -> bool {
+    let names = ColumnNames::new([word]);
+    names.count_named_roles() > 0
+        || !word.ends_with(':') && (names.is_row_number_or_time(0) || is_id_or_aggregate(&names.0[0]))
 }
 
 /// Returns whether a name is like `playlist_id`, `avg_rating` or `rating_count`, none of which is one user's rating.

@@ -1,21 +1,20 @@
 //! Decides which lines of a table hold data, and which of their fields to read.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use super::columns::{ColumnNames, ROLE_NAMES, is_id_name};
+use super::columns::{ColumnNames, ROLE_NAMES, is_column_name, is_id_name};
 use super::records::{
     COMMENT_MARKERS, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value, is_number,
 };
-use super::{Columns, MIN_TIMESTAMP, ParseError, ReadOptions};
+use super::track_values::{find_distinguishing_columns, is_track_mean};
+use super::{Columns, ParseError, ReadOptions};
 
 /// What SQL, pandas and spreadsheets write for a missing ID.
-const MISSING_IDS: [&str; 4] = ["NULL", "\\N", "<NA>", "#N/A"];
-/// Values that can be either a missing ID or a name.
-const AMBIGUOUS_IDS: [&str; 6] = ["NA", "N/A", "NaN", "nan", "null", "None"];
+const MISSING_IDS: [&str; 3] = ["\\N", "<NA>", "#N/A"];
 /// With fewer lines than this, including the header, distinct values in the first column are no sign of a matrix.
 const MIN_MATRIX_LINE_COUNT: usize = 3;
-/// With fewer repeats of tracks than this, the users can agree on every rating by chance.
-const MIN_REPEAT_COUNT: usize = 10;
+/// The end of the usual rating scales. A larger value in a narrow table can be a track ID or a time.
+const MAX_MATRIX_RATING: f32 = 10.0;
 /// A line with this many numbers and no column names is more likely a row of a matrix than one rating.
 const MIN_MATRIX_NUMBER_COUNT: usize = 10;
 /// The same if the header seems to name all three columns, as tracks with the titles `Song` and `Stars` do.
@@ -30,6 +29,8 @@ pub(super) struct Layout {
     pub columns: Columns,
     /// The record whose number of fields every data line must have. `None` if the caller chose the columns.
     reference: Option<Record>,
+    /// Whether the first track is a number, so that `NULL` is no title.
+    has_numeric_tracks: bool,
     /// The number of entries that a Matrix Market file declares.
     declared_count: Option<usize>,
 }
@@ -61,8 +62,8 @@ impl Layout {
                 let columns = names.choose_columns(&text_columns).map_err(|reason| {
                     ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
                 })?;
-                if let Some(other) = names.find_possible_rating(columns)
-                    && has_one_rating_per_track(list_rows(), columns)
+                if let Some((other, is_preference)) = names.find_possible_rating(columns)
+                    && is_track_mean(list_rows(), columns, is_preference)
                 {
                     let reason = format!(
                         "column {} has one value for each track, so the user's rating can be in column {}; \
@@ -72,18 +73,17 @@ impl Layout {
                     );
                     return Err(ParseError::Line(header.line, reason));
                 }
-                let list_integers = |column| list_rows().map(move |row| row.fields.get(column)?.parse::<u64>().ok());
-                let has_row_ids = |column| {
-                    let mut ids = HashSet::new();
-                    header.fields[column].eq_ignore_ascii_case("id")
-                        && list_integers(column).all(|id| id.is_some() && ids.insert(id))
+                let has_spaces = list_values(columns.0[1]).any(|track| track.contains(' '));
+                // Sorted track IDs can increase throughout the sample, so only the whole table identifies row IDs.
+                let has_row_ids = || {
+                    let ids = list_rows().map(|row| row.fields[0].parse::<u64>().ok());
+                    !is_id_name(&header.fields[0]) && ids.is_sorted_by(|left, right| left.is_some() && left < right)
                 };
-                let mut attributes = names.list_track_attributes(columns);
-                attributes.retain(|&column| !has_row_ids(column));
-                // Integers are not titles, but each artist or album can have its own numbering.
-                if !attributes.is_empty() && list_integers(columns.0[1]).all(|id| id.is_some()) {
-                    attributes.retain(|&column| names.describes_track(column));
-                }
+                let mut attributes = names.list_track_attributes(columns, has_spaces, &text_columns);
+                let mut candidates = names.list_attribute_candidates(columns);
+                candidates.retain(|column| !attributes.contains(column));
+                attributes.retain(|&column| column > 0 || !has_row_ids());
+                attributes.extend(find_distinguishing_columns(list_rows(), &names, columns, &candidates));
                 (columns, attributes)
             }
             (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), Vec::new()),
@@ -91,7 +91,8 @@ impl Layout {
         let first_data = sample.iter().find(|record| record.line > preamble_end && !record.is_comment);
         let first_data_line = first_data.map_or(preamble_end + 1, |record| record.line);
         let reference = header.as_ref().or(first_data).filter(|_| options.columns.is_none()).cloned();
-        Ok(Self { first_data_line, track_attributes, header, columns, reference, declared_count })
+        let has_numeric_tracks = first_data.and_then(|record| record.fields.get(columns.0[1])).is_some_and(is_number);
+        Ok(Self { first_data_line, track_attributes, header, columns, reference, has_numeric_tracks, declared_count })
     }
 
     /// Concatenated files repeat the header.
@@ -115,9 +116,11 @@ impl Layout {
                 Some(field) if role < 2 && MISSING_IDS.contains(&field) => Err(format!(
                     "the {name} in column {column} is {field}, which marks a missing value; remove the line"
                 )),
-                Some(field) if role < 2 && self.reference.is_some() && AMBIGUOUS_IDS.contains(&field) => Err(format!(
-                    "the {name} {field:?} can be a missing value; remove the line, or confirm with --columns"
-                )),
+                Some("NULL") if self.reference.is_some() && (role == 0 || role == 1 && self.has_numeric_tracks) => {
+                    Err(format!(
+                        "the {name} in column {column} is NULL; remove the line, or read it as an ID with --columns"
+                    ))
+                }
                 Some(field) if role < 2 && is_rounded_id(field) => {
                     Err(format!("the {name} {field:?} was rounded when it was saved; export the column as text"))
                 }
@@ -186,7 +189,7 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
     // With spaces, the label in `# Format: user track rating` would shift the columns.
     let has_label = |record: &Record| {
         let first_word = record.fields.iter().find(|field| field.contains(char::is_alphanumeric));
-        delimiter == b' ' && ColumnNames::new(first_word).count_named_roles() == 0
+        delimiter == b' ' && !first_word.is_some_and(is_column_name)
     };
     // A comment or a short line is a header only if its names say so.
     let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment {
@@ -332,7 +335,7 @@ fn check_list_format(
 /// Returns the number of `rows` if each has a distinct first field and three or more others that can all be ratings.
 fn count_matrix_rows(mut rows: impl Iterator<Item = Record>) -> Option<usize> {
     let is_cell = |field: &str| match field.replace(',', ".").parse::<f32>() {
-        Ok(value) => value.is_nan() || value < MIN_TIMESTAMP,
+        Ok(value) => value.is_nan() || value <= MAX_MATRIX_RATING,
         Err(_) => field.is_empty() || is_missing_value(field),
     };
     let (mut ids, mut column_count) = (HashSet::new(), 0);
@@ -341,17 +344,6 @@ fn count_matrix_rows(mut rows: impl Iterator<Item = Record>) -> Option<usize> {
         row.fields.iter().skip(1).all(is_cell) && ids.insert(row.fields[0].to_owned())
     });
     (is_matrix && column_count > MIN_FIELD_COUNT).then_some(ids.len())
-}
-
-/// Returns whether the rating differs between tracks but never between users, as a track's mean does.
-fn has_one_rating_per_track(mut rows: impl Iterator<Item = Record>, columns: Columns) -> bool {
-    let (mut ratings, mut row_count) = (HashMap::new(), 0);
-    let is_constant = rows.all(|row| {
-        let [_, track, rating] = columns.0.map(|column| row.fields.get(column).unwrap_or_default());
-        row_count += 1;
-        ratings.entry(track.to_owned()).or_insert_with(|| rating.to_owned()) == rating
-    });
-    is_constant && row_count >= ratings.len() + MIN_REPEAT_COUNT && ratings.values().min() != ratings.values().max()
 }
 
 /// Returns whether the fields are 0, 1, 2 and so on, after the empty name of an index column.

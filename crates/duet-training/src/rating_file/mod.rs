@@ -9,6 +9,7 @@ mod quotes;
 mod records;
 mod separator;
 mod text;
+mod track_values;
 
 use std::collections::HashMap;
 use std::fmt;

@@ -69,7 +69,9 @@ impl Table {
     /// Returns the records, and an error for one in which a stray quote has joined several lines, or that can be either
     /// a comment or a rating.
     pub fn split_records(&self) -> impl Iterator<Item = Result<Record, ParseError>> {
-        self.dialect.split_text(&self.text).map(|(record, source)| {
+        let mut is_preamble = true;
+        self.dialect.split_text(&self.text).map(move |(record, source)| {
+            is_preamble &= record.fields[0].starts_with(COMMENT_MARKERS);
             let refuse_line = |reason: &str| Err(ParseError::Line(record.line, reason.into()));
             if source.is_malformed || self.has_joined_records(&record, source.text) {
                 return refuse_line(
@@ -77,7 +79,7 @@ impl Table {
                      close the quote or remove it",
                 );
             }
-            match self.is_comment(&record, source.text) {
+            match self.is_comment(&record, source.text, is_preamble) {
                 Some(is_comment) => Ok(Record { is_comment, ..record }),
                 None => refuse_line(
                     "the line starts like a comment, but has the fields of a rating; \
@@ -88,13 +90,14 @@ impl Table {
     }
 
     /// Returns `None` for a line such as `#1fan,7,4`, unless an option or the format decides it.
-    fn is_comment(&self, record: &Record, source: &str) -> Option<bool> {
+    fn is_comment(&self, record: &Record, source: &str, is_preamble: bool) -> Option<bool> {
         if !record.fields[0].starts_with(COMMENT_MARKERS) {
             return Some(false);
         }
         let has_rating = !record.has_few_fields() && record.has_number();
         // As in `#1fan,7,` and `#1fan,Home,NA`.
-        let has_missing_rating = self.dialect.delimiter != b' '
+        let has_missing_rating = !is_preamble
+            && self.dialect.delimiter != b' '
             && !record.fields[0].contains(' ')
             && record.fields.len() >= MIN_FIELD_COUNT
             && record.count_used_fields() > 1

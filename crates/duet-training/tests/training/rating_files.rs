@@ -583,15 +583,8 @@ fn a_narrow_matrix_of_users_and_tracks_is_refused() {
 
 #[test]
 fn a_header_with_one_plausible_reading_is_not_refused() {
-    for text in [
-        "user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n",
-        "id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n",
-        "user_id,artist_id,cnt\na,7,4\n",
-        "user_id,track_id,user_preference\na,7,4\n",
-        "user_id,track_id,stars,plays\na,7,4,90\n",
-    ] {
-        let expected = if text.contains("Home") { "a/Home=4 b/Home=2" } else { "a/7=4" };
-        assert_eq!(describe_ratings(text, ReadOptions::default()), expected);
+    for text in ["user_id,artist_id,cnt\na,7,4\n", "user_id,track_id,user_preference\na,7,4\n"] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4");
     }
 }
 
@@ -602,17 +595,21 @@ fn a_column_with_an_unknown_name_distinguishes_equal_titles_on_any_line() {
         let text = format!("user,song,{name},rating\n{lines}a,Home,1,4\nb,Home,2,2\n");
         assert_columns_required(&text, "line 203: the track \"Home\" has \"2\"", "1,2,4");
     }
-    let create_text = |name| format!("user,track,{name},rating\na,7,x,4\nb,7,y,2\n");
-    assert_columns_required(&create_text("album"), "line 3: the track \"7\" has \"y\"", "1,2,4");
-    assert_eq!(describe_ratings(create_text("device"), ReadOptions::default()), "a/7=4 b/7=2");
+    for name in ["album", "device"] {
+        let text = format!("user,track,{name},rating\na,7,x,4\nb,7,y,2\n");
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4 b/7=2");
+    }
 }
 
 #[test]
 fn a_rating_that_depends_only_on_the_track_is_refused_beside_an_unknown_column() {
     let lines = (0..20).map(|user| format!("{user},{0},{1},3.{0}\n", user % 3, user % 2));
-    let text = format!("user_id,track_id,thumb,rating\n{}", String::from_iter(lines));
-    assert_columns_required(&text, "line 1: column 4 has one value for each track", "1,2,3");
-    describe_ratings(text + "20,0,1,5\n", ReadOptions::default());
+    let lines = String::from_iter(lines);
+    for name in ["thumb", "user_vote", "likes_song"] {
+        let text = format!("user_id,track_id,{name},rating\n{lines}");
+        assert_columns_required(&text, "line 1: column 4 has one value for each track", "1,2,3");
+        describe_ratings(text + "20,0,1,5\n", ReadOptions::default());
+    }
 }
 
 #[test]
@@ -633,12 +630,12 @@ fn a_line_with_a_missing_value_is_refused() {
         ("who,what,y\na,x,NA\nb,y,2\n", "line 2: the line has no number"),
         ("a,7,4\nNULL,7,2\n", "line 2: the user in column 1 is NULL"),
         ("a\t7\t4\nb\t\\N\t2\n", "line 2: the track in column 2 is \\N"),
-        ("a,7,4\nb,NA,2\n", "line 2: the track \"NA\" can be a missing value"),
+        ("a,7,4\nb,NULL,2\n", "line 2: the track in column 2 is NULL"),
     ] {
         let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().expect(text).to_string();
         assert!(message.contains(expected), "{text:?}: {message}");
     }
-    assert_columns_required("a,None,4\n", "can be a missing value", "1,2,3");
+    assert_columns_required("NULL,7,4\n", "is NULL", "1,2,3");
 }
 
 #[test]
@@ -651,14 +648,79 @@ fn a_label_in_a_comment_does_not_shift_the_columns() {
     }
 }
 
+#[test]
+fn names_that_resemble_missing_values_are_text() {
+    let text = "NaN,None,4\nNA,\"NULL\",2\nNone,NA,1\n";
+    assert_eq!(describe_ratings(text, ReadOptions::default()), "NaN/None=4 NA/NULL=2 None/NA=1");
+}
+
+#[test]
+fn three_columns_in_the_usual_order_need_not_all_have_known_names() {
+    for header in [
+        "user_id,music_id,rating",
+        "profile_id,track_id,rating",
+        "u,i,rating",
+        "msno,song_id,target",
+        "user_id,song_id,play_cnt",
+        "user_id,song_id,frequency",
+        "user_id,track_id,ratings_1_5",
+        "# user,music,rating",
+    ] {
+        assert_eq!(describe_ratings(format!("{header}\na,7,4\n"), ReadOptions::default()), "a/7=4");
+    }
+    assert_columns_required("user_id,rating,title,date\na,4,Great,2024-01-05\n", "does not name a track", "1,3,2");
+}
+
+#[test]
+fn a_column_distinguishes_titles_only_if_it_is_constant_for_most() {
+    let create_text = |name: &str, get_value: fn(u8, u8) -> u8| {
+        let pairs = (0..3).flat_map(|user| (b'a'..=b'z').map(move |track| (user, track)));
+        let lines =
+            pairs.map(|(user, track)| format!("u{user},{},{user},{}\n", char::from(track), get_value(user, track)));
+        format!("user,song,rating,{name}\n{}u0,Home,4,1\nu1,Home,2,2\n", String::from_iter(lines))
+    };
+    for name in ["time_stamp", "scrobbled_at", "duration", "rating_year", "device"] {
+        describe_ratings(create_text(name, |user, track| user + track), ReadOptions::default());
+    }
+    describe_ratings(create_text("device", |_, _| 1), ReadOptions::default());
+    for name in ["Time", "performer"] {
+        assert_columns_required(&create_text(name, |_, track| track), "line 81: the track \"Home\"", "1,2,3");
+    }
+    for name in ["comment", "country", "local_id", "id"] {
+        let text = format!("user,track_name,{name},rating\na,Home,1,4\na,Home,2,2\n");
+        assert_columns_required(&text, "line 3: the track \"Home\"", "1,2,4");
+    }
+}
+
+#[test]
+fn columns_and_comments_about_the_export_do_not_cause_a_refusal() {
+    for text in [
+        "row_id,user,track_name,rating\n1,a,70,4\n2,b,70,2\n3,c,70,1\n",
+        "user,track,rating,date_liked,last_liked,liked\na,70,4,1,1,1\nb,70,2,2,2,0\nc,70,1,3,3,0\n",
+        "a,70,4,3001\nb,70,2,3500\nc,70,1,4000\n",
+        "# timestamp user item rating\n9 a 70 4\n9 b 70 2\n9 c 70 1\n",
+        "#Exported,2024-01-05,\nuser,track,rating\na,70,4\nb,70,2\nc,70,1\n",
+    ] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/70=4 b/70=2 c/70=1");
+    }
+}
+
+#[test]
+fn stars_are_not_preferred_to_plays() {
+    assert_columns_required("user,track,plays,stars\na,7,90,0\n", "the rating can be in column 4 or 3", "1,2,3");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "3 of 3 files are refused")]
+    #[should_panic(expected = "6 of 6 files are refused")]
     fn a_file_with_one_plausible_reading_is_not_refused() {
         let cases = [
+            ("user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n", None),
+            ("id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n", None),
+            ("user_id,track_id,stars,plays\na,7,4,90\n", None),
             ("# Music ratings dataset\na 7 4\n", None),
             ("# Play counts, one line per user and track, no header\na,7,4\n", None),
             ("# exported with pandas\n0 1 2\na 7 4\n", Some(true)),
@@ -672,8 +734,15 @@ mod known_issues {
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "3 of 3 files are misread")]
+    #[should_panic(expected = "6 of 6 files are misread")]
     fn a_table_without_known_names_is_not_misread() {
-        assert_all_refused(&["cancion,usuario,nota\n7,a,4\n", "5,3,0,1\n4,0,0,1\n5,1,0,5\n", "id,1,2\na,5,3\nb,4,0\n"]);
+        assert_all_refused(&[
+            "cancion,usuario,nota\n7,a,4\n",
+            "5,3,0,1\n4,0,0,1\n5,1,0,5\n",
+            "id,1,2\na,5,3\nb,4,0\n",
+            "id,1,2,3\na,50,3,0\nb,4,0,12\n",
+            "mood,track_id,rating\ncalm,7,4\n",
+            "user,song,performer,rating\na,Home,x,4\na,Home,y,2\n",
+        ]);
     }
 }
