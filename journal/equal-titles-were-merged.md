@@ -10,7 +10,8 @@
 `track` without spaces usually holds IDs, so only the columns with `artist` in their names are compared.
 
 Any other column is compared if it is constant for at least 10 titles with several users, and for four times as many as it varies for. A name such as `singer` or `duration_ms`
-needs less evidence. Titles with a digit and no space count as IDs. An attempt to compare all columns but a list of names was undone: it refused files with `scrobbled_at`,
+needs less evidence, and also counts if most of its values have one title and several users.
+Titles with a digit and no space count as IDs. An attempt to compare all columns but a list of names was undone: it refused files with `scrobbled_at`,
 `device` or `row_id`. Equal titles are therefore still merged beside an unknown name if few titles repeat.
 
 **Cost.** A file such as `user,track_name,rating,country` needs `--columns`. The reader keeps the compared fields of each track in memory, and makes one more pass to find them.

@@ -17,7 +17,8 @@ struct SharedFields {
     values: Vec<Option<String>>,
 }
 
-/// Returns the `candidates` that are constant for most titles with several users, but vary for some title.
+/// Returns the `candidates` that vary for some title, but are constant for most titles with several users. A column
+/// such as `duration_ms` also qualifies if most of its values have one title and several users.
 pub(super) fn find_distinguishing_columns(
     rows: impl Iterator<Item = Record>,
     names: &ColumnNames,
@@ -28,6 +29,9 @@ pub(super) fn find_distinguishing_columns(
         return Vec::new();
     }
     let mut titles = HashMap::new();
+    // For each value, its only user and its only title.
+    let mut owners =
+        Vec::from_iter(candidates.iter().map(|&column| names.suggests_track_attribute(column).then(HashMap::new)));
     for row in rows {
         let get_field = |column| row.fields.get(column).unwrap_or_default();
         let [user, track, _] = columns.0.map(get_field);
@@ -40,8 +44,15 @@ pub(super) fn find_distinguishing_columns(
             values: candidates.iter().map(|&column| Some(get_field(column).into())).collect(),
         });
         shared.user.take_if(|first_user| first_user != user);
-        for (value, &column) in shared.values.iter_mut().zip(candidates) {
-            value.take_if(|value| value != get_field(column));
+        for (index, &column) in candidates.iter().enumerate() {
+            shared.values[index].take_if(|value| value != get_field(column));
+            if let Some(owners) = &mut owners[index] {
+                let (only_user, only_title) = owners
+                    .entry(get_field(column).to_owned())
+                    .or_insert_with(|| (Some(user.to_owned()), Some(track.to_owned())));
+                only_user.take_if(|only_user| only_user != user);
+                only_title.take_if(|only_title| only_title != track);
+            }
         }
     }
     let distinguishes_tracks = |&(index, &column): &(usize, &usize)| {
@@ -53,10 +64,13 @@ pub(super) fn find_distinguishing_columns(
         }
         // The most frequent value, such as the usual device, is shared by chance.
         let constant_count = counts.values().sum::<usize>() - counts.values().max().unwrap_or(&0);
-        match varying_count {
-            0 => false,
-            _ if names.suggests_track_attribute(column) => constant_count >= varying_count - 1,
-            _ => constant_count >= MIN_REPEAT_COUNT.max(MIN_CONSTANT_TITLE_RATIO * varying_count),
+        match &owners[index] {
+            _ if varying_count == 0 => false,
+            Some(owners) => {
+                let track_count = owners.values().filter(|(user, title)| user.is_none() && title.is_some()).count();
+                constant_count >= varying_count - 1 || 2 * track_count > owners.len()
+            }
+            None => constant_count >= MIN_REPEAT_COUNT.max(MIN_CONSTANT_TITLE_RATIO * varying_count),
         }
     };
     candidates.iter().enumerate().filter(distinguishes_tracks).map(|(_, &column)| column).collect()

@@ -548,6 +548,8 @@ fn three_consecutive_names_in_a_comment_can_be_a_header() {
 fn equal_titles_with_different_durations_are_not_merged() {
     let text = b"user,track_name,duration_ms,rating\na,Home,201000,4\na,Home,185000,2\n";
     assert!(read_dataset(text, None, ReadOptions::default()).is_err(), "the two tracks are merged");
+    let lines = ["a", "b"].map(|user| format!("{user},Home,1,4\n{user},Home,2,2\n{user},Low,3,4\n{user},Low,4,2\n"));
+    assert_columns_required(&format!("user,track_name,duration_ms,rating\n{}", lines.concat()), "line 3", "1,3,4");
 }
 
 #[test]
