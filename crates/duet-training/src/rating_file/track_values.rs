@@ -55,7 +55,7 @@ pub(super) fn find_distinguishing_columns(
             }
         }
     }
-    let distinguishes_tracks = |&(index, &column): &(usize, &usize)| {
+    let distinguishes_tracks = |&index: &usize| {
         let varying_count = titles.values().filter(|shared| shared.values[index].is_none()).count();
         let repeated_titles = titles.values().filter(|shared| shared.user.is_none());
         let mut counts = HashMap::<_, usize>::new();
@@ -73,7 +73,7 @@ pub(super) fn find_distinguishing_columns(
             None => constant_count >= MIN_REPEAT_COUNT.max(MIN_CONSTANT_TITLE_RATIO * varying_count),
         }
     };
-    candidates.iter().enumerate().filter(distinguishes_tracks).map(|(_, &column)| column).collect()
+    (0..candidates.len()).filter(distinguishes_tracks).map(|index| candidates[index]).collect()
 }
 
 /// Returns whether the rating differs between tracks but never between users. If few tracks repeat, a value such as
