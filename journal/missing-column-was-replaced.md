@@ -8,9 +8,9 @@
 a role needed it.
 
 **Fix.** A column is not taken by position if its name has the noun of another role, nor for the rating if it is named as an ID or an aggregate. An unknown
-column always competes with an artist or an album, which replaces the special case for `title` and `name`. `genre,track_id,rating` is still read, because to the
+column always competes with an artist or an album, which replaces the special case for `title` and `name`. `genre` is known to describe a track, but `mood,track_id,rating` is still read, because to the
 reader it has the same form as `account,track_id,rating`.
 
-**Cost.** A header such as `account,artist,plays` or `user,track,user_liked` needs `--columns`.
+**Cost.** A header such as `account,artist,plays` or `user,track,user_vote` needs `--columns`.
 
 **Test.** `a_missing_role_is_not_given_to_a_column_with_another_meaning`.

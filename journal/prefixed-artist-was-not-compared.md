@@ -9,6 +9,6 @@
 **Fix.** A column whose name ends in the noun of an artist is compared whatever precedes it. So is a text column with a rating's noun, such as
 `stream_artist_names`.
 
-**Cost.** Of 140 generated files, 16 that were read correctly before the checks for ambiguous headers are still refused.
+**Cost.** Such a file needs `--columns`.
 
 **Test.** `an_artist_column_with_any_prefix_distinguishes_equal_titles`.

@@ -10,7 +10,8 @@
 compete with an artist. More names are times, and a first column of strictly increasing integers holds row IDs. Unsorted IDs in `id,user,song,rating` are still
 refused, because they can identify tracks.
 
-**Cost.** Of 140 generated files, 16 that were read correctly before the checks for ambiguous headers are still refused. Before this fix and the one for
-comments there were 58. A file with titles and row IDs is parsed twice.
+An attempt to read `stars,plays`, and titles beside `review` or an unsorted `id`, was undone. A tester showed that it trained on a track's mean and merged equal titles.
+
+**Cost.** A file with titles and row IDs is parsed twice. `a_file_with_one_plausible_reading_is_not_refused` is expected to fail.
 
 **Test.** `a_column_that_cannot_take_a_role_is_no_alternative` and `row_ids_and_times_do_not_distinguish_equal_titles`.

@@ -60,7 +60,14 @@ const AGGREGATE_WORDS: [&str; 5] = ["avg", "average", "mean", "median", "global"
 /// Words that start the name of a count, as in `num_plays`.
 const COUNT_WORDS: [&str; 4] = ["n", "num", "number", "total"];
 /// Names that describe a track, but do not select its column.
-const TRACK_ATTRIBUTE_NAMES: [&str; 2] = ["title", "isrc"];
+const TRACK_ATTRIBUTE_NAMES: [&str; 4] = ["title", "isrc", "genre", "singer"];
+/// Words that usually describe a track, although `duration` and `year` can describe one play.
+const TRACK_ATTRIBUTE_WORDS: [&str; 6] = ["singer", "isrc", "duration", "length", "release", "year"];
+/// Words that do not select a rating column, but allow the column in the rating's position to be one.
+const FEEDBACK_WORDS: &str = "r y w cnt val target label value rate rated grade vote like liked love loved favorite \
+                              favourite thumb pref preference feedback relevance affinity interest confidence strength \
+                              freq frequency played listened playtime playcnt interaction click clicked view purchase \
+                              quantity hour minute";
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];
@@ -122,7 +129,8 @@ impl ColumnNames {
         };
         let candidates: Vec<usize> = (0..self.0.len()).filter(|&column| !self.is_row_number_or_time(column)).collect();
         let fits_role = |(role, &column): (usize, &usize)| {
-            named[role].map_or_else(|| self.list_possible_roles(column)[role], |named| named == column)
+            let is_plausible = role < 2 || named == [None; 3] || is_feedback_name(&self.0[column]);
+            named[role].map_or_else(|| is_plausible && self.list_possible_roles(column)[role], |named| named == column)
         };
         match candidates.first_chunk() {
             Some(columns)
@@ -134,6 +142,20 @@ impl ColumnNames {
         }
     }
 
+    /// Returns a column other than `columns` that can hold a rating, and whether it is named like `liked`.
+    pub fn find_possible_rating(&self, columns: Columns) -> Option<(usize, bool)> {
+        let is_possible = |&column: &usize| {
+            let words = &self.0[column];
+            !(columns.0.contains(&column)
+                || self.is_row_number_or_time(column)
+                || is_id_or_aggregate(words)
+                || is_id_name(&words.concat())
+                || TRACK_ATTRIBUTE_NAMES.contains(&&*words.concat()))
+        };
+        let candidates = (0..self.0.len()).filter(is_possible);
+        candidates.map(|column| (column, is_preference_name(&self.0[column]))).min_by_key(|&(_, is_named)| !is_named)
+    }
+
     /// Returns whether the name of `column` allows it to be taken by position for the user, the track and the rating.
     fn list_possible_roles(&self, column: usize) -> [bool; 3] {
         let words = &self.0[column];
@@ -143,7 +165,7 @@ impl ColumnNames {
         [
             !(describes_track || describes_rating),
             !(describes_user || describes_rating),
-            !(describes_user || describes_track || is_id_or_aggregate(words)),
+            is_preference_name(words) || !(describes_user || describes_track || is_id_or_aggregate(words)),
         ]
     }
 
@@ -165,7 +187,7 @@ impl ColumnNames {
             !self.is_row_number_or_time(column)
                 && [USER, TRACK, RATING].iter().all(|vocabulary| vocabulary.rank_name(&self.0[column]).is_none())
                 && (user.is_some() || !USER.has_noun(&self.0[column]))
-                && (rating.is_some() || !RATING.has_noun(&self.0[column]))
+                && (rating.is_some() || !(RATING.has_noun(&self.0[column]) || self.0[column] == ["cnt"]))
         });
         // Beside `listener_id`, `is_premium_user` is an attribute.
         let find_id_conflict = |vocabulary: &Vocabulary, column: usize| {
@@ -226,11 +248,8 @@ impl ColumnNames {
         track_has_spaces: bool,
         text_columns: &[usize],
     ) -> Vec<usize> {
-        let has_titles = match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {
-            None | Some([""]) => track_has_spaces,
-            Some(suffixes) if suffixes.contains(&"title") => true,
-            Some(_) => return Vec::new(),
-        };
+        let Some(is_title) = self.classify_track_name(columns) else { return Vec::new() };
+        let has_titles = is_title || track_has_spaces;
         let is_attribute = |&column: &usize| {
             let words = &self.0[column];
             let can_describe_track = self.list_possible_roles(column)[1]
@@ -240,6 +259,27 @@ impl ColumnNames {
                 && (has_titles || words.concat().contains("artist"))
         };
         (0..self.0.len()).filter(is_attribute).collect()
+    }
+
+    /// Returns the columns whose values can show that they distinguish two tracks with the same title.
+    pub fn list_attribute_candidates(&self, columns: Columns) -> Vec<usize> {
+        let can_have_titles = self.classify_track_name(columns).is_some();
+        let is_candidate = |column: &usize| !columns.0.contains(column) && !USER.has_noun(&self.0[*column]);
+        (0..self.0.len()).filter(|column| can_have_titles && is_candidate(column)).collect()
+    }
+
+    pub fn suggests_track_attribute(&self, column: usize) -> bool {
+        let words = &self.0[column];
+        !RATING.has_noun(words)
+            && (TRACK.has_noun(words) || words.iter().any(|word| TRACK_ATTRIBUTE_WORDS.contains(&&**word)))
+    }
+
+    /// Returns whether the track column is named as a title, or `None` if it is named as an ID.
+    fn classify_track_name(&self, columns: Columns) -> Option<bool> {
+        match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {
+            None | Some([""]) => Some(false),
+            Some(suffixes) => suffixes.contains(&"title").then_some(true),
+        }
     }
 
     /// Returns the columns whose names have the best rank.
@@ -282,6 +322,25 @@ impl Vocabulary {
         });
         ranks.min()
     }
+}
+
+/// Returns whether a name is like `vote` or `scaled_rating`, and unlike `age`, `skip_count` or `play_rank`.
+fn is_feedback_name(words: &[String]) -> bool {
+    let singulars = Vec::from_iter(words.iter().map(|word| word.strip_suffix('s').unwrap_or(word)));
+    (RATING.has_noun(words) || FEEDBACK_WORDS.split(' ').any(|word| singulars.contains(&word)))
+        && !singulars.iter().any(|word| matches!(*word, "rank" | "position" | "order" | "skip"))
+}
+
+/// Returns whether a name is like `liked` or `user_preference`, and unlike `last_liked`.
+fn is_preference_name(words: &[String]) -> bool {
+    matches!(words.concat().trim_start_matches("user"), "liked" | "preference")
+}
+
+/// Returns whether `word` is like `user`, `timestamp` or `session_id`, and unlike the label `Format:`.
+pub(super) fn is_column_name(word: &str) -> bool {
+    let names = ColumnNames::new([word]);
+    names.count_named_roles() > 0
+        || !word.ends_with(':') && (names.is_row_number_or_time(0) || is_id_or_aggregate(&names.0[0]))
 }
 
 /// Returns whether a name is like `playlist_id`, `avg_rating` or `rating_count`, none of which is one user's rating.

@@ -1,11 +1,20 @@
 //! Decides which lines of a table hold data, and which of their fields to read.
 
-use super::columns::{ColumnNames, ROLE_NAMES, is_id_name};
-use super::records::{COMMENT_MARKERS, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, Table, is_number};
+use std::collections::HashSet;
+
+use super::columns::{ColumnNames, ROLE_NAMES, is_column_name, is_id_name};
+use super::records::{
+    COMMENT_MARKERS, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value, is_number,
+};
+use super::track_values::{find_distinguishing_columns, is_track_mean};
 use super::{Columns, ParseError, ReadOptions};
 
-/// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
-const MISSING_VALUES: [&str; 8] = ["na", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
+/// What SQL, pandas and spreadsheets write for a missing ID.
+const MISSING_IDS: [&str; 3] = ["\\N", "<NA>", "#N/A"];
+/// With fewer lines than this, including the header, distinct values in the first column are no sign of a matrix.
+const MIN_MATRIX_LINE_COUNT: usize = 3;
+/// The end of the usual rating scales. A larger value in a narrow table can be a track ID or a time.
+const MAX_MATRIX_RATING: f32 = 10.0;
 /// A line with this many numbers and no column names is more likely a row of a matrix than one rating.
 const MIN_MATRIX_NUMBER_COUNT: usize = 10;
 /// The same if the header seems to name all three columns, as tracks with the titles `Song` and `Stars` do.
@@ -20,6 +29,8 @@ pub(super) struct Layout {
     pub columns: Columns,
     /// The record whose number of fields every data line must have. `None` if the caller chose the columns.
     reference: Option<Record>,
+    /// Whether the first track is a number, so that `NULL` is no title.
+    has_numeric_tracks: bool,
     /// The number of entries that a Matrix Market file declares.
     declared_count: Option<usize>,
 }
@@ -36,13 +47,14 @@ impl Layout {
             let line = header.as_ref().map_or(0, |header| header.line);
             (header, None, line)
         };
+        let is_row = |record: &Record| record.line > preamble_end && !record.is_comment && record.has_number();
+        let list_rows = || table.split_records().flatten().filter(is_row);
         if options.columns.is_none() {
-            check_list_format(&sample, header.as_ref())?;
+            check_list_format(&sample, header.as_ref(), list_rows())?;
         }
         let (columns, track_attributes) = match (options.columns, &header) {
             (None, Some(header)) => {
                 let names = ColumnNames::new(&header.fields);
-                let is_row = |record: &Record| record.line > header.line && !record.is_comment && record.has_number();
                 let list_values =
                     |column| sample.iter().filter(|row| is_row(row)).filter_map(move |row| row.fields.get(column));
                 let text_columns =
@@ -50,15 +62,28 @@ impl Layout {
                 let columns = names.choose_columns(&text_columns).map_err(|reason| {
                     ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
                 })?;
+                if let Some((other, is_preference)) = names.find_possible_rating(columns)
+                    && is_track_mean(list_rows(), columns, is_preference)
+                {
+                    let reason = format!(
+                        "column {} has one value for each track, so the user's rating can be in column {}; \
+                         select the user, track and rating with --columns",
+                        columns.0[2] + 1,
+                        other + 1
+                    );
+                    return Err(ParseError::Line(header.line, reason));
+                }
                 let has_spaces = list_values(columns.0[1]).any(|track| track.contains(' '));
                 // Sorted track IDs can increase throughout the sample, so only the whole table identifies row IDs.
                 let has_row_ids = || {
-                    let ids =
-                        table.split_records().flatten().filter(is_row).map(|row| row.fields[0].parse::<u64>().ok());
+                    let ids = list_rows().map(|row| row.fields[0].parse::<u64>().ok());
                     !is_id_name(&header.fields[0]) && ids.is_sorted_by(|left, right| left.is_some() && left < right)
                 };
                 let mut attributes = names.list_track_attributes(columns, has_spaces, &text_columns);
+                let mut candidates = names.list_attribute_candidates(columns);
+                candidates.retain(|column| !attributes.contains(column));
                 attributes.retain(|&column| column > 0 || !has_row_ids());
+                attributes.extend(find_distinguishing_columns(list_rows(), &names, columns, &candidates));
                 (columns, attributes)
             }
             (columns, _) => (columns.unwrap_or(Columns::FIRST_THREE), Vec::new()),
@@ -66,7 +91,8 @@ impl Layout {
         let first_data = sample.iter().find(|record| record.line > preamble_end && !record.is_comment);
         let first_data_line = first_data.map_or(preamble_end + 1, |record| record.line);
         let reference = header.as_ref().or(first_data).filter(|_| options.columns.is_none()).cloned();
-        Ok(Self { first_data_line, track_attributes, header, columns, reference, declared_count })
+        let has_numeric_tracks = first_data.and_then(|record| record.fields.get(columns.0[1])).is_some_and(is_number);
+        Ok(Self { first_data_line, track_attributes, header, columns, reference, has_numeric_tracks, declared_count })
     }
 
     /// Concatenated files repeat the header.
@@ -87,6 +113,14 @@ impl Layout {
                 None => Err(format!("expected the {name} in column {column}, but found {field_count} column(s)")),
                 Some("") => Err(format!("the {name} in column {column} is empty")),
                 Some(field) if field.contains('\n') => Err(format!("the {name} in column {column} has a line break")),
+                Some(field) if role < 2 && MISSING_IDS.contains(&field) => Err(format!(
+                    "the {name} in column {column} is {field}, which marks a missing value; remove the line"
+                )),
+                Some("NULL") if self.reference.is_some() && (role == 0 || role == 1 && self.has_numeric_tracks) => {
+                    Err(format!(
+                        "the {name} in column {column} is NULL; remove the line, or read it as an ID with --columns"
+                    ))
+                }
                 Some(field) if role < 2 && is_rounded_id(field) => {
                     Err(format!("the {name} {field:?} was rounded when it was saved; export the column as text"))
                 }
@@ -152,21 +186,28 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
     }
     let count_named_roles = |record: &Record| ColumnNames::new(&record.fields).count_named_roles();
     let preamble = sample.iter().take_while(|record| !is_table_row(record) || !record.has_number());
+    // With spaces, the label in `# Format: user track rating` would shift the columns.
+    let has_label = |record: &Record| {
+        let first_word = record.fields.iter().find(|field| field.contains(char::is_alphanumeric));
+        delimiter == b' ' && !first_word.is_some_and(is_column_name)
+    };
     // A comment or a short line is a header only if its names say so.
     let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment {
-        true => count_named_roles(record) == ROLE_NAMES.len(),
+        true => count_named_roles(record) == ROLE_NAMES.len() && !has_label(record),
         false => !record.has_few_fields() || count_named_roles(record) > 1,
     });
     let header = candidates.max_by_key(|record| count_named_roles(record));
     let refuse_line = |record: &Record, reason: &str| {
         Err(ParseError::Line(record.line, format!("{reason}; pass --header true if it is a header, or --header false")))
     };
+    if let Some(header) = header.filter(|header| count_named_roles(header) < ROLE_NAMES.len())
+        && let Some(row) = first_row.into_iter().chain([header]).find(|row| resembles_data(row, sample))
+    {
+        return refuse_line(row, "the line has no number, but resembles a data line with an invalid rating");
+    }
     match (header, first_row) {
         (None, Some(row)) if has_numbered_columns(row) => {
             refuse_line(row, "the line can be a rating, or the column numbers that pandas writes as a header")
-        }
-        (Some(header), Some(row)) if count_named_roles(header) == 0 && resembles_data(row, sample) => {
-            refuse_line(row, "the line has no number, but resembles a data line with an invalid rating")
         }
         (Some(header), _) if header.is_comment && delimiter == b' ' => {
             // The comment marker is not a column.
@@ -238,7 +279,9 @@ fn parse_commented_names(comment: &Record, row: &Record, delimiter: u8) -> Optio
         };
         is_header.then_some(names)
     });
-    names.or_else(|| find_consecutive_names(text))
+    let words = ColumnNames::new(&comment.fields);
+    let names_all_roles = delimiter == " " && !comment.has_number() && words.count_named_roles() == ROLE_NAMES.len();
+    names.or(names_all_roles.then_some(words)).or_else(|| find_consecutive_names(text))
 }
 
 /// Returns three consecutive words of `text` that name the user, the track and the rating, in any order.
@@ -261,27 +304,46 @@ fn has_counts(comment: &Record, delimiter: u8) -> bool {
 
 /// Returns whether `values` has a value that is not missing, and none that resembles a rating, as `4/5` does.
 fn is_text<'a>(values: impl Iterator<Item = &'a str>) -> bool {
-    let mut values =
-        values.filter(|value| !value.is_empty() && !MISSING_VALUES.contains(&&*value.to_lowercase())).peekable();
+    let mut values = values.filter(|value| !value.is_empty() && !is_missing_value(value)).peekable();
     values.peek().is_some() && values.all(|value| !is_number(value) && !value.starts_with(char::is_numeric))
 }
 
 /// Refuses a matrix of users and tracks, whose first three columns would read as ratings.
-fn check_list_format(sample: &[Record], header: Option<&Record>) -> Result<(), ParseError> {
-    let min_number_count = match header.map(|header| ColumnNames::new(&header.fields).count_named_roles()) {
-        Some(role_count) if role_count == ROLE_NAMES.len() => MIN_NAMED_MATRIX_NUMBER_COUNT,
-        _ => MIN_MATRIX_NUMBER_COUNT,
-    };
+fn check_list_format(
+    sample: &[Record],
+    header: Option<&Record>,
+    all_rows: impl Iterator<Item = Record>,
+) -> Result<(), ParseError> {
+    let role_count = header.map_or(0, |header| ColumnNames::new(&header.fields).count_named_roles());
+    let min_number_count =
+        if role_count == ROLE_NAMES.len() { MIN_NAMED_MATRIX_NUMBER_COUNT } else { MIN_MATRIX_NUMBER_COUNT };
     let mut rows = sample.iter().filter(|record| !record.is_comment && record.has_number()).peekable();
     // A header of numeric IDs, as in `user_id,1,2,3`, has the form of a rating.
     let is_matrix_header = |row: &Record| row.count_used_fields() > ROLE_NAMES.len() && is_id_name(&row.fields[0]);
     let is_wide = |row: &&Record| row.fields.iter().filter(|field| is_number(field)).count() >= min_number_count;
     let reason = "the table resembles a matrix with one column for each track or user; \
                   write one rating on each line, or select the user, track and rating with --columns";
-    match rows.next_if(|row| header.is_none() && is_matrix_header(row)).or_else(|| rows.find(is_wide)) {
+    let is_narrow = role_count == 0
+        && count_matrix_rows(all_rows)
+            .is_some_and(|count| count + usize::from(header.is_some()) >= MIN_MATRIX_LINE_COUNT);
+    match rows.next_if(|row| is_narrow || header.is_none() && is_matrix_header(row)).or_else(|| rows.find(is_wide)) {
         Some(row) => Err(ParseError::Line(row.line, reason.into())),
         None => Ok(()),
     }
+}
+
+/// Returns the number of `rows` if each has a distinct first field and three or more others that can all be ratings.
+fn count_matrix_rows(mut rows: impl Iterator<Item = Record>) -> Option<usize> {
+    let is_cell = |field: &str| match field.replace(',', ".").parse::<f32>() {
+        Ok(value) => value.is_nan() || value <= MAX_MATRIX_RATING,
+        Err(_) => field.is_empty() || is_missing_value(field),
+    };
+    let (mut ids, mut column_count) = (HashSet::new(), 0);
+    let is_matrix = rows.all(|row| {
+        column_count = column_count.max(row.count_used_fields());
+        row.fields.iter().skip(1).all(is_cell) && ids.insert(row.fields[0].to_owned())
+    });
+    (is_matrix && column_count > MIN_FIELD_COUNT).then_some(ids.len())
 }
 
 /// Returns whether the fields are 0, 1, 2 and so on, after the empty name of an index column.
@@ -292,8 +354,7 @@ fn has_numbered_columns(record: &Record) -> bool {
 /// Returns whether `row` has a missing value, or shares its user or its track with a line of ratings.
 fn resembles_data(row: &Record, sample: &[Record]) -> bool {
     let shares_id = |record: &Record| record.fields.iter().zip(&row.fields).take(2).any(|(left, right)| left == right);
-    row.fields.iter().any(|field| MISSING_VALUES.contains(&&*field.to_lowercase()))
-        || sample.iter().any(|record| record.has_number() && shares_id(record))
+    row.fields.iter().any(is_missing_value) || sample.iter().any(|record| record.has_number() && shares_id(record))
 }
 
 /// Spreadsheets write a number of 12 or more digits as `9.78044E+12`, and `%g` one of 7 or more as `1.23456e+07`. Both merge

@@ -12,6 +12,8 @@ pub(super) const SAMPLE_RECORD_COUNT: usize = 100;
 /// A user, a track and a rating.
 pub(super) const MIN_FIELD_COUNT: usize = 3;
 pub(super) const COMMENT_MARKERS: [char; 2] = ['#', '%'];
+/// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
+const MISSING_VALUES: [&str; 9] = ["na", "<na>", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
 const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
 
 /// Delimited text.
@@ -67,7 +69,9 @@ impl Table {
     /// Returns the records, and an error for one in which a stray quote has joined several lines, or that can be either
     /// a comment or a rating.
     pub fn split_records(&self) -> impl Iterator<Item = Result<Record, ParseError>> {
-        self.dialect.split_text(&self.text).map(|(record, source)| {
+        let mut is_preamble = true;
+        self.dialect.split_text(&self.text).map(move |(record, source)| {
+            is_preamble &= record.fields[0].starts_with(COMMENT_MARKERS);
             let refuse_line = |reason: &str| Err(ParseError::Line(record.line, reason.into()));
             if source.is_malformed || self.has_joined_records(&record, source.text) {
                 return refuse_line(
@@ -75,7 +79,7 @@ impl Table {
                      close the quote or remove it",
                 );
             }
-            match self.is_comment(&record, source.text) {
+            match self.is_comment(&record, source.text, is_preamble) {
                 Some(is_comment) => Ok(Record { is_comment, ..record }),
                 None => refuse_line(
                     "the line starts like a comment, but has the fields of a rating; \
@@ -86,11 +90,19 @@ impl Table {
     }
 
     /// Returns `None` for a line such as `#1fan,7,4`, unless an option or the format decides it.
-    fn is_comment(&self, record: &Record, source: &str) -> Option<bool> {
+    fn is_comment(&self, record: &Record, source: &str, is_preamble: bool) -> Option<bool> {
         if !record.fields[0].starts_with(COMMENT_MARKERS) {
             return Some(false);
         }
-        if record.has_few_fields() || !record.has_number() || self.is_matrix_market() {
+        let has_rating = !record.has_few_fields() && record.has_number();
+        // As in `#1fan,7,` and `#1fan,Home,NA`.
+        let has_missing_rating = !is_preamble
+            && self.dialect.delimiter != b' '
+            && !record.fields[0].contains(' ')
+            && record.fields.len() >= MIN_FIELD_COUNT
+            && record.count_used_fields() > 1
+            && (record.has_few_fields() || record.fields.iter().any(is_missing_value));
+        if !(has_rating || has_missing_rating) || self.is_matrix_market() {
             return Some(true);
         }
         if source.trim_start().starts_with('"') {
@@ -126,6 +138,10 @@ impl Record {
 /// Returns whether `field` is a number with any separators.
 pub(super) fn is_number(field: &str) -> bool {
     field.replace([',', '.'], "").parse::<f64>().is_ok()
+}
+
+pub(super) fn is_missing_value(field: &str) -> bool {
+    MISSING_VALUES.iter().any(|value| field.eq_ignore_ascii_case(value))
 }
 
 impl Dialect {

@@ -544,18 +544,184 @@ fn three_consecutive_names_in_a_comment_can_be_a_header() {
     }
 }
 
+#[test]
+fn equal_titles_with_different_durations_are_not_merged() {
+    let text = b"user,track_name,duration_ms,rating\na,Home,201000,4\na,Home,185000,2\n";
+    assert!(read_dataset(text, None, ReadOptions::default()).is_err(), "the two tracks are merged");
+    let lines = ["a", "b"].map(|user| format!("{user},Home,1,4\n{user},Home,2,2\n{user},Low,3,4\n{user},Low,4,2\n"));
+    assert_columns_required(&format!("user,track_name,duration_ms,rating\n{}", lines.concat()), "line 3", "1,3,4");
+}
+
+#[test]
+fn a_column_with_an_unknown_name_is_not_misread() {
+    let texts = [
+        "genre,track_id,rating\nrock,7,4\n",
+        "user,track,liked,rating\na,7,1,3.85\n",
+        "user,song,singer,rating\na,Home,x,4\na,Home,y,2\n",
+    ];
+    assert_all_refused(&texts);
+}
+
+fn assert_all_refused(texts: &[&str]) {
+    let count = texts.iter().filter(|text| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_ok()).count();
+    assert!(count == 0, "{count} of {} files are misread", texts.len());
+}
+
+#[test]
+fn a_file_without_a_rating_column_is_refused() {
+    let texts = [
+        "user_id,track_id,last_played,skip_count\na,7,1700000000,4\n",
+        "user_id,track_id,timestamp,skip_count\na,7,1700000000,4\n",
+        "user_id,artist_id,play_rank\na,7,4\n",
+    ];
+    assert_all_refused(&texts);
+}
+
+#[test]
+fn a_narrow_matrix_of_users_and_tracks_is_refused() {
+    let result = read_dataset(b"id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
+    assert!(result.is_err(), "the matrix is read as a list");
+}
+
+#[test]
+fn a_header_with_one_plausible_reading_is_not_refused() {
+    for text in ["user_id,artist_id,cnt\na,7,4\n", "user_id,track_id,user_preference\na,7,4\n"] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4");
+    }
+}
+
+#[test]
+fn a_column_with_an_unknown_name_distinguishes_equal_titles_on_any_line() {
+    let lines = String::from_iter((0..200).map(|index| format!("a,{index},1,4\n")));
+    for name in ["singer", "year", "release_date", "length_ms", "track_time"] {
+        let text = format!("user,song,{name},rating\n{lines}a,Home,1,4\nb,Home,2,2\n");
+        assert_columns_required(&text, "line 203: the track \"Home\" has \"2\"", "1,2,4");
+    }
+    for name in ["album", "device"] {
+        let text = format!("user,track,{name},rating\na,7,x,4\nb,7,y,2\n");
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/7=4 b/7=2");
+    }
+}
+
+#[test]
+fn a_rating_that_depends_only_on_the_track_is_refused_beside_an_unknown_column() {
+    let lines = (0..20).map(|user| format!("{user},{0},{1},3.{0}\n", user % 3, user % 2));
+    let lines = String::from_iter(lines);
+    for name in ["thumb", "user_vote", "likes_song"] {
+        let text = format!("user_id,track_id,{name},rating\n{lines}");
+        assert_columns_required(&text, "line 1: column 4 has one value for each track", "1,2,3");
+        describe_ratings(text + "20,0,1,5\n", ReadOptions::default());
+    }
+}
+
+#[test]
+fn a_table_with_a_repeated_user_is_not_a_matrix() {
+    for (header, line) in [("", 1), ("id,Help,Low,Home\n", 2)] {
+        let text = format!("{header}a,5,3,0\nb,4,1,\nc,2,1,NA\n");
+        assert_columns_required(&text, &format!("line {line}: the table resembles a matrix"), "1,2,3");
+        assert_eq!(describe_ratings(text + "c,9,2,0\n", ReadOptions::default()), "a/5=3 b/4=1 c/2=1 c/9=2");
+    }
+}
+
+#[test]
+fn a_line_with_a_missing_value_is_refused() {
+    for (text, expected) in [
+        ("a,7,4\n#1fan,7,\n", "line 2: the line starts like a comment"),
+        ("a,x,4\n#1fan,x,NA\n", "line 2: the line starts like a comment"),
+        ("test_user,x,NA\nb,y,2\n", "line 1: the line has no number"),
+        ("who,what,y\na,x,NA\nb,y,2\n", "line 2: the line has no number"),
+        ("a,7,4\nNULL,7,2\n", "line 2: the user in column 1 is NULL"),
+        ("a\t7\t4\nb\t\\N\t2\n", "line 2: the track in column 2 is \\N"),
+        ("a,7,4\nb,NULL,2\n", "line 2: the track in column 2 is NULL"),
+    ] {
+        let message = read_dataset(text.as_bytes(), None, ReadOptions::default()).err().expect(text).to_string();
+        assert!(message.contains(expected), "{text:?}: {message}");
+    }
+    assert_columns_required("NULL,7,4\n", "is NULL", "1,2,3");
+}
+
+#[test]
+fn a_label_in_a_comment_does_not_shift_the_columns() {
+    for comment in ["# Format: user track rating", "# MovieLens user item rating", "# My data user track time rating"] {
+        assert_columns_required(&format!("{comment}\na 7 4 9\n"), "the comment can be a header", "1,2,3");
+    }
+    for comment in ["# Format: user track rating", "#Source - web export"] {
+        assert_eq!(describe_ratings(format!("{comment}\na 7 4\n"), ReadOptions::default()), "a/7=4");
+    }
+}
+
+#[test]
+fn names_that_resemble_missing_values_are_text() {
+    let text = "NaN,None,4\nNA,\"NULL\",2\nNone,NA,1\n";
+    assert_eq!(describe_ratings(text, ReadOptions::default()), "NaN/None=4 NA/NULL=2 None/NA=1");
+}
+
+#[test]
+fn three_columns_in_the_usual_order_need_not_all_have_known_names() {
+    for header in [
+        "user_id,music_id,rating",
+        "profile_id,track_id,rating",
+        "u,i,rating",
+        "msno,song_id,target",
+        "user_id,song_id,play_cnt",
+        "user_id,song_id,frequency",
+        "user_id,track_id,ratings_1_5",
+        "# user,music,rating",
+    ] {
+        assert_eq!(describe_ratings(format!("{header}\na,7,4\n"), ReadOptions::default()), "a/7=4");
+    }
+    assert_columns_required("user_id,rating,title,date\na,4,Great,2024-01-05\n", "does not name a track", "1,3,2");
+}
+
+#[test]
+fn a_column_distinguishes_titles_only_if_it_is_constant_for_most() {
+    let create_text = |name: &str, get_value: fn(u8, u8) -> u8| {
+        let pairs = (0..3).flat_map(|user| (b'a'..=b'z').map(move |track| (user, track)));
+        let lines =
+            pairs.map(|(user, track)| format!("u{user},{},{user},{}\n", char::from(track), get_value(user, track)));
+        format!("user,song,rating,{name}\n{}u0,Home,4,1\nu1,Home,2,2\n", String::from_iter(lines))
+    };
+    for name in ["time_stamp", "scrobbled_at", "duration", "rating_year", "device"] {
+        describe_ratings(create_text(name, |user, track| user + track), ReadOptions::default());
+    }
+    describe_ratings(create_text("device", |_, _| 1), ReadOptions::default());
+    for name in ["Time", "performer"] {
+        assert_columns_required(&create_text(name, |_, track| track), "line 81: the track \"Home\"", "1,2,3");
+    }
+    for name in ["comment", "country", "local_id", "id"] {
+        let text = format!("user,track_name,{name},rating\na,Home,1,4\na,Home,2,2\n");
+        assert_columns_required(&text, "line 3: the track \"Home\"", "1,2,4");
+    }
+}
+
+#[test]
+fn columns_and_comments_about_the_export_do_not_cause_a_refusal() {
+    for text in [
+        "row_id,user,track_name,rating\n1,a,70,4\n2,b,70,2\n3,c,70,1\n",
+        "user,track,rating,date_liked,last_liked,liked\na,70,4,1,1,1\nb,70,2,2,2,0\nc,70,1,3,3,0\n",
+        "a,70,4,3001\nb,70,2,3500\nc,70,1,4000\n",
+        "# timestamp user item rating\n9 a 70 4\n9 b 70 2\n9 c 70 1\n",
+        "#Exported,2024-01-05,\nuser,track,rating\na,70,4\nb,70,2\nc,70,1\n",
+    ] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), "a/70=4 b/70=2 c/70=1");
+    }
+}
+
+#[test]
+fn stars_are_not_preferred_to_plays() {
+    assert_columns_required("user,track,plays,stars\na,7,90,0\n", "the rating can be in column 4 or 3", "1,2,3");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "8 of 8 files are refused")]
+    #[should_panic(expected = "6 of 6 files are refused")]
     fn a_file_with_one_plausible_reading_is_not_refused() {
         let cases = [
             ("user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n", None),
             ("id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n", None),
-            ("user_id,artist_id,cnt\na,7,4\n", None),
-            ("user_id,track_id,user_preference\na,7,4\n", None),
             ("user_id,track_id,stars,plays\na,7,4,90\n", None),
             ("# Music ratings dataset\na 7 4\n", None),
             ("# Play counts, one line per user and track, no header\na,7,4\n", None),
@@ -570,47 +736,15 @@ mod known_issues {
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "the two tracks are merged")]
-    fn equal_titles_with_different_durations_are_not_merged() {
-        let text = b"user,track_name,duration_ms,rating\na,Home,201000,4\na,Home,185000,2\n";
-        assert!(read_dataset(text, None, ReadOptions::default()).is_err(), "the two tracks are merged");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "3 of 3 files are misread")]
-    fn a_column_with_an_unknown_name_is_not_misread() {
-        let texts = [
-            "genre,track_id,rating\nrock,7,4\n",
-            "user,track,liked,rating\na,7,1,3.85\n",
-            "user,song,singer,rating\na,Home,x,4\na,Home,y,2\n",
-        ];
-        assert_all_refused(&texts);
-    }
-
-    fn assert_all_refused(texts: &[&str]) {
-        let count =
-            texts.iter().filter(|text| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_ok()).count();
-        assert!(count == 0, "{count} of {} files are misread", texts.len());
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "3 of 3 files are misread")]
-    fn a_file_without_a_rating_column_is_refused() {
-        let texts = [
-            "user_id,track_id,last_played,skip_count\na,7,1700000000,4\n",
-            "user_id,track_id,timestamp,skip_count\na,7,1700000000,4\n",
-            "user_id,artist_id,play_rank\na,7,4\n",
-        ];
-        assert_all_refused(&texts);
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the matrix is read as a list")]
-    fn a_narrow_matrix_of_users_and_tracks_is_refused() {
-        let result = read_dataset(b"id,1,2,3\na,5.0,3.0,0.0\nb,4.0,0.0,1.0\n", None, ReadOptions::default());
-        assert!(result.is_err(), "the matrix is read as a list");
+    #[should_panic(expected = "6 of 6 files are misread")]
+    fn a_table_without_known_names_is_not_misread() {
+        assert_all_refused(&[
+            "cancion,usuario,nota\n7,a,4\n",
+            "5,3,0,1\n4,0,0,1\n5,1,0,5\n",
+            "id,1,2\na,5,3\nb,4,0\n",
+            "id,1,2,3\na,50,3,0\nb,4,0,12\n",
+            "mood,track_id,rating\ncalm,7,4\n",
+            "user,song,performer,rating\na,Home,x,4\na,Home,y,2\n",
+        ]);
     }
 }
