@@ -13,12 +13,12 @@ coordinators and workers (3 of 3 runs), and when one of the helper's workers sta
 the layout of round N, deleted its segments and could release round N+1. Workers never go back, so they could not sum round N again, which an operator that has lost a build needs.
 
 **Fix.** The helper treats the publication in its last block as voidable until the leader's status or a worker's record names exactly that block. Meanwhile its workers keep
-version N, delete nothing and sum no later round. The status and the list of models omit N+1, and a request for the latest record fails. The leader sends its status at once after a publication.
+version N, delete nothing and sum no later round. The status and the list of models omit N+1, and a request for its record or its manifest fails, through a gateway too. The leader sends its status at once after a publication.
 The workers get the version together with the record of its block, so a later loss of that block from both ledgers [stops the deployment](publication-rolled-back-by-two-restores.md).
 An earlier attempt kept the publication in the replacement, and [lost an ack](replacement-concealed-a-lost-ack.md).
 
-**Cost.** No format changes. The helper's workers load a version later, by the leader's commit and one message. If the primaries lose contact between those two, phones keep fetching
-version N, but a fetch that requires N+1 fails until the outage ends, and so does one at a leader's worker that has restarted.
+**Cost.** No format changes. The helper's workers load a version later, by the leader's commit and one message. If the primaries lose contact between those two, this fix
+[stalled fetches](withheld-version-stalled-fetches.md) and [blocked drains](voidable-version-blocked-a-drain.md), and [the status can still decrease](helper-status-shows-a-voidable-version.md).
 
 **Limits.** Version 0 is shown at once, because no worker records its block. A helper's new primary without workers, or one that lacks a recorded block, shows its whole ledger, and reports it as unsynchronized.
 The coordinators' metric of the published version still follows each replica's ledger.

@@ -130,7 +130,7 @@ pub struct Scheduler {
     distributed_version: Option<Version>,
     /// The time of the last scan, and the chain's open round and next version then.
     last_scan: Option<(Duration, (Round, Version))>,
-    /// Whether the chain of the last scan had caught up and had no voidable version. No other names every required blob.
+    /// Whether the chain of the last scan had caught up. No other names every required blob.
     is_scan_synchronized: bool,
 }
 
@@ -410,8 +410,11 @@ impl Scheduler {
         let interval = SCAN_INTERVAL.max(batch_interval_count * self.get_batch_interval());
         if self.last_scan.is_none_or(|(time, last_position)| last_position != position || now >= time + interval) {
             self.last_scan = Some((now, position));
-            self.is_scan_synchronized = conditions.is_synchronized && conditions.is_publication_final(chain);
-            let conditions = Conditions { is_synchronized: self.is_scan_synchronized, ..conditions.clone() };
+            self.is_scan_synchronized = conditions.is_synchronized;
+            let is_final = conditions.is_publication_final(chain);
+            self.storage.has_voidable_version = !is_final;
+            let conditions =
+                Conditions { is_synchronized: conditions.is_synchronized && is_final, ..conditions.clone() };
             self.storage.collect_garbage(chain, &conditions, &mut self.membership);
             self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }

@@ -27,6 +27,8 @@ pub(super) struct Storage {
     has_scanned: bool,
     /// During a catch-up: the progress of the active and recent blobs that have no copy. Older ones follow afterwards.
     catch_up: Option<RepairProgress>,
+    /// Whether the last publication can be voided. The chain no longer names the segments that its round would need.
+    pub(super) has_voidable_version: bool,
     sweep: ArchiveSweep,
     proposed: ProposedBlobs,
     /// The number of active or recent blobs that lacked copies at the last scan.
@@ -267,8 +269,11 @@ impl Storage {
 
     /// Returns the blobs that rounds and fetches need, the most urgent first.
     fn list_active_blobs(&self, chain: &Chain) -> impl Iterator<Item = BlobId> {
+        let retained_segments =
+            self.holders.keys().take_while(|blob| self.has_voidable_version && matches!(blob, BlobId::Segment(_)));
         chain
             .list_active_blobs()
+            .chain(retained_segments.copied())
             .chain(self.list_version_blobs(chain.get_next_version()))
             .chain(self.proposed.approved.iter().copied())
     }

@@ -3,6 +3,7 @@
 //! If both operators' ledgers are old, they agree with each other and would sign new blocks in place of acked ones. Only
 //! the workers know better, from their [`LedgerRecord`](duet_control::LedgerRecord).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -14,6 +15,7 @@ use tokio::time::sleep;
 use super::cosigning::CHECKPOINT_TIMEOUT;
 use super::term::{PrimaryState, wait_for_signal};
 use crate::api::{GetCheckpoint, GetHeight};
+use crate::gateway::ConfirmVersion;
 
 /// Every worker writes each new block that the primary sends, so between publications it changes at most this often.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +32,8 @@ pub(super) struct AckRecords {
     latest_block: Option<AckedBlock>,
     /// Leader: when `latest_block` was read from the chain, and the next version then.
     sample: Option<(Duration, Version)>,
+    /// Helper: the latest version for which a worker of the leader has relayed fetches.
+    relayed_version: Option<Version>,
 }
 
 /// The ledger lacks a block that a worker has recorded.
@@ -120,6 +124,21 @@ impl PrimaryState {
             self.coordinator
                 .read_chain(|chain| records.find_voidable_version(chain).unwrap_or(chain.get_next_version()))
         })
+    }
+
+    pub(super) async fn handle_confirm_version(self: Arc<Self>, request: ConfirmVersion) -> Result<()> {
+        let is_published = self.coordinator.read_chain(|chain| request.version < chain.get_next_version());
+        let mut records = self.ack_records.lock();
+        records.relayed_version = records.relayed_version.max(is_published.then_some(request.version));
+        self.scheduler_signal.notify_one();
+        Ok(())
+    }
+
+    /// Helper: returns the first version that the workers must not load. A relayed fetch shows the leader's commit too, but
+    /// the next primary would not know of it, so queries use [`Self::find_first_voidable_version`].
+    pub(super) fn find_first_withheld_version(&self) -> Option<Version> {
+        let first = self.find_first_voidable_version()?;
+        Some(Version(first.0 + u64::from(self.ack_records.lock().relayed_version == Some(first))))
     }
 
     pub(super) fn find_missing_acks(&self) -> Option<MissingAcks> {

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_control::TIMING;
-use duet_ledger::RetainedModel;
+use duet_ledger::{RetainedModel, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 use tokio::time::{Instant, sleep};
 
 use super::term::PrimaryState;
-use crate::api::{GetHead, GetLedgerStatus, GetVersion, LedgerStatus, ListModels};
+use crate::api::{GetHead, GetLedgerStatus, GetManifest, GetVersion, LedgerStatus, ListModels};
 
 /// The leader's commit and its next status usually take a few milliseconds.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -27,6 +27,20 @@ impl PrimaryState {
         request: GetVersion,
     ) -> Result<Option<SignedVersion>> {
         self.check_finality(self.clone().handle_get_version(request).await?).await
+    }
+
+    pub(super) async fn handle_get_final_manifest(
+        self: Arc<Self>,
+        request: GetManifest,
+    ) -> Result<Option<SignedModel>> {
+        let model = self.clone().handle_get_manifest(request).await?;
+        // A model that the ledger lacks comes from the workers, which record only committed versions.
+        let next_version = self.coordinator.read_chain(|chain| chain.get_next_version());
+        self.check_version_finality(
+            model.as_ref().map(SignedModel::get_version).filter(|version| *version < next_version),
+        )
+        .await?;
+        Ok(model)
     }
 
     pub(super) async fn handle_list_final_models(self: Arc<Self>, request: ListModels) -> Result<Vec<RetainedModel>> {
@@ -48,11 +62,15 @@ impl PrimaryState {
         Ok(status)
     }
 
-    /// Fails if `answer` is hidden. The leader may have committed it, so its absence cannot be claimed either.
     async fn check_finality(&self, answer: Option<SignedVersion>) -> Result<Option<SignedVersion>> {
-        let is_hidden = self.is_version_hidden(answer.as_ref().map(|signed| signed.record.version)).await;
+        self.check_version_finality(answer.as_ref().map(|signed| signed.record.version)).await.map(|()| answer)
+    }
+
+    /// Fails if `version` is hidden. The leader may have committed it, so its absence cannot be claimed either.
+    async fn check_version_finality(&self, version: Option<Version>) -> Result<()> {
+        let is_hidden = self.is_version_hidden(version).await;
         ensure!(!is_hidden, "the leader has not yet confirmed the last publication that the helper has signed");
-        Ok(answer)
+        Ok(())
     }
 
     /// Returns whether `version` is still voidable after [`COMMIT_TIMEOUT`].

@@ -28,7 +28,8 @@ impl PrimaryState {
             }
             Call::GetOpeningSeed(request) => Reply::GetOpeningSeed(self.handle_get_opening_seed(request).await?),
             Call::LocateBlob(request) => Reply::LocateBlob(self.handle_locate_blob(request).await?),
-            Call::GetVersion(request) => Reply::GetVersion(self.handle_get_version(request).await?),
+            Call::GetVersion(request) => Reply::GetVersion(self.handle_get_final_version(request).await?),
+            Call::ConfirmVersion(request) => Reply::ConfirmVersion(self.handle_confirm_version(request).await?),
         })
     }
 }

@@ -5,8 +5,28 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::WorkerCommand;
+use duet_protocol::Version;
+use duet_transport::{Method, Role, Side};
 
 use crate::api::{GetOpeningSeed, GetVersion, LocateBlob, PollCommands, PrimaryMethod, Register, Report, Submit};
+
+/// Helper: reports that the leader has committed a publication.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ConfirmVersion {
+    /// The version for which a worker of the leader has relayed fetches.
+    pub version: Version,
+}
+
+impl Method for ConfirmVersion {
+    const NAME: &'static str = "ConfirmVersion";
+    const SERVER: Role = Role::Coordinator;
+    const CALLERS: &'static [(Side, Role)] = &[(Side::Own, Role::Worker)];
+    type Response = Option<()>;
+}
+
+impl PrimaryMethod for ConfirmVersion {
+    type Output = ();
+}
 
 /// A call that a gateway can forward.
 pub(crate) trait ForwardedMethod: PrimaryMethod {
@@ -40,7 +60,7 @@ macro_rules! define_calls {
     };
 }
 
-define_calls!(Register, Report, PollCommands, Submit, GetOpeningSeed, LocateBlob, GetVersion);
+define_calls!(Register, Report, PollCommands, Submit, GetOpeningSeed, LocateBlob, GetVersion, ConfirmVersion);
 
 /// The results of a batch of calls, in which a command that goes to several workers appears once.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]

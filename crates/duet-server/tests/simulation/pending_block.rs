@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use duet_control::Objection;
-use duet_protocol::Party;
-use duet_server::api::{Cosign, ExchangeStatus};
+use duet_protocol::{Party, Version};
+use duet_server::api::{Cosign, ExchangeStatus, RelayFetches};
 use duet_transport::{EncodedCall, Method, Role, RpcError, Side};
 use futures::FutureExt;
 use futures::future::ready;
 
 use crate::endpoint::Message;
+use crate::hung_disks::{get_worker_status, run_until_condition};
 use crate::phone::Phone;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
 use crate::system::get_time;
@@ -130,6 +131,53 @@ fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
         };
         (0..30).take_while(is_waiting).count() as u64
     });
+}
+
+/// The leader has committed the version. In the control the helper has learned that before the outage.
+#[test]
+fn the_helper_serves_a_version_that_the_leader_requests_in_an_outage() {
+    assert_within_limit("seconds until the helper has answered", 3, |directory, has_trigger| {
+        let mut scenario = start_outage_after_publication(directory, has_trigger);
+        let version = Version(read_position(&scenario, Party::Leader).1 - 1);
+        let [leader, helper] = PARTIES.map(|party| scenario.list_workers(party)[0]);
+        let client = scenario.world.network.create_endpoint(leader).create_client();
+        let has_answer = Arc::new(AtomicBool::new(false));
+        let result_flag = has_answer.clone();
+        scenario.world.nodes[&leader].process.as_ref().unwrap().runtime.spawn(async move {
+            let request = RelayFetches { version, fetches: Vec::new() };
+            let result = client.call(Side::Peer, &helper.get_address(), request, Duration::from_secs(10)).await;
+            result_flag.store(matches!(result, Ok(Ok(_))), Ordering::Relaxed);
+        });
+        run_until_condition(&mut scenario, 10, |_| has_answer.load(Ordering::Relaxed))
+    });
+}
+
+/// In the control the helper's last publication is not voidable.
+#[test]
+fn a_drain_ends_while_a_publication_is_voidable() {
+    assert_within_limit("seconds until the worker is drained", 10, |directory, has_trigger| {
+        let mut scenario = start_outage_after_publication(directory, has_trigger);
+        let worker = scenario.list_workers(Party::Helper)[0];
+        scenario.world.settings[Party::Helper as usize].lock().draining_addresses.insert(worker.get_address());
+        run_until_condition(&mut scenario, 20, |scenario| get_worker_status(scenario, worker).is_drained)
+    });
+}
+
+/// The primaries lose contact once both have committed a publication: at once if `is_immediate`, or else 1 s later.
+fn start_outage_after_publication(directory: &Path, is_immediate: bool) -> Scenario {
+    let mut scenario = Scenario::start(directory, Options::default());
+    let outage_time = Arc::new(std::sync::OnceLock::new());
+    start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
+        if call.side == Side::Peer && outage_time.get().is_some_and(|time| get_time() >= *time) {
+            return ready(Err(RpcError::NoAnswer("timed out".into()))).boxed();
+        }
+        if get_time().as_secs() >= 10 && is_publishing_call(&call) {
+            outage_time.get_or_init(|| get_time() + Duration::from_secs((!is_immediate).into()));
+        }
+        endpoint.send(Message::Rpc(call)).boxed()
+    });
+    scenario.run_for(30);
+    scenario
 }
 
 /// A replacement with the publication would have the `AckedBlock` of its original, and could conceal the loss of that

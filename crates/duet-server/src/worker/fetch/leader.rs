@@ -1,24 +1,27 @@
 //! The leader's side of a fetch. It batches the requests, and pins one version for each batch.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::WorkerRole;
 use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, RequestKind, encode};
+use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, RequestKind, Version, encode};
 use duet_transport::Side;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use super::Fetcher;
+use super::tables::VERSION_TIMEOUT;
 use crate::Failure;
 use crate::api::{ForwardFetch, RelayFetches};
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::keyring::Token;
 
 /// One batch is scanned while others wait for the helper.
-const BATCH_SLOTS: usize = 3;
+pub(super) const BATCH_SLOTS: usize = 3;
 /// A scan reads the whole table, at about 40 ns a row however few keys it serves. Waiting this long for each row and
 /// thread keeps that fixed cost near 2% of the worker's cores, until [`MAX_LINGER`] limits it.
 const LINGER_PER_ROW: Duration = Duration::from_nanos(2000);
@@ -87,14 +90,45 @@ impl Fetcher {
         (LINGER_PER_ROW * rows_per_thread).min(if is_saturated { SATURATED_MAX_LINGER } else { MAX_LINGER })
     }
 
-    async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, _slot: OwnedSemaphorePermit) {
+    async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, slot: OwnedSemaphorePermit) {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let opened = self.keyring.open_requests(requests, Self::open_fetch).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
-        if jobs.is_empty() {
+        let (new_version_fetches, other_fetches): (Vec<_>, Vec<_>) = (jobs.into_iter())
+            .zip(opened.into_iter().map(|(key, _)| key))
+            .partition(|(job, _)| self.may_helper_lack_version(job.request.get_header().version));
+        let answer_other_fetches = async {
+            self.answer_fetches(other_fetches).await;
+            drop(slot);
+        };
+        futures::future::join(answer_other_fetches, self.answer_new_version_fetches(new_version_fetches)).await;
+    }
+
+    /// Returns whether `version` is this worker's newest, and the helper is not known to serve it.
+    fn may_helper_lack_version(&self, version: Version) -> bool {
+        version.0 > self.helper_version.load(Ordering::Relaxed)
+            && Some(version) >= self.tables.get_loaded_version()
+            && self.view.get_status().is_ok_and(|status| Some(version) > status.serving_version)
+    }
+
+    /// Answers `fetches` in a separate slot, so that their wait for the helper delays no other fetch.
+    async fn answer_new_version_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>) {
+        if fetches.is_empty() {
             return;
         }
-        let keys = Arc::new(opened.into_iter().map(|(key, _)| key).collect());
+        if let Ok(_slot) = timeout(VERSION_TIMEOUT, self.new_version_slots.acquire()).await {
+            return self.answer_fetches(fetches).await;
+        }
+        let failure = Failure::new(ErrorCode::Unavailable, "the helper does not yet serve the required version");
+        fetches.into_iter().for_each(|(job, _)| job.respond(Err(failure.clone())));
+    }
+
+    async fn answer_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>) {
+        if fetches.is_empty() {
+            return;
+        }
+        let (jobs, keys): (Vec<_>, Vec<_>) = fetches.into_iter().unzip();
+        let keys = Arc::new(keys);
         let mut result = self.answer_with_helper(&jobs, &keys, false).await;
         if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::UnknownVersion) {
             // The helper has moved on to a newer version.
@@ -136,6 +170,7 @@ impl Fetcher {
             self.network.call_least_busy(Side::Peer, helpers, request, jobs.len()),
             self.scan_table(table, keys.clone())
         )?;
+        self.helper_version.fetch_max(version.record.version.0, Ordering::Relaxed);
         let combine = |(answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {
             Ok(encode(&FetchResponse::new((*version).clone(), answer, &helper_answer?)))
         };

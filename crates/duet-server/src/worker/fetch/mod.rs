@@ -8,6 +8,7 @@ mod table;
 mod tables;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use duet_control::WorkerRole;
 use duet_dpf::{FETCH_RANGE_ROWS, FetchKey, add_answer};
@@ -15,13 +16,14 @@ use duet_protocol::http::ErrorCode;
 use duet_protocol::{DeviceId, MaskSecret, OpeningKey, Party, Request};
 use duet_transport::Router;
 use rayon::prelude::*;
-use tokio::sync::{Mutex, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 pub(crate) use self::loader::TableLoader;
 use self::table::Table;
 pub(super) use self::table::split_serving_shard;
 pub(crate) use self::tables::ServingTables;
 use crate::Failure;
+use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
 use crate::worker::admission::AdmissionControl;
 use crate::worker::batching::{Batches, Queue, create_queue};
@@ -46,6 +48,11 @@ pub(crate) struct Fetcher {
     utilization_meter: UtilizationMeter,
     network: Arc<Network>,
     tables: Arc<ServingTables>,
+    uplink: Arc<Uplink>,
+    /// Leader: the latest version from which the helper has answered this worker.
+    helper_version: AtomicU64,
+    /// Leader: limits the batches that require a version which the helper may lack.
+    new_version_slots: Semaphore,
     queue: Queue,
     /// Locked by the loop that takes them.
     batches: Mutex<Batches>,
@@ -64,6 +71,9 @@ impl Fetcher {
             utilization_meter: shared.utilization_meter.clone(),
             network,
             tables,
+            uplink: shared.uplink.clone(),
+            helper_version: AtomicU64::new(0),
+            new_version_slots: Semaphore::new(leader::BATCH_SLOTS),
             queue,
             batches: Mutex::new(batches),
         }

@@ -17,7 +17,7 @@ use crate::worker::Shared;
 use crate::worker::view::wait_for_value;
 
 /// A fetch waits this long for a version that is still being loaded.
-const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The serving tables of this worker, which the [`TableLoader`](super::TableLoader) fills.
 pub(crate) struct ServingTables {
