@@ -10,7 +10,10 @@
 drain and fails. The primary does not do that by itself, because it cannot know whether the administrator has been told that the disk may be erased.
 The first attempt still reported success during such a shortage if no file was left to copy, which failed the test in 2 of 6 runs.
 
+A second tester that is a language model found three faults in that cancellation. It did not fire if the drain's own copies filled all other workers, or if one's disk failed, because the drain
+deferred that cordon. It also took `copy_count` from the administrator's file. The command now cancels during any shortage if its own worker is healthy, and the status has `copy_count`.
+
 **Cost.** While all disks are full, every drain is refused. A worker that fills after the command has ended or was interrupted still stops uploads, until another
 starts or `duet drain --cancel` runs.
 
-**Tests.** `a_drain_is_refused_if_too_few_workers_with_space_would_stay` and `a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits`.
+**Tests.** `a_drain_is_refused_if_too_few_workers_with_space_would_stay`, `a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits` and the three tests after it.

@@ -299,6 +299,8 @@ pub struct LedgerStatus {
     pub progress: Progress,
     /// The live workers.
     pub workers: Vec<WorkerStatus>,
+    /// The number of workers that must store each blob.
+    pub copy_count: usize,
     /// The addresses that are marked as draining, live or not.
     pub draining_addresses: Vec<String>,
     /// The other operator, if it has answered in the last seconds.

@@ -189,6 +189,7 @@ impl PrimaryState {
                 first_needed_key_expiry: key_window.first_needed.min(cosigner.find_peer_valid_expiry(now)),
                 progress: scheduler.get_progress(chain),
                 workers: scheduler.list_workers(),
+                copy_count: self.coordinator.policy.copy_count,
                 draining_addresses: settings.draining_addresses.iter().cloned().collect(),
                 peer,
                 changes: cosigner.get_change_status(now, ledger, &scheduler),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_control::{WorkerShortage, WorkerStatus};
+use duet_server::api::LedgerStatus;
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
 
@@ -40,11 +41,11 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
     runtime::block_on(async {
         let admin = config.open_admin()?;
         if cancel {
-            check_draining(&config, &admin, &address).await?;
+            check_draining(&admin, &address).await?;
             return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
         admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await?;
-        wait_until_drained(&admin, &address, config.open()?.get_config().policy.copy_count).await
+        wait_until_drained(&admin, &address).await
     })?;
     if cancel {
         println!("{address} takes work again.");
@@ -55,12 +56,12 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
 }
 
 /// Fails unless `address` has the mark of `duet drain`.
-pub async fn check_draining(config: &ConfigArgument, admin: &Admin, address: &str) -> Result<()> {
+pub async fn check_draining(admin: &Admin, address: &str) -> Result<()> {
     let status = admin.get_ledger_status().await?;
     if status.draining_addresses.iter().any(|other| other == address) {
         return Ok(());
     }
-    let (worker_count, copy_count) = (status.workers.len(), config.open()?.get_config().policy.copy_count);
+    let (worker_count, copy_count) = (status.workers.len(), status.copy_count);
     ensure!(
         worker_count >= copy_count,
         "the ledger may be out of date: it has no drain of {address}, but only {worker_count} of copy_count={copy_count} \
@@ -70,21 +71,24 @@ pub async fn check_draining(config: &ConfigArgument, admin: &Admin, address: &st
 }
 
 /// Cancels the drain and fails if uploads have needed the worker for [`SHORTAGE_TIMEOUT`].
-async fn wait_until_drained(admin: &Admin, address: &str, copy_count: usize) -> Result<()> {
+async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
     let mut seen_at = Instant::now();
     let mut shown: Option<(u32, Instant)> = None;
     let mut shortage_start: Option<Instant> = None;
     loop {
         match find_draining_worker(admin, address).await {
-            Ok((WorkerStatus { remaining_blob_count: count, is_drained, .. }, workers)) => {
+            Ok((WorkerStatus { remaining_blob_count: count, is_drained, state, load, .. }, status)) => {
                 seen_at = Instant::now();
+                let LedgerStatus { mut workers, copy_count, .. } = status;
+                // The drain itself defers the cordon of a worker that has failed.
+                workers.retain(|worker| worker.deferred_fault.is_none());
                 let shortage = WorkerShortage::find(&workers, copy_count).map(|shortage| match shortage {
                     WorkerShortage::TooFew => format!("fewer than copy_count={copy_count} other workers are active"),
                     WorkerShortage::DisksFull => {
                         format!("fewer than copy_count={copy_count} other workers have disk space")
                     }
                 });
-                let stops_uploads = shortage.is_some() && can_end_shortage(workers, address, copy_count);
+                let stops_uploads = shortage.is_some() && load.has_space && state.get_fault().is_none();
                 if is_drained && !stops_uploads {
                     return Ok(());
                 }
@@ -111,15 +115,9 @@ async fn wait_until_drained(admin: &Admin, address: &str, copy_count: usize) -> 
     }
 }
 
-/// Returns whether the worker at `address` could store uploads, and `copy_count` of `workers` could if none were draining.
-fn can_end_shortage(mut workers: Vec<WorkerStatus>, address: &str, copy_count: usize) -> bool {
-    workers.retain(|worker| worker.load.has_space && worker.state.get_fault().is_none());
-    workers.len() >= copy_count && workers.iter().any(|worker| worker.info.address == address)
-}
-
-/// Returns the worker at `address`, and all workers.
-async fn find_draining_worker(admin: &Admin, address: &str) -> Result<(WorkerStatus, Vec<WorkerStatus>)> {
-    let workers = admin.get_synchronized_status().await?.workers;
-    let worker = workers.iter().find(|worker| worker.info.address == address && worker.is_draining).cloned();
-    Ok((worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))?, workers))
+/// Returns the worker at `address`, and the status that lists it.
+async fn find_draining_worker(admin: &Admin, address: &str) -> Result<(WorkerStatus, LedgerStatus)> {
+    let status = admin.get_synchronized_status().await?;
+    let worker = status.workers.iter().find(|worker| worker.info.address == address && worker.is_draining).cloned();
+    Ok((worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))?, status))
 }

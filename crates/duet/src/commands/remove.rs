@@ -32,7 +32,7 @@ pub fn run(Arguments { address, config }: Arguments) -> Result<()> {
         let workers = admin.get_ledger_status().await?.workers;
         let message = format!("{address} is still running; run `duet drain {address}` and stop it first");
         ensure!(workers.iter().all(|worker| worker.info.address != address || worker.is_draining), message);
-        check_draining(&config, &admin, &address).await?;
+        check_draining(&admin, &address).await?;
         let deadline = Instant::now() + (WORKER_TIMEOUT_COUNT * worker_timeout).max(MIN_TIMEOUT);
         while !admin.remove_worker(&address).await? {
             ensure!(Instant::now() < deadline, message);

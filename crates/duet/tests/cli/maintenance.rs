@@ -6,13 +6,14 @@ use std::path::Path;
 
 use duet_client::{ErrorCode, Outcome, VerifiedAck};
 use duet_config::{PARTIES, get_party_name};
-use duet_local::{Node, NodeId, NodeRole};
+use duet_local::{LocalCluster, Node, NodeId, NodeRole};
 use duet_protocol::{Party, Version};
 use duet_server::Change;
 use duet_server::api::Configure;
 use duet_transport::{Role, RpcError, Side};
 use futures::future::join_all;
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::support::phones::Phones;
 use crate::support::{
@@ -283,13 +284,13 @@ async fn a_pause_during_an_outage_holds_back_the_seal_in_the_pending_block() {
     assert_eq!(admin.get_ledger_status().await.unwrap().open_round, round);
 }
 
-/// No drain ends while the other operator is down after an election, so the disk fills while the command waits.
-#[tokio::test]
-async fn a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits() {
+/// Drains the leader's worker 0, and requires a cancellation after `inject_fault`. No drain ends while the other operator is
+/// down after an election, so the fault starts while the command waits.
+async fn assert_drain_is_cancelled(inject_fault: impl AsyncFnOnce(&LocalCluster)) -> (TempDir, LocalCluster) {
     let (directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
     let admin = cluster.get_admin(Party::Leader).unwrap();
     let [leader, helper] = PARTIES.map(|party| NodeId { party, role: NodeRole::Coordinator, index: 0 });
-    let [drained, full] = [0, 1].map(|index| NodeId { party: Party::Leader, role: NodeRole::Worker, index });
+    let drained = NodeId { party: Party::Leader, role: NodeRole::Worker, index: 0 };
     cluster.kill(helper).unwrap();
     cluster.kill(leader).unwrap();
     cluster.start(leader).unwrap();
@@ -299,15 +300,53 @@ async fn a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits() {
     tokio::join!(assert_failure(directory.path(), &arguments, "is cancelled, because"), async {
         let is_draining = async || !admin.get_ledger_status().await.unwrap().draining_addresses.is_empty();
         wait_until("the drain is accepted", is_draining).await;
-        cluster.kill(full).unwrap();
-        cluster.extend_environment(full, [("DUET_MAX_DISK_BYTES", "1".into())]);
-        cluster.start(full).unwrap();
-        let is_full =
-            async || admin.get_ledger_status().await.unwrap().workers.iter().any(|worker| !worker.load.has_space);
-        wait_until("the worker is full", is_full).await;
+        inject_fault(&cluster).await;
+        wait_until("the fault is reported", async || {
+            let workers = admin.get_ledger_status().await.unwrap().workers;
+            workers.iter().any(|worker| !worker.load.has_space || worker.deferred_fault.is_some())
+        })
+        .await;
         cluster.start(helper).unwrap();
     });
+    (directory, cluster)
+}
+
+fn fill_disk(cluster: &LocalCluster, index: usize) {
+    let worker = NodeId { party: Party::Leader, role: NodeRole::Worker, index };
+    cluster.kill(worker).unwrap();
+    cluster.extend_environment(worker, [("DUET_MAX_DISK_BYTES", "1".into())]);
+    cluster.start(worker).unwrap();
+}
+
+#[tokio::test]
+async fn a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits() {
+    let (directory, _cluster) = assert_drain_is_cancelled(async |cluster| fill_disk(cluster, 1)).await;
     Phones::open(directory.path()).upload().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drain_is_cancelled_if_all_remaining_workers_fill() {
+    assert_drain_is_cancelled(async |cluster| (1..3).for_each(|index| fill_disk(cluster, index))).await;
+}
+
+#[tokio::test]
+async fn a_drain_is_cancelled_if_the_disk_of_a_remaining_worker_fails() {
+    assert_drain_is_cancelled(async |cluster| {
+        let worker = cluster.get_node(NodeId { party: Party::Leader, role: NodeRole::Worker, index: 1 }).unwrap();
+        fs::rename(&worker.data_directory, worker.data_directory.with_file_name("detached")).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_drain_uses_the_copy_count_of_the_primary() {
+    let (directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
+    let path = cluster.get_config_path(Party::Leader);
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.contains("copy_count = 2"));
+    fs::write(&path, text.replace("copy_count = 2", "copy_count = 3")).unwrap();
+    let worker = cluster.get_node(NodeId { party: Party::Leader, role: NodeRole::Worker, index: 0 }).unwrap();
+    run_duet(directory.path(), &format!("drain --config leader/duet.toml {}", worker.rpc.advertised)).await;
 }
 
 #[tokio::test]
