@@ -10,4 +10,4 @@ Its status showed N, N+1 and N. The last two answers were marked as unsynchroniz
 **Fix.** None; the bug is open. Two designs were rejected without a trial. Hiding N+1 in that state makes the status decrease whenever the previous primary had shown it.
 Showing it for the rest of the term makes the status decrease if the block is voided. A fix needs the confirmation in the helper's replicated log.
 
-**Test.** None.
+**Test.** `the_status_of_a_restarted_helper_does_not_decrease_when_its_workers_register` is expected to fail.

@@ -17,3 +17,4 @@ The confirmation is not durable, so the helper's status and models still omit N+
 **Test.** `the_helper_serves_a_version_that_the_leader_requests_in_an_outage` in `crates/duet-server/tests/simulation/pending_block.rs`. The separate slots have no test of their own.
 In one run of the tester's script with cut links, all 100 fetches took under 1 s.
 In one run that killed the helper's coordinators, the 80 new phones took under 1 s, but the 20 participants had no answer in 45 s. That part of the regression is open.
+`a_helper_without_a_primary_serves_the_version_that_it_signed_last` is expected to fail.

@@ -94,6 +94,8 @@ define_methods! {
     Primary GetOpeningSeed { id: SealingKeyId } -> Secret, callers: [WORKER];
     /// Returns the workers that store a blob, and then those that have a damaged copy.
     Primary LocateBlob { id: BlobId } -> Vec<WorkerInfo>, callers: [WORKER, ADMIN];
+    /// Helper: reports that a worker of the leader has relayed fetches for `version`, so the leader has committed it.
+    Primary ConfirmVersion { version: Version } -> (), callers: [WORKER];
     /// Returns the list of a round that is sealed or was published recently.
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns a published version whose list is retained.

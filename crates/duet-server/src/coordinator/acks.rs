@@ -14,8 +14,7 @@ use tokio::time::sleep;
 
 use super::cosigning::CHECKPOINT_TIMEOUT;
 use super::term::{PrimaryState, wait_for_signal};
-use crate::api::{GetCheckpoint, GetHeight};
-use crate::gateway::ConfirmVersion;
+use crate::api::{ConfirmVersion, GetCheckpoint, GetHeight};
 
 /// Every worker writes each new block that the primary sends, so between publications it changes at most this often.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);

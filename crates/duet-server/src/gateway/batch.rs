@@ -5,28 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::WorkerCommand;
-use duet_protocol::Version;
-use duet_transport::{Method, Role, Side};
 
-use crate::api::{GetOpeningSeed, GetVersion, LocateBlob, PollCommands, PrimaryMethod, Register, Report, Submit};
-
-/// Helper: reports that the leader has committed a publication.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ConfirmVersion {
-    /// The version for which a worker of the leader has relayed fetches.
-    pub version: Version,
-}
-
-impl Method for ConfirmVersion {
-    const NAME: &'static str = "ConfirmVersion";
-    const SERVER: Role = Role::Coordinator;
-    const CALLERS: &'static [(Side, Role)] = &[(Side::Own, Role::Worker)];
-    type Response = Option<()>;
-}
-
-impl PrimaryMethod for ConfirmVersion {
-    type Output = ();
-}
+use crate::api::{
+    ConfirmVersion, GetOpeningSeed, GetVersion, LocateBlob, PollCommands, PrimaryMethod, Register, Report, Submit,
+};
 
 /// A call that a gateway can forward.
 pub(crate) trait ForwardedMethod: PrimaryMethod {

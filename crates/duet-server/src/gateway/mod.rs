@@ -10,7 +10,7 @@ mod uplink;
 
 use std::time::Duration;
 
-pub use batch::{Call, ConfirmVersion, Replies, Reply};
+pub use batch::{Call, Replies, Reply};
 use duet_control::{Member, WorkerDirectory};
 pub(crate) use forwarder::Forwarder;
 pub(crate) use uplink::Uplink;

@@ -138,18 +138,23 @@ fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
 fn the_helper_serves_a_version_that_the_leader_requests_in_an_outage() {
     assert_within_limit("seconds until the helper has answered", 3, |directory, has_trigger| {
         let mut scenario = start_outage_after_publication(directory, has_trigger);
-        let version = Version(read_position(&scenario, Party::Leader).1 - 1);
-        let [leader, helper] = PARTIES.map(|party| scenario.list_workers(party)[0]);
-        let client = scenario.world.network.create_endpoint(leader).create_client();
-        let has_answer = Arc::new(AtomicBool::new(false));
-        let result_flag = has_answer.clone();
-        scenario.world.nodes[&leader].process.as_ref().unwrap().runtime.spawn(async move {
-            let request = RelayFetches { version, fetches: Vec::new() };
-            let result = client.call(Side::Peer, &helper.get_address(), request, Duration::from_secs(10)).await;
-            result_flag.store(matches!(result, Ok(Ok(_))), Ordering::Relaxed);
-        });
-        run_until_condition(&mut scenario, 10, |_| has_answer.load(Ordering::Relaxed))
+        measure_relay_seconds(&mut scenario)
     });
+}
+
+/// Returns the seconds until the helper answers a relay for the leader's latest version, at most 10.
+fn measure_relay_seconds(scenario: &mut Scenario) -> u64 {
+    let version = Version(read_position(scenario, Party::Leader).1 - 1);
+    let [leader, helper] = PARTIES.map(|party| scenario.list_workers(party)[0]);
+    let client = scenario.world.network.create_endpoint(leader).create_client();
+    let has_answer = Arc::new(AtomicBool::new(false));
+    let result_flag = has_answer.clone();
+    scenario.world.nodes[&leader].process.as_ref().unwrap().runtime.spawn(async move {
+        let request = RelayFetches { version, fetches: Vec::new() };
+        let result = client.call(Side::Peer, &helper.get_address(), request, Duration::from_secs(10)).await;
+        result_flag.store(matches!(result, Ok(Ok(_))), Ordering::Relaxed);
+    });
+    run_until_condition(scenario, 10, |_| has_answer.load(Ordering::Relaxed))
 }
 
 /// In the control the helper's last publication is not voidable.
@@ -295,4 +300,42 @@ fn read_position(scenario: &Scenario, party: Party) -> (u64, u64) {
     let coordinators = ids.iter().filter_map(|id| scenario.world.nodes[id].get_coordinator());
     let positions = coordinators.map(|node| node.read_chain(|chain| (chain.get_epoch(), chain.get_next_version().0)));
     positions.max().unwrap_or_default()
+}
+
+/// In each control the helper has learned of the leader's commit before the outage.
+mod known_issues {
+    use super::*;
+    use crate::publication::set_down;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds until the helper has answered")]
+    fn a_helper_without_a_primary_serves_the_version_that_it_signed_last() {
+        assert_within_limit("seconds until the helper has answered", 3, |directory, has_trigger| {
+            let mut scenario = start_outage_after_publication(directory, has_trigger);
+            let coordinators = scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator);
+            set_down(&mut scenario, &coordinators, true);
+            measure_relay_seconds(&mut scenario)
+        });
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "versions by which the status decreases")]
+    fn the_status_of_a_restarted_helper_does_not_decrease_when_its_workers_register() {
+        assert_within_limit("versions by which the status decreases", 0, |directory, has_trigger| {
+            let mut scenario = start_outage_after_publication(directory, has_trigger);
+            let [leaders, helpers] = PARTIES.map(|party| scenario.world.topology.list_nodes(party, Role::Coordinator));
+            scenario.cut_links(&leaders, &helpers);
+            let groups = [helpers, scenario.list_workers(Party::Helper)];
+            set_down(&mut scenario, &groups.concat(), true);
+            let [first_version, last_version] = groups.map(|nodes| {
+                set_down(&mut scenario, &nodes, false);
+                scenario.run_for(10);
+                let checkers = scenario.world.checkers.lock();
+                checkers.statuses[Party::Helper as usize].as_ref().unwrap().published_version.unwrap().0
+            });
+            first_version.saturating_sub(last_version)
+        });
+    }
 }

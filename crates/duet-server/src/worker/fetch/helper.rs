@@ -9,8 +9,7 @@ use duet_protocol::{MaskSecret, MaskedAnswer, RequestKind};
 use super::Fetcher;
 use super::tables::VERSION_TIMEOUT;
 use crate::Failure;
-use crate::api::RelayFetches;
-use crate::gateway::ConfirmVersion;
+use crate::api::{ConfirmVersion, RelayFetches};
 use crate::worker::compute::Priority;
 
 /// The answer to each fetch of a batch, or why the whole batch has none.
