@@ -5,11 +5,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
-use duet_client::{Error, FileStorage};
+use bytes::Bytes;
+use duet_client::{Error, FileStorage, Storage};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -17,12 +18,17 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::DuetError;
 
-/// The longest wait for a directory's lock, which a cancelled call holds until its write has ended.
+/// The longest wait for a directory's lock that an open phone or another process holds.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for a lock that a closed phone of this process holds until its writes have ended.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The calls that were still running when their phone was closed, by state directory.
 static ORPHANED_CALLS: Mutex<Vec<(PathBuf, AbortHandle)>> = Mutex::new(Vec::new());
+
+/// The [`TrackedStorage`] values of closed phones, by state directory.
+static CLOSED_STORAGES: Mutex<Vec<(PathBuf, Weak<()>)>> = Mutex::new(Vec::new());
 
 /// The runtime of all calls, with the ID of the process that has its thread.
 static RUNTIME: OnceLock<(u32, Handle)> = OnceLock::new();
@@ -48,26 +54,59 @@ impl Cancellation {
     }
 }
 
+/// A storage whose reference count falls to 0 after it has unlocked its directory.
+pub(crate) struct TrackedStorage {
+    storage: FileStorage,
+    _reference: Arc<()>,
+}
+
+impl Storage for TrackedStorage {
+    fn load(&mut self) -> io::Result<Option<Bytes>> {
+        self.storage.load()
+    }
+
+    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.storage.store(bytes)
+    }
+}
+
 /// The running calls of one phone.
 pub(crate) struct Calls {
     state_directory: PathBuf,
+    storage_reference: Weak<()>,
     tasks: Mutex<Vec<AbortHandle>>,
 }
 
 impl Calls {
     /// Opens `state_directory`, after ending the calls of any closed phone that still holds it.
-    pub(crate) fn open_storage(state_directory: &Path) -> io::Result<(Self, FileStorage)> {
+    pub(crate) fn open_storage(state_directory: &Path) -> io::Result<(Self, TrackedStorage)> {
         let (state_directory, start_time) = (std::path::absolute(state_directory)?, Instant::now());
         loop {
             let is_in_directory = |(directory, _): &mut (PathBuf, _)| *directory == state_directory;
             ORPHANED_CALLS.lock().extract_if(.., is_in_directory).for_each(|(_, task)| task.abort());
+            let timeout = if is_locked_by_closed_phone(&state_directory) { WRITE_TIMEOUT } else { LOCK_TIMEOUT };
             match FileStorage::open(&state_directory) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock && start_time.elapsed() < LOCK_TIMEOUT => {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && start_time.elapsed() < timeout => {
                     thread::sleep(LOCK_POLL_INTERVAL);
                 }
-                result => return Ok((Self { state_directory, tasks: Mutex::default() }, result?)),
+                result => {
+                    let reference = Arc::new(());
+                    let calls = Self {
+                        state_directory,
+                        storage_reference: Arc::downgrade(&reference),
+                        tasks: Mutex::default(),
+                    };
+                    return Ok((calls, TrackedStorage { storage: result?, _reference: reference }));
+                }
             }
         }
+    }
+
+    /// Makes [`Self::open_storage`] wait for this phone's remaining writes.
+    fn register_closed_storage(&self) {
+        let mut storages = CLOSED_STORAGES.lock();
+        storages.push((self.state_directory.clone(), self.storage_reference.clone()));
+        storages.retain(|(_, reference)| reference.strong_count() > 0);
     }
 
     /// Starts `call`, and returns a future that borrows nothing and aborts the call when it is dropped.
@@ -103,6 +142,7 @@ impl Calls {
     /// Aborts the running calls, and waits until their callers have been notified.
     pub(crate) fn abort_calls(&self) {
         let Some(runtime) = get_runtime() else { return };
+        self.register_closed_storage();
         let (tasks, (sender, receiver)) = (std::mem::take(&mut *self.tasks.lock()), mpsc::channel());
         tasks.iter().for_each(AbortHandle::abort);
         // The runtime has one thread, so this task cannot run between the end of a call and the start of its notification.
@@ -118,6 +158,15 @@ impl Calls {
         });
         let _ = receiver.recv_timeout(LOCK_TIMEOUT);
     }
+}
+
+/// Returns false in a forked process, which lacks the threads that would end the writes.
+fn is_locked_by_closed_phone(state_directory: &Path) -> bool {
+    !is_forked()
+        && CLOSED_STORAGES
+            .lock()
+            .iter()
+            .any(|(path, reference)| path == state_directory && reference.strong_count() > 0)
 }
 
 /// Runs `notify` on a thread that may block, because the caller's code can continue inside it.
@@ -143,6 +192,7 @@ pub(crate) fn is_forked() -> bool {
 impl Drop for Calls {
     /// The calls go on, because a garbage collector may close a phone whose caller still waits.
     fn drop(&mut self) {
+        self.register_closed_storage();
         let mut orphaned_calls = ORPHANED_CALLS.lock();
         orphaned_calls.extend(self.tasks.get_mut().drain(..).map(|task| (self.state_directory.clone(), task)));
         orphaned_calls.retain(|(_, task)| !task.is_finished());

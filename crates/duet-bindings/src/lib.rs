@@ -95,9 +95,12 @@ impl Phone {
         ratings: Vec<Rating>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SessionReport, DuetError> {
-        self.device.next_session_delay_ms.store(self.cancellation_delay_ms, Ordering::Relaxed);
+        let cancellation_delay_ms = self.cancellation_delay_ms;
+        self.device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
         let call = self.start_call(cancellation, async move |device| {
             let mut phone = device.lock_phone().await?;
+            // A session that ended during the wait for the lock has stored its own delay.
+            device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
             let result = phone.run_session(&convert_ratings(ratings)).await;
             let next_session_delay_ms = phone.get_next_session_delay().as_millis() as u64;
             device.next_session_delay_ms.store(next_session_delay_ms, Ordering::Relaxed);

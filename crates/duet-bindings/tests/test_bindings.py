@@ -264,6 +264,33 @@ def test_cancelling_a_swift_task_ends_its_session(cluster: Cluster, tmp_path: Pa
     assert output == "is_resumed=true track_count=5\n"
 
 
+def test_phone_that_is_closed_during_a_slow_write_can_be_reopened(cluster: Cluster, tmp_path: Path) -> None:
+    library = tmp_path / "delay_fsync.so"
+    subprocess.run(["cc", "-shared", "-fPIC", CRATE / "tests/delay_fsync.c", "-o", library], check=True)
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    arguments = [str(CRATE / "tests/reopen_during_write.py"), str(cluster.deployment), str(tmp_path), token]
+    subprocess.run([sys.executable, *arguments], env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+
+
+def test_cancelled_session_replaces_the_delay_of_the_session_before_it(cluster: Cluster, tmp_path: Path) -> None:
+    phone = Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=4000))
+    enroll_phone(cluster, phone)
+    cancellation = Cancellation()  # type: ignore[no-untyped-call]
+
+    async def cancel_queued_session() -> None:
+        first_session = asyncio.create_task(phone.run_session(RATINGS))
+        await asyncio.sleep(0.2)
+        queued_session = asyncio.create_task(phone.run_session(RATINGS, cancellation))
+        await first_session
+        await asyncio.sleep(0.2)
+        cancellation.cancel()
+        await queued_session
+
+    with pytest.raises(CancelledError):
+        asyncio.run(cancel_queued_session())
+    assert 60_000 <= phone.get_next_session_delay_ms() <= 960_000
+
+
 def test_panic_is_an_error_and_leaves_the_phone_usable(cluster: Cluster, tmp_path: Path) -> None:
     library = tmp_path / "fail_getrandom.so"
     subprocess.run(["cc", "-shared", "-fPIC", CRATE / "tests/fail_getrandom.c", "-o", library], check=True)

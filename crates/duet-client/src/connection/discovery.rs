@@ -166,7 +166,9 @@ impl Connection {
             return;
         }
         let guard = self.shared.refresh_lock.clone().try_lock_owned();
-        let is_awaited = !is_usable || (guard.is_ok() && !is_failing && !has_failure);
+        // The caller would fail with a diagnosis whose cause may have ended.
+        let has_diagnosis = self.check_diagnosis().is_err();
+        let is_awaited = !is_usable || has_diagnosis || (guard.is_ok() && !is_failing && !has_failure);
         if let Ok(guard) = guard {
             let connection = self.clone();
             tokio::spawn(async move {

@@ -39,12 +39,14 @@ pub(super) struct SendBudget {
     count: SentCount,
     sent_bytes: Arc<AtomicU64>,
     stored_count: Option<SentCount>,
+    /// Whether the storage may hold a count from [`Phone::reserve_sent_bytes`] instead of `stored_count`.
+    has_reservation: bool,
 }
 
 impl SendBudget {
     pub(super) fn new(stored_count: Option<SentCount>) -> Self {
         let count = stored_count.unwrap_or_default();
-        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count }
+        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count, has_reservation: false }
     }
 
     /// Assigns the count to the round after `version`, unless it has a round.
@@ -54,7 +56,7 @@ impl SendBudget {
 
     fn get_unstored_count(&self) -> Option<SentCount> {
         let count = SentCount { sent_bytes: self.get_sent_bytes(), ..self.count };
-        (count.sent_bytes > 0 && self.stored_count != Some(count)).then_some(count)
+        (self.has_reservation || (count.sent_bytes > 0 && self.stored_count != Some(count))).then_some(count)
     }
 
     fn get_sent_bytes(&self) -> u64 {
@@ -83,6 +85,16 @@ impl Phone {
         }
     }
 
+    /// Stores the round's count as if `size_bytes` more had been sent, so that they count even if no later write succeeds.
+    pub(super) async fn reserve_sent_bytes(&mut self, size_bytes: usize) -> Result<(), Error> {
+        if self.options.retry.max_sent_bytes == u64::MAX {
+            return Ok(());
+        }
+        let count = SentCount { sent_bytes: self.budget.get_sent_bytes() + size_bytes as u64, ..self.budget.count };
+        self.budget.has_reservation = true;
+        self.store.update(move |state| count.write_to_state(state)).await
+    }
+
     /// Stores the round's count, so that it outlasts the process.
     pub(super) async fn store_sent_count(&mut self) -> Result<(), Error> {
         if self.budget.count.version.is_none() && self.budget.get_unstored_count().is_some() {
@@ -91,7 +103,7 @@ impl Phone {
         }
         if let Some(count) = self.budget.get_unstored_count() {
             self.store.update(move |state| count.write_to_state(state)).await?;
-            self.budget.stored_count = Some(count);
+            (self.budget.stored_count, self.budget.has_reservation) = (Some(count), false);
         }
         Ok(())
     }

@@ -124,3 +124,22 @@ async fn one_wrong_server_among_the_endpoints_is_only_avoided() {
         open_phone(connection, MemoryStorage::default()).fetch_rows(&[1]).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_diagnosis_does_not_end_a_call_after_its_cause_has_ended() {
+    let cluster = MockCluster::start(1);
+    let mut options = create_phone_options();
+    options.retry.max_sent_bytes = u64::MAX;
+    let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), options).unwrap();
+    phone.set_token(TOKEN);
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    cluster.lock().faults.extend(std::iter::repeat_n(Fault::BadGateway, 10_000));
+    cluster.lock().service.deployment_id = Default::default();
+    assert_eq!(phone.flush_outbox().await.unwrap_err().get_diagnosis(), Some(Diagnosis::OutdatedDeployment));
+    cluster.lock().faults.clear();
+    cluster.lock().service.deployment_id = cluster.deployment.get_id();
+    // Refreshes are at least 500 ms apart.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    phone.get_connection().choose_worker(None).await.unwrap();
+    assert!(phone.flush_outbox().await.unwrap().is_some());
+}
