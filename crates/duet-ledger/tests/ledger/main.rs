@@ -9,6 +9,7 @@ mod decoding;
 mod fixture;
 mod fuzzer;
 mod model_check;
+mod noise;
 mod proposer;
 mod reference;
 mod replay;
