@@ -20,6 +20,7 @@ pub enum Rules {
     V2 = 2,
     /// An upload that was trained before a co-signed change enters no round after it. A block names its primary's
     /// term, and the state lists the terms' last acked blocks. No change puts the maximum round size below the minimum.
+    /// The noise of a round depends on its list.
     #[default]
     V3 = 3,
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use x25519_dalek::StaticSecret;
 
 use crate::{
-    Day, Deployment, Digest, Domain, OpeningKey, OperatorKeys, Party, Round, SealingKey, SealingKeyId, Secret, Signed,
-    SigningKey, Version, hash_bytes,
+    Day, Deployment, Digest, Domain, NoiseContext, OpeningKey, OperatorKeys, Party, SealingKey, SealingKeyId, Secret,
+    Signed, SigningKey, Version, hash_bytes,
 };
 
 /// Each verify key costs a table of 8 bytes a row, so many versions share one. An upload names its base version and is
@@ -154,8 +154,12 @@ impl WorkerSecrets {
     }
 
     /// Returns the seed of the noise in one shard of a round's total. A repeated release thus repeats the same noise.
-    pub fn derive_noise_seed(&self, deployment: &Deployment, round: Round, shard_index: u32) -> Secret {
-        self.noise_seed.derive(Domain::NoiseSeed, &(deployment.get_id(), round, shard_index))
+    pub fn derive_noise_seed(&self, deployment: &Deployment, context: NoiseContext, shard_index: u32) -> Secret {
+        let input = (deployment.get_id(), context.round, shard_index);
+        match context.list_hash {
+            Some(list_hash) => self.noise_seed.derive(Domain::NoiseSeed, &(input, list_hash)),
+            None => self.noise_seed.derive(Domain::NoiseSeed, &input),
+        }
     }
 
     fn compute_checksum(&self) -> Digest {

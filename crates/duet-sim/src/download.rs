@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use duet_model::Row;
 use duet_protocol::{
-    Digest, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, UpdatePart, UploadId, Version, VersionRecord,
-    hash_bytes,
+    Digest, NoiseContext, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, UpdatePart, UploadId, Version,
+    VersionRecord, hash_bytes,
 };
 use duet_server::Admin;
 use itertools::Itertools;
@@ -132,7 +132,9 @@ impl Downloader<'_> {
                 writer.iter().try_for_each(|writer| writer.write_list(round, &ids))?;
                 let operator_sum = updates.into_iter().map(|(_, fingerprint)| fingerprint).sum();
                 if let Some(noise) = self.operators.noise.as_ref().filter(|_| !list.is_empty()) {
-                    let noise_rows = block_in_place(|| noise.sample_rows(deployment, round));
+                    let context = NoiseContext::from_record(deployment, &record)
+                        .with_context(|| format!("version {version} has unknown noise_contributions"))?;
+                    let noise_rows = block_in_place(|| noise.sample_rows(deployment, context));
                     writer.iter().try_for_each(|writer| writer.write_noise(round, &noise_rows))?;
                     let lanes = previous_rows.as_flattened_mut().iter_mut().zip(noise_rows.as_flattened());
                     lanes.for_each(|(lane, noise)| *lane = lane.wrapping_add(*noise));

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use duet_config::Operator;
 use duet_model::{NoiseSampler, NoiseSettings, Row};
-use duet_protocol::{Deployment, Round, WorkerSecrets};
+use duet_protocol::{Deployment, NoiseContext, WorkerSecrets};
 use rayon::prelude::*;
 
 pub(crate) struct OperatorNoise {
@@ -24,12 +24,12 @@ impl OperatorNoise {
         Ok(Some(Self { settings, secrets: [load_secrets(leader)?, load_secrets(helper)?] }))
     }
 
-    /// Returns what `round` adds to each row beyond its uploads: the leader's noise minus the helper's.
-    pub fn sample_rows(&self, deployment: &Deployment, round: Round) -> Vec<Row> {
+    /// Returns what the round of `context` adds to each row beyond its uploads: the leader's noise minus the helper's.
+    pub fn sample_rows(&self, deployment: &Deployment, context: NoiseContext) -> Vec<Row> {
         let parameters = deployment.get_parameters();
         let sample_shard = |shard_index| {
             let [leader, helper] = self.secrets.each_ref().map(|secrets| {
-                NoiseSampler::new(&self.settings, secrets.derive_noise_seed(deployment, round, shard_index).0)
+                NoiseSampler::new(&self.settings, secrets.derive_noise_seed(deployment, context, shard_index).0)
             });
             parameters.get_shard_rows(shard_index).map(move |row| {
                 let (leader_lanes, helper_lanes) = (leader.sample_row(row), helper.sample_row(row));

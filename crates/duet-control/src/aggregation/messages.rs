@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::SegmentId;
-use duet_protocol::{Digest, Round, encode, hash_bytes};
+use duet_protocol::{Digest, NoiseContext, Round, encode, hash_bytes};
 
 use super::{MultisetHash, PassKind, RowWidths, TotalQuery, UploadSet};
 use crate::{ShardBuild, WorkerId};
@@ -152,6 +152,8 @@ pub struct ReducePlan {
     /// Whether the round holds an upload without a checksum. Only replicated totals are then released, because a
     /// checksum would cover the other uploads alone, which may be few.
     pub holds_legacy_uploads: bool,
+    /// Selects the noise in the differential-privacy mode.
+    pub noise_context: NoiseContext,
     /// The accumulators of each further pass by its ID, and those of the first pass under `None`.
     pub sources: BTreeMap<Option<Digest>, Vec<Source>>,
     /// The passes among `sources` that are still being evaluated. Their sums start already, and wait for each accumulator.

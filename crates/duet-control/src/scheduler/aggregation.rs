@@ -210,8 +210,16 @@ impl Aggregation {
             earlier.map_or_else(|| hash_round(&self.multiset_key, chain, round), |plan| plan.multiset_hash);
         let holds_legacy_uploads = chain.holds_legacy_uploads(round);
         let list_hash = chain.get_sealed_round(round).expect("the round is sealed").summary.hash;
-        let plan =
-            Arc::new(ReducePlan { round, list_hash, multiset_hash, holds_legacy_uploads, sources, running_passes });
+        let noise_context = chain.get_noise_context(round).expect("the round is sealed");
+        let plan = Arc::new(ReducePlan {
+            round,
+            list_hash,
+            multiset_hash,
+            holds_legacy_uploads,
+            noise_context,
+            sources,
+            running_passes,
+        });
         membership.broadcast_command(WorkerCommand::SetPlan(plan.clone()));
         self.plan.insert(plan).clone()
     }

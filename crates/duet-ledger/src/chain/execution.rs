@@ -139,6 +139,7 @@ impl Execution<'_> {
         }
         if summary.rules < Rules::V3 && rules >= Rules::V3 {
             summary.extension_v3.min_base_version = self.chain.find_recent_change_version().unwrap_or_default();
+            summary.extension_v3.first_round = summary.counters.open_round;
         }
         summary.rules = summary.rules.max(rules);
     }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 pub use changes::ScheduledChange;
 pub use checkpoint::Checkpoint;
 use duet_protocol::{
-    CosignedHeader, Deployment, DeviceId, Digest, Domain, ListSummary, Party, Round, SignedVersion, UploadId, Version,
-    VersionRecord, hash_value,
+    CosignedHeader, Deployment, DeviceId, Digest, ListSummary, NoiseContext, Round, SignedVersion, UploadId, Version,
+    VersionRecord,
 };
 pub(crate) use execution::Delta;
 use retention::Retention;
@@ -127,6 +127,13 @@ impl Chain {
         self.state.batches.contains_key(&round) && (summary.rules == Rules::V1 || round < summary.extension.legacy_end)
     }
 
+    /// Returns what selects the noise of `round`, if it is sealed and unpublished. An upgrade does not change the result.
+    pub fn get_noise_context(&self, round: Round) -> Option<NoiseContext> {
+        let (summary, list) = (&self.state.summary, self.get_sealed_round(round)?.summary);
+        let depends_on_list = summary.rules >= Rules::V3 && round >= summary.extension_v3.first_round;
+        Some(NoiseContext { round, list_hash: depends_on_list.then_some(list.hash) })
+    }
+
     /// Returns how many more uploads fit before a version must be published, if rounds are sealed at `round_size`.
     pub fn get_remaining_capacity(&self, round_size: u32) -> u64 {
         let round_count = MAX_UNPUBLISHED_ROUNDS - self.index.sealed_rounds.len() as u64;
@@ -191,12 +198,10 @@ impl Chain {
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);
         };
-        let get_contribution = |party| {
-            hash_value(Domain::NoiseContribution, &(self.deployment.get_profile(party).keys.noise_commitment, round))
-        };
+        let noise_context = self.get_noise_context(round)?;
         let list = self.get_sealed_round(round)?.summary;
         let has_noise = parameters.learning.noise.is_some() && list.upload_count > 0;
-        let noise_contributions = has_noise.then(|| [Party::Leader, Party::Helper].map(get_contribution));
+        let noise_contributions = has_noise.then(|| noise_context.derive_contributions(&self.deployment));
         Some(VersionRecord { list, noise_contributions, ..record })
     }
 

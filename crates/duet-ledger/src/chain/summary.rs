@@ -51,6 +51,8 @@ pub(super) struct ExtensionV3 {
     /// The version that the latest co-signed change with a sealed round produces.
     pub(super) min_base_version: Version,
     pub(super) acked_blocks: AckedBlocks,
+    /// The first round that was not sealed under earlier rules.
+    pub(super) first_round: Round,
 }
 
 /// The first version that was published in one hour of the ledger's time.

@@ -14,7 +14,7 @@ use crate::changes::publish_reversal;
 use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
-pub type ExtensionV3 = (Version, BTreeMap<u64, u64>);
+pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is `()` under earlier rules.
@@ -67,6 +67,7 @@ fn a_removed_added_or_reordered_element_is_refused() {
         ("hour marks", |fields| fields.hour_marks.clear()),
         ("summary", |fields| fields.extension_v3.0 = Version(1)),
         ("summary", |fields| fields.extension_v3.1.clear()),
+        ("summary", |fields| fields.extension_v3.2 = Round(4)),
         ("manifests", |fields| fields.manifests.get_mut(&Version(3)).unwrap().serving_shards.push(Digest::default())),
         ("lists", |fields| _ = fields.history.remove(&Version(2))),
         ("lists", |fields| _ = fields.lists.pop_first()),

@@ -16,14 +16,8 @@ fn publish_first_round(upload_numbers: [u64; 2]) -> [Digest; 2] {
     pair.get_chain().get_latest_version().unwrap().record.noise_contributions.unwrap()
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "two lists have the same noise")]
-    fn two_lists_of_one_round_have_different_noise() {
-        assert_eq!(publish_first_round([0, 1]), publish_first_round([0, 1]));
-        assert_ne!(publish_first_round([0, 1]), publish_first_round([0, 2]), "two lists have the same noise");
-    }
+#[test]
+fn two_lists_of_one_round_have_different_noise() {
+    assert_eq!(publish_first_round([0, 1]), publish_first_round([0, 1]));
+    assert_ne!(publish_first_round([0, 1]), publish_first_round([0, 2]), "two lists have the same noise");
 }

@@ -203,6 +203,29 @@ fn both_operators_know_which_rounds_hold_legacy_uploads() {
 }
 
 #[test]
+fn only_rounds_that_were_sealed_before_the_upgrade_keep_their_earlier_noise() {
+    for rules in [Rules::V1, Rules::V2] {
+        let mut pair = LedgerPair::new(Keys::new(2, 4), Policy::new(2));
+        pair.commit_block(BlockBody { rules, publication: pair.create_publication(), ..pair.create_body() });
+        // The earlier rules seal round 0 and start round 1, which the first block of the upgrade seals.
+        for (rules, numbers) in [(rules, 0..3), (Rules::LATEST, 3..4)] {
+            let uploads = Vec::from_iter(numbers.map(|number| create_upload(number, 0)));
+            let submissions = vec![pair.create_submission(&uploads)];
+            pair.commit_block(BlockBody { rules, submissions, ..pair.create_body() });
+            assert_eq!(pair.get_chain().get_noise_context(Round(0)).unwrap().list_hash, None);
+        }
+        let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+        adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+        let restored = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+        let expected = [None, Some(pair.get_chain().get_sealed_round(Round(1)).unwrap().summary.hash)];
+        for ledger in [&pair.leader, &pair.helper, &adopter, &restored] {
+            let get_list_hash = |round| ledger.get_chain().get_noise_context(Round(round)).unwrap().list_hash;
+            assert_eq!([0, 1].map(get_list_hash), expected, "{rules:?}");
+        }
+    }
+}
+
+#[test]
 fn a_chain_never_returns_to_earlier_rules() {
     let mut pair = LedgerPair::with_initial_version(4);
     let uploads = [create_upload(0, 0), CheckedUpload { helper_share: [0; 8], ..create_upload(0, 0) }];

@@ -69,7 +69,7 @@ fn the_minimum_falls_by_an_eighth_after_each_whole_day() {
         pair.get_chain().get_head().unwrap().header.state_hash.to_string()
     });
     assert_eq!(second_rules_hash, "e783be28d8abe85e4c174314c84789173c9799ae45e4c8818c3f6980cc7b61d5");
-    assert_eq!(third_rules_hash, "cf031974b3b5fdc6413f6dbd509f07a23786fcca8f741bd5f64a00c639c48eae");
+    assert_eq!(third_rules_hash, "c759f2fe59cf8b2a5b531301e8b432f4e40ca7bd27f152965bcfebd514600a82");
 }
 
 #[test]

@@ -71,10 +71,26 @@ fn operators_share_the_verify_key_but_not_the_noise() {
         leader.derive_verify_key(&deployment, Version(5)).0,
         helper.derive_verify_key(&deployment, Version(5)).0
     );
-    let derive_noise =
-        |secrets: &WorkerSecrets, round, shard| secrets.derive_noise_seed(&deployment, Round(round), shard).0;
+    let derive_noise = |secrets: &WorkerSecrets, round, shard| {
+        let context = NoiseContext { round: Round(round), list_hash: Some(Digest::default()) };
+        secrets.derive_noise_seed(&deployment, context, shard).0
+    };
     for other in [derive_noise(&helper, 0, 0), derive_noise(&leader, 1, 0), derive_noise(&leader, 0, 1)] {
         assert_ne!(derive_noise(&leader, 0, 0), other);
+    }
+}
+
+/// Without a `list_hash`, the expected seed is that of release 0.3.0.
+#[test]
+fn the_noise_seed_covers_the_list_unless_an_earlier_release_sealed_the_round() {
+    let deployment = Fixture::new().deployment;
+    let secrets = get_secret(Party::Leader).derive_worker_secrets(&deployment, Party::Leader);
+    let noise_secret: [u8; 32] = borsh::to_vec(&secrets).unwrap()[64..96].try_into().unwrap();
+    for list_hash in [None, Some(Digest([1; 32])), Some(Digest([2; 32]))] {
+        let mut input = borsh::to_vec(&(24_u8, noise_secret, deployment.get_id(), 7_u64, 3_u32)).unwrap();
+        input.extend(list_hash.iter().flat_map(|hash| hash.0));
+        let seed = secrets.derive_noise_seed(&deployment, NoiseContext { round: Round(7), list_hash }, 3);
+        assert_eq!(seed.0, hash_bytes(&input).0, "list_hash={list_hash:?}");
     }
 }
 

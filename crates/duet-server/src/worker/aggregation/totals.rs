@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use duet_control::aggregation::{AggregationEvent, PassKind, RowWidths, Source, SumNode, SumTrees, TotalQuery};
+use duet_control::aggregation::{
+    AggregationEvent, PassKind, ReducePlan, RowWidths, Source, SumNode, SumTrees, TotalQuery,
+};
 use duet_control::{Event, Fault, Member, WorkerId};
 use duet_dpf::{RowTotal, Width};
 use duet_model::NoiseSampler;
@@ -215,12 +217,13 @@ impl Totals {
         let shard = ShardQuery::new(&self.identity, query);
         let round = shard.query.round;
         let (sum, input_hashes) = self.reducer.sum_inputs(&shard, inputs).await?;
-        if sum.multiset_hash != self.plans.wait_for_plan(round).await.multiset_hash {
+        let plan = self.plans.wait_for_plan(round).await;
+        if sum.multiset_hash != plan.multiset_hash {
             self.events.push(Event::Aggregation(AggregationEvent::SumMismatched(round, sum.multiset_hash)), false);
             return Err(anyhow!("the accumulators do not hold exactly the uploads of round {round}").into());
         }
         self.releases.wait_until_recorded(round).await?;
-        let sampler = self.create_sampler(round, shard.query.shard_index)?;
+        let sampler = self.create_sampler(&plan, shard.query.shard_index)?;
         if sampler.is_none() && shard.query.kind != PassKind::Replicated {
             return Ok(Total { totals: sum.totals, hash: None, input_hashes: Vec::new() });
         }
@@ -231,11 +234,12 @@ impl Totals {
         self.compute.run_with(self, Priority::Publication, finish).await
     }
 
-    /// In the differential-privacy mode, returns noise that depends only on the operator's secret, the round and the row.
-    fn create_sampler(&self, round: Round, shard_index: u32) -> anyhow::Result<Option<NoiseSampler>> {
+    /// In the differential-privacy mode, returns noise that depends only on the operator's secret, the plan's
+    /// `noise_context` and the row.
+    fn create_sampler(&self, plan: &ReducePlan, shard_index: u32) -> anyhow::Result<Option<NoiseSampler>> {
         let deployment = &self.identity.deployment;
         let Some(settings) = &deployment.get_parameters().learning.noise else { return Ok(None) };
-        let seed = self.keyring.get_secrets()?.derive_noise_seed(deployment, round, shard_index);
+        let seed = self.keyring.get_secrets()?.derive_noise_seed(deployment, plan.noise_context, shard_index);
         Ok(Some(NoiseSampler::new(settings, seed.0)))
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use duet_dpf::{Row, ServingRow, serve_row};
 use duet_model::NoiseSampler;
 use duet_model::{MARK_LANE, Mark};
-use duet_protocol::{Digest, Party, Round, Version, VersionRecord, hash_bytes};
+use duet_protocol::{Digest, NoiseContext, Party, Version, VersionRecord, hash_bytes};
 
 use crate::topology::{PARTIES, Topology};
 use crate::trace::count_occurrence;
@@ -53,7 +53,7 @@ impl ModelChecker {
         }
         restored_rows.into_iter().flatten().for_each(|(index, row)| rows[*index as usize] = *row);
         if let Some(round) = version.get_source_round().filter(|_| record.list.upload_count > 0) {
-            self.add_noise(round, &mut rows);
+            self.add_noise(NoiseContext { round, list_hash: Some(record.list.hash) }, &mut rows);
         }
         let hash_shard = |index| {
             let range = parameters.get_shard_rows(index);
@@ -86,13 +86,14 @@ impl ModelChecker {
         count_occurrence("fetch");
     }
 
-    fn add_noise(&self, round: Round, rows: &mut [Row]) {
+    fn add_noise(&self, context: NoiseContext, rows: &mut [Row]) {
         let deployment = &self.topology.deployment;
         let Some(settings) = &deployment.get_parameters().learning.noise else { return };
         for party in PARTIES {
             let secrets = self.topology.secrets[party as usize].derive_worker_secrets(deployment, party);
             for shard_index in 0..deployment.get_parameters().get_shard_count() {
-                let sampler = NoiseSampler::new(settings, secrets.derive_noise_seed(deployment, round, shard_index).0);
+                let sampler =
+                    NoiseSampler::new(settings, secrets.derive_noise_seed(deployment, context, shard_index).0);
                 for index in deployment.get_parameters().get_shard_rows(shard_index) {
                     let sign = if party == Party::Leader { 1 } else { -1 };
                     add_row(&mut rows[index as usize], &sampler.sample_row(index), sign);
