@@ -67,7 +67,7 @@ const TRACK_ATTRIBUTE_WORDS: [&str; 6] = ["singer", "isrc", "duration", "length"
 const FEEDBACK_WORDS: &str = "r y w cnt val target label value rate rated grade vote like liked love loved favorite \
                               favourite thumb pref preference feedback relevance affinity interest confidence strength \
                               freq frequency played listened playtime playcnt interaction click clicked view purchase \
-                              quantity hour minute";
+                              quantity hour minute count n num total size time qty amount point recommended";
 const TIME_WORDS: [&str; 9] = ["time", "timestamp", "ts", "date", "datetime", "year", "at", "ms", "duration"];
 /// What pandas and spreadsheets call a column of row numbers.
 const ROW_NUMBER_NAMES: [&str; 5] = ["", "unnamed", "index", "row", "no"];

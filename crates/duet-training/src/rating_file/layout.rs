@@ -189,7 +189,8 @@ fn find_header(sample: &[Record], has_header: Option<bool>, delimiter: u8) -> Re
     // With spaces, the label in `# Format: user track rating` would shift the columns.
     let has_label = |record: &Record| {
         let first_word = record.fields.iter().find(|field| field.contains(char::is_alphanumeric));
-        delimiter == b' ' && !first_word.is_some_and(is_column_name)
+        let is_label = |word: &str| word.ends_with(':') && !is_column_name(word);
+        delimiter == b' ' && (!first_word.is_some_and(is_column_name) || record.fields.iter().any(is_label))
     };
     // A comment or a short line is a header only if its names say so.
     let candidates = preamble.filter(|record| !record.has_number()).filter(|record| match record.is_comment {

@@ -29,6 +29,7 @@ pub(super) fn find_distinguishing_columns(
         return Vec::new();
     }
     let mut titles = HashMap::new();
+    let (mut row_count, mut id_count) = (0, 0);
     // For each value, its only user and its only title.
     let mut owners =
         Vec::from_iter(candidates.iter().map(|&column| names.suggests_track_attribute(column).then(HashMap::new)));
@@ -36,7 +37,9 @@ pub(super) fn find_distinguishing_columns(
         let get_field = |column| row.fields.get(column).unwrap_or_default();
         let [user, track, _] = columns.0.map(get_field);
         let is_id = track.contains(char::is_numeric) && !track.contains(' ');
+        row_count += 1;
         if is_id {
+            id_count += usize::from(track.contains(char::is_alphabetic));
             continue;
         }
         let shared = titles.entry(track.to_owned()).or_insert_with(|| SharedFields {
@@ -55,6 +58,9 @@ pub(super) fn find_distinguishing_columns(
             }
         }
     }
+    if 2 * id_count > row_count {
+        return Vec::new();
+    }
     let distinguishes_tracks = |&index: &usize| {
         let varying_count = titles.values().filter(|shared| shared.values[index].is_none()).count();
         let repeated_titles = titles.values().filter(|shared| shared.user.is_none());
@@ -68,7 +74,7 @@ pub(super) fn find_distinguishing_columns(
             _ if varying_count == 0 => false,
             Some(owners) => {
                 let track_count = owners.values().filter(|(user, title)| user.is_none() && title.is_some()).count();
-                constant_count >= varying_count - 1 || 2 * track_count > owners.len()
+                constant_count + usize::from(titles.len() == 1) >= varying_count || 2 * track_count > owners.len()
             }
             None => constant_count >= MIN_REPEAT_COUNT.max(MIN_CONSTANT_TITLE_RATIO * varying_count),
         }

@@ -712,17 +712,38 @@ fn stars_are_not_preferred_to_plays() {
     assert_columns_required("user,track,plays,stars\na,7,90,0\n", "the rating can be in column 4 or 3", "1,2,3");
 }
 
+#[test]
+fn counts_and_ids_without_a_digit_are_not_refused() {
+    for (text, expected) in [
+        ("user_id,track_id,n\na,7,4\n", "a/7=4"),
+        ("user_id,track_id,size\na,7,4\n", "a/7=4"),
+        (
+            "user,track,rating,year\na,Xy,4,2020\nb,Xy,2,2021\nc,X1,3,2020\nd,X2,3,2020\ne,X3,3,2020\n",
+            "a/Xy=4 b/Xy=2 c/X1=3 d/X2=3 e/X3=3",
+        ),
+        ("user,track,rating,year\na,Home,4,2020\nb,Home,2,2021\nc,Rain,3,2020\n", "a/Home=4 b/Home=2 c/Rain=3"),
+    ] {
+        assert_eq!(describe_ratings(text, ReadOptions::default()), expected);
+    }
+}
+
+#[test]
+fn a_label_of_two_words_shifts_no_column() {
+    assert_all_refused(&["# Row format: user item rating\n1 7 4 20 30\n"]);
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "6 of 6 files are refused")]
+    #[should_panic(expected = "7 of 7 files are refused")]
     fn a_file_with_one_plausible_reading_is_not_refused() {
         let cases = [
             ("user,track_name,rating,review\na,Home,4,good\nb,Home,2,bad\n", None),
             ("id,user,track_name,rating\n2,a,Home,4\n1,b,Home,2\n", None),
             ("user_id,track_id,stars,plays\na,7,4,90\n", None),
+            ("user,song,rating,year\na,Home,4,1961\nb,Home,2,\n", None),
             ("# Music ratings dataset\na 7 4\n", None),
             ("# Play counts, one line per user and track, no header\na,7,4\n", None),
             ("# exported with pandas\n0 1 2\na 7 4\n", Some(true)),
@@ -736,13 +757,16 @@ mod known_issues {
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "6 of 6 files are misread")]
+    #[should_panic(expected = "9 of 9 files are misread")]
     fn a_table_without_known_names_is_not_misread() {
         assert_all_refused(&[
             "cancion,usuario,nota\n7,a,4\n",
             "5,3,0,1\n4,0,0,1\n5,1,0,5\n",
             "id,1,2\na,5,3\nb,4,0\n",
             "id,1,2,3\na,50,3,0\nb,4,0,12\n",
+            "# Columns: item user rating\ni u r\n7 a 4\n",
+            "# Format: user song rating artist\na Home 4 x\na Home 2 y\n",
+            "user_id,track_id,rating\n1,7,4\nNA,8,2\n",
             "mood,track_id,rating\ncalm,7,4\n",
             "user,song,performer,rating\na,Home,x,4\na,Home,y,2\n",
         ]);
