@@ -81,6 +81,21 @@ fn full_disks_evict_only_the_other_operators_versions_and_only_until_they_have_s
     assert_eq!(Vec::from_iter(pair.get_chain().list_required_blobs()), blobs);
 }
 
+#[test]
+fn new_versions_displace_the_oldest_after_an_eviction() {
+    let mut pair = create_upgraded_harness(&[]).pair;
+    let policy = Policy { retained_lists: 5, retained_list_days: 0, ..Policy::new(2) };
+    pair.leader.apply(Command::SetRetention(policy.get_retention())).unwrap();
+    let timer = &mut EvictionTimer::new(Duration::ZERO);
+    let [end] = poll_evictions(&mut pair, timer, 0..15, true)[..] else { panic!("expected one eviction") };
+    assert_eq!(poll_evictions(&mut pair, timer, 15..30, false), [0; 0]);
+    for count in 1..4 {
+        pair.fill_round();
+        pair.publish_version();
+        assert_eq!(poll_evictions(&mut pair, timer, 30 * count..30 * count + 30, false), [end + count]);
+    }
+}
+
 mod known_issues {
     use super::*;
 
