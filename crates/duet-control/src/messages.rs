@@ -84,6 +84,8 @@ pub struct WorkerLoad {
     pub is_cut_off: bool,
     /// Whether the worker has less memory than [`Rule::AppSupplied`] requires.
     pub lacks_memory_for_wide_rows: bool,
+    /// Whether the worker has not been able to store its [`DiskId`](crate::DiskId), so that a restart would change it.
+    pub is_disk_id_volatile: bool,
 }
 
 /// A change in a worker's state.

@@ -64,13 +64,21 @@ pub(crate) struct Revision {
     term_id: TermId,
     /// Counts the term's changes from 1. For [`TermId::LEGACY`] it is the chain's height plus 1.
     number: u64,
+    /// The term of the last command for the setting. It differs from `term_id` in a derived revision.
+    command_term_id: TermId,
+}
+
+impl Revision {
+    fn new(term_id: TermId, number: u64) -> Self {
+        Self { term_id, number, command_term_id: term_id }
+    }
 }
 
 impl Settings {
     /// Returns whether this copy includes every change that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
         self.first_key_expiry >= other.first_key_expiry
-            && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision { term_id, number }))
+            && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision::new(term_id, number)))
     }
 
     /// Takes each later value of `other`. Of two concurrent changes, each made without the other, this copy's wins.
@@ -110,20 +118,22 @@ impl Settings {
     }
 
     /// Merges a worker's copy `other` for the primary of `term_id`. A change of that term is later than any concurrent one.
-    /// Other concurrent changes have no known order, and resolve to the safe value.
+    /// Other concurrent changes have no known order, and resolve to the safe value. The witnesses of both copies stay.
     pub fn reconcile_copy(&mut self, other: &Self, term_id: TermId) {
         let conflicts = Vec::from_iter(self.revisions.clone().into_iter().filter(|(key, own)| {
             !other.has_revision(*own) && other.revisions.get(key).is_some_and(|revision| !self.has_revision(*revision))
         }));
         self.merge(other);
-        for (key, _) in conflicts.into_iter().filter(|(_, own)| own.term_id != term_id) {
-            let own_sets = self.witness_sets.clone();
-            self.set_value(self.select_safe_value(other, &key));
+        for (key, own) in conflicts {
+            let (own_sets, is_later) = (self.witness_sets.clone(), own.command_term_id == term_id);
             if key == SettingKey::Approval {
                 let other_sets = other.witness_sets.iter().filter(|set| !own_sets.contains(set));
                 self.witness_sets = other_sets.chain(&own_sets).cloned().collect();
             }
-            self.derive_revision(key);
+            self.set_value(if is_later { self.get_value(&key) } else { self.select_safe_value(other, &key) });
+            if !is_later || self.witness_sets != own_sets {
+                self.derive_revision(key);
+            }
         }
     }
 
@@ -137,7 +147,7 @@ impl Settings {
         }
         let number = self.version_vector.entry(term_id).or_default();
         *number += 1;
-        self.revisions.insert(key, Revision { term_id, number: *number });
+        self.revisions.insert(key, Revision::new(term_id, *number));
     }
 
     /// Applies a `change` that a release without revisions has logged.
@@ -151,7 +161,7 @@ impl Settings {
     pub(crate) fn set_legacy_revisions(&mut self, height: u64) {
         let drains = self.draining_addresses.iter().cloned().map(SettingKey::Drain);
         let keys = [SettingKey::Pause, SettingKey::SealingKey, SettingKey::Approval].into_iter().chain(drains);
-        let revision = Revision { term_id: TermId::LEGACY, number: height + 1 };
+        let revision = Revision::new(TermId::LEGACY, height + 1);
         self.revisions = keys.map(|key| (key, revision)).collect();
         self.version_vector = [(revision.term_id, revision.number)].into();
         self.version_vector.insert(self.derive_term_id(), 0);
@@ -163,7 +173,8 @@ impl Settings {
 
     /// Gives `key` a new revision that no command has, so that this copy can be merged into a ledger that has moved on.
     fn derive_revision(&mut self, key: SettingKey) {
-        let revision = Revision { term_id: self.derive_term_id(), number: 1 };
+        let command_term_id = self.revisions.get(&key).map_or(TermId::LEGACY, |revision| revision.command_term_id);
+        let revision = Revision { term_id: self.derive_term_id(), number: 1, command_term_id };
         self.version_vector.insert(revision.term_id, revision.number);
         self.revisions.insert(key, revision);
     }
@@ -184,7 +195,7 @@ impl Settings {
         }
     }
 
-    fn has_revision(&self, Revision { term_id, number }: Revision) -> bool {
+    fn has_revision(&self, Revision { term_id, number, .. }: Revision) -> bool {
         self.version_vector.get(&term_id).is_some_and(|last_number| *last_number >= number)
     }
 

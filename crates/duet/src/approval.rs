@@ -56,7 +56,7 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
             }
             false => {
                 changes.deferral_reason.is_none()
-                    && changes.peer_approval.as_ref().is_some_and(|peer| peer.hash == hash)
+                    && changes.peer_approval.as_ref().is_some_and(|peer| peer.hash == hash && !peer.is_deferred)
             }
         };
         if !can_proceed || Instant::now() >= deadline {

@@ -23,6 +23,8 @@ pub struct ApprovalSummary {
     pub description: String,
     /// Whether the operator's workers hold all copies of the change's rows. The approval has no effect until then.
     pub is_stored: bool,
+    /// Whether the operator has a [`ChangeStatus::deferral_reason`].
+    pub is_deferred: bool,
 }
 
 /// The state of a deployment's co-signed changes and operator updates.
@@ -64,20 +66,35 @@ impl ChangeStatus {
     }
 }
 
-impl ApprovalSummary {
-    /// Describes the pending approval in `ledger`, if there is one.
-    pub fn find(ledger: &Ledger, scheduler: &Scheduler) -> Option<Self> {
-        let approval: &Approval = ledger.get_approval()?;
-        let is_stored = scheduler.stores_blobs(&approval.list_blobs());
-        Some(Self { hash: approval.compute_hash(), description: approval.change.to_string(), is_stored })
-    }
-}
-
 impl Cosigner {
+    /// Describes the pending approval in `ledger`, if there is one.
+    pub(super) fn summarize_approval(
+        &self,
+        now: Duration,
+        ledger: &Ledger,
+        scheduler: &Scheduler,
+    ) -> Option<ApprovalSummary> {
+        let approval: &Approval = ledger.get_approval()?;
+        Some(ApprovalSummary {
+            hash: approval.compute_hash(),
+            description: approval.change.to_string(),
+            is_stored: scheduler.stores_blobs(&approval.list_blobs()),
+            is_deferred: self.find_deferral_reason(now, ledger, scheduler).is_some(),
+        })
+    }
+
+    fn find_deferral_reason(&self, now: Duration, ledger: &Ledger, scheduler: &Scheduler) -> Option<String> {
+        let error = ledger.get_chain().check_max_round_size(&ledger.get_approval()?.change).err();
+        let lacks_witnesses =
+            now >= scheduler.get_registration_deadline() && !self.is_approval_current(ledger, scheduler, None);
+        error.map(|error| error.to_string()).or(lacks_witnesses.then(|| MISSING_WITNESSES.into()))
+    }
+
     /// Returns what this operator can state about its pending approval, once it has stored the change's rows.
     pub fn find_endorsement(&self, ledger: &Ledger, scheduler: &Scheduler) -> Option<Endorsement> {
-        let approval = ApprovalSummary::find(ledger, scheduler).filter(|own| own.is_stored && self.is_synchronized)?;
-        Some(Endorsement { approval_hash: approval.hash, epoch: ledger.get_chain().get_epoch() })
+        let approval =
+            ledger.get_approval().filter(|own| self.is_synchronized && scheduler.stores_blobs(&own.list_blobs()))?;
+        Some(Endorsement { approval_hash: approval.compute_hash(), epoch: ledger.get_chain().get_epoch() })
     }
 
     /// Returns whether the primary of `term_id` knows that the pending approval in `ledger` has no confirmed withdrawal.
@@ -113,13 +130,8 @@ impl Cosigner {
         ChangeStatus {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
-            own_approval: ApprovalSummary::find(ledger, scheduler),
-            deferral_reason: ledger.get_approval().and_then(|approval| {
-                let lacks_witnesses =
-                    now >= scheduler.get_registration_deadline() && !self.is_approval_current(ledger, scheduler, None);
-                let error = chain.check_max_round_size(&approval.change).err();
-                error.map(|error| error.to_string()).or(lacks_witnesses.then(|| MISSING_WITNESSES.into()))
-            }),
+            own_approval: self.summarize_approval(now, ledger, scheduler),
+            deferral_reason: self.find_deferral_reason(now, ledger, scheduler),
             is_proposed: find_proposed_change(ledger).is_some(),
             latest_approval_hash: ledger.get_settings().approval.as_ref().map(|approval| approval.compute_hash()),
             peer_approval: peer

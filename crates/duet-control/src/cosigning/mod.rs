@@ -211,7 +211,7 @@ impl Cosigner {
             self.get_peer_status(now).is_some_and(|status| status.known_directory_hash == hash_directory(directory));
         let is_disputed =
             scheduler.is_version_disputed() || self.get_attestations(now).is_some_and(|[own, peer]| own != peer);
-        let approval = ApprovalSummary::find(ledger, scheduler);
+        let approval = self.summarize_approval(now, ledger, scheduler);
         let approval_hash = approval.as_ref().map(|approval| approval.hash);
         PeerStatus {
             is_synchronized: self.is_synchronized,

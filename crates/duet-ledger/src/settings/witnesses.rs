@@ -48,10 +48,15 @@ impl Settings {
         self.derive_revision(SettingKey::Approval);
     }
 
+    /// Returns whether the same change gave the approval its value in this copy and in `other`.
+    pub fn has_same_approval_revision(&self, other: &Self) -> bool {
+        self.revisions.get(&SettingKey::Approval) == other.revisions.get(&SettingKey::Approval)
+    }
+
     /// Drops the witnesses, because a member of every quorum stores the withdrawal in `stored`, unless the approval has
     /// changed since. It takes no revision, which could conflict with a later approval.
     pub(crate) fn confirm_withdrawal(&mut self, stored: &Self) {
-        if self.revisions.get(&SettingKey::Approval) == stored.revisions.get(&SettingKey::Approval) {
+        if self.has_same_approval_revision(stored) {
             self.witness_sets.clear();
         }
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use duet_ledger::{Change, Command, Ledger, Settings, TermId};
-use duet_protocol::{Day, SealingKeyId};
+use duet_ledger::{Approval, Change, Command, CosignedChange, Ledger, Settings, TermId};
+use duet_protocol::{Day, MutableParameters, SealingKeyId};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -129,6 +129,34 @@ fn every_quorum_of_witnesses_includes_a_worker_with_the_withdrawal() {
             for copy in [&backup, &settings] {
                 assert!(!copy.has_witness_quorum(Some(TermId(3)), &list_ids(!stored_mask)));
             }
+        }
+    }
+}
+
+#[test]
+fn a_change_of_the_current_term_keeps_its_value_and_the_witnesses_of_concurrent_approvals() {
+    let empty = LedgerPair::with_initial_version(2).leader;
+    let create_copy = |term: u64, is_approved: bool| {
+        let mut parameters = MutableParameters::from(&empty.get_chain().get_parameters());
+        parameters.min_round_size += term as u32;
+        let approval = Approval { sequence_number: 0, change: CosignedChange::SetParameters(parameters) };
+        let (mut ledger, change) = (empty.clone(), Change::SetApproval(is_approved.then(|| approval.into())));
+        ledger.apply(Command::ChangeSetting(change, TermId(term))).unwrap();
+        ledger
+    };
+    for is_approved in [false, true] {
+        let mut ledger = create_copy(3, is_approved);
+        let expected = ledger.get_settings().approval.clone();
+        for term in [1, 2] {
+            let (mut settings, mut copy) =
+                (ledger.get_settings().clone(), create_copy(term, true).get_settings().clone());
+            copy.add_witnesses(TermId(term), [term].into_iter(), 1);
+            settings.reconcile_copy(&copy, TermId(3));
+            merge_settings(&mut ledger, &settings);
+        }
+        assert_eq!(ledger.get_settings().approval, expected);
+        for (stored_ids, is_sufficient) in [(1..2, false), (2..3, false), (1..3, true)] {
+            assert_eq!(ledger.get_settings().intersects_witness_quorums(&stored_ids.collect()), is_sufficient);
         }
     }
 }

@@ -36,7 +36,7 @@ impl PrimaryState {
             self.check_worker_memory(&approval.change)?;
         }
         let Err(error) = self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await else {
-            return self.store_settings(&change).await;
+            return self.store_settings(&change, change == Change::SetApproval(None)).await;
         };
         if !matches!(error.downcast_ref(), Some(WithdrawalError::Agreed(_))) {
             return Err(error);
@@ -44,7 +44,7 @@ impl PrimaryState {
         // A restored ledger can lack a later approval. A new revision of the used one withdraws that in the merge.
         let used_approval = self.coordinator.read_ledger(|ledger| ledger.get_settings().approval.clone());
         self.commit_command(Command::ChangeSetting(Change::SetApproval(used_approval), self.term_id)).await?;
-        match self.store_settings(&change).await {
+        match self.store_settings(&change, false).await {
             Ok(()) => bail!("this operator has no pending approval; {error}"),
             Err(store_error) => bail!("{error}; for any later approval, {store_error}"),
         }
@@ -130,23 +130,32 @@ impl PrimaryState {
         Ok(())
     }
 
-    /// Fails unless `copy_count` workers store the ledger's settings within [`STORE_TIMEOUT`], and for a withdrawal also
+    /// Fails unless `copy_count` workers store the ledger's settings within [`STORE_TIMEOUT`], and if `needs_witnesses` also
     /// enough of the approval's witnesses. The error describes `change`.
-    async fn store_settings(&self, change: &Change) -> Result<()> {
+    async fn store_settings(&self, change: &Change, needs_witnesses: bool) -> Result<()> {
         let (client, copy_count) = (&self.coordinator.client, self.coordinator.policy.copy_count);
         let (mut stored_ids, mut stored_addresses) = (BTreeSet::new(), BTreeSet::new());
         let store = async {
+            let mut previous_settings = Settings::default();
             loop {
                 let mut workers = self.list_witnesses();
                 if let Change::SetApproval(Some(approval)) = change {
+                    // A worker without a durable ID has another after a restart, and no withdrawal could reach this one.
+                    workers.retain(|(worker, _)| !worker.load.is_disk_id_volatile);
                     self.record_witnesses(approval, &workers).await?;
                 }
                 // The settings are read after `workers`, so that they cover the copies with which those have registered.
                 let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
+                if needs_witnesses && !settings.has_same_approval_revision(&previous_settings) {
+                    // A reply for an earlier revision must not confirm the withdrawal of a later approval.
+                    stored_ids.clear();
+                    stored_addresses.clear();
+                    previous_settings = settings.clone();
+                }
                 workers.retain(|(_, witness_id)| !stored_ids.contains(witness_id));
                 let request = &StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
                 let settings = &request.record.settings;
-                let needs_witnesses = *change == Change::SetApproval(None) && settings.approval.is_none();
+                let is_withdrawn = needs_witnesses && settings.approval.is_none();
                 let calls = Vec::from_iter(workers.into_iter().map(|(worker, _)| async move {
                     let result =
                         client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout).await;
@@ -164,7 +173,7 @@ impl PrimaryState {
                         && (!needs_witnesses || settings.intersects_witness_quorums(&stored_ids))
                     {
                         return anyhow::Ok(
-                            needs_witnesses.then(|| Command::ConfirmWithdrawal(Box::new(settings.clone()))),
+                            is_withdrawn.then(|| Command::ConfirmWithdrawal(Box::new(settings.clone()))),
                         );
                     }
                 }

@@ -4,6 +4,7 @@
 //! One that cannot be read may be intact, so the worker neither registers nor writes the file until a read succeeds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{DiskId, LedgerRecord, TIMING};
@@ -30,6 +31,8 @@ pub(crate) struct LedgerRecorder {
     durable: watch::Sender<Option<LedgerRecord>>,
     /// It is `None` until the worker may register.
     disk_id: watch::Sender<Option<DiskId>>,
+    /// Whether this process has generated `disk_id`, because it found no valid file.
+    is_new_disk: AtomicBool,
 }
 
 impl LedgerRecorder {
@@ -40,12 +43,13 @@ impl LedgerRecorder {
             None
         });
         let is_new_disk = stored.is_none();
+        self.is_new_disk.store(is_new_disk, Ordering::Relaxed);
         let (record, disk_id) = stored.unwrap_or_else(|| (LedgerRecord::default(), DiskId(rand::random())));
         self.merge_record(&record);
         let follow_statuses = async {
             if is_new_disk {
-                // A worker that cannot write must register too. It confirms no record before its ID is durable, so a
-                // lost ID can only defer an approval.
+                // A worker that cannot write must register too. Until its ID is durable, it confirms no record and
+                // becomes no witness.
                 let wait = wait_for_value(&self.durable, |durable| durable.as_ref().map(drop));
                 _ = timeout(TIMING.report_interval, wait).await;
             }
@@ -65,6 +69,11 @@ impl LedgerRecorder {
     pub(super) async fn get_record(&self) -> (LedgerRecord, DiskId) {
         let disk_id = self.get_disk_id().await;
         (self.latest.borrow().clone(), disk_id)
+    }
+
+    /// Returns whether a restart would change the disk's ID, because the file has never been written.
+    pub(super) fn is_disk_id_volatile(&self) -> bool {
+        self.is_new_disk.load(Ordering::Relaxed) && self.durable.borrow().is_none()
     }
 
     /// Returns the latest known block of the term of `block`, whose record covers `block` too.

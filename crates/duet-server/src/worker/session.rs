@@ -301,6 +301,7 @@ impl PrimarySession {
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
             lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
+            is_disk_id_volatile: self.recorder.is_disk_id_volatile(),
         };
         self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
         self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);

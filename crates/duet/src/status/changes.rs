@@ -37,6 +37,7 @@ fn describe_approval(approval: &ApprovalSummary, other: Option<&ApprovalSummary>
     let state = match other {
         None => format!("{other_name} has not approved it yet"),
         Some(other) if other.hash != approval.hash => format!("{other_name} has approved a different change"),
+        Some(other) if other.is_deferred => format!("{other_name} has approved it too, but defers it"),
         Some(_) if !approval.is_stored => "its rows still lack copies".into(),
         Some(_) => format!("{other_name} has approved it too"),
     };

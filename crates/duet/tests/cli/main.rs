@@ -20,4 +20,5 @@ mod standalone;
 mod status;
 mod support;
 mod train;
+mod witnesses;
 mod worker_faults;

@@ -24,7 +24,7 @@ const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 const OUT_OF_DATE: &str = "the ledger may be out of date";
 const NOT_STORED: &str = "may not outlast a restore of the coordinators";
 /// All running workers record an ack within about a second.
-const RECORD_DELAY: Duration = Duration::from_secs(5);
+pub const RECORD_DELAY: Duration = Duration::from_secs(5);
 
 /// Starts a cluster that seals a round at `round_size` uploads, and no earlier.
 async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, LocalCluster) {
@@ -40,15 +40,15 @@ fn open_phones(directory: &Path) -> Phones {
     Phones::open(directory).remove_send_limit()
 }
 
-fn list_nodes<'a>(cluster: &'a LocalCluster, parties: &[Party], role: NodeRole) -> Vec<&'a Node> {
+pub fn list_nodes<'a>(cluster: &'a LocalCluster, parties: &[Party], role: NodeRole) -> Vec<&'a Node> {
     cluster.list_nodes().iter().filter(|node| parties.contains(&node.id.party) && node.id.role == role).collect()
 }
 
-fn kill_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
+pub fn kill_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
     nodes.iter().for_each(|node| cluster.kill(node.id).unwrap());
 }
 
-fn start_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
+pub fn start_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
     nodes.iter().for_each(|node| cluster.start(node.id).unwrap());
 }
 
@@ -61,7 +61,7 @@ fn back_up_nodes(nodes: &[&Node], name: &str) {
 }
 
 /// Gives the stopped `nodes` the directories of the backup `name`.
-fn restore_nodes(nodes: &[&Node], name: &str) {
+pub fn restore_nodes(nodes: &[&Node], name: &str) {
     for Node { data_directory, .. } in nodes {
         fs::remove_dir_all(data_directory).unwrap();
         fs::rename(data_directory.with_added_extension(name), data_directory).unwrap();
@@ -78,7 +78,7 @@ fn format_recovery(node: &Node) -> String {
     format!("recover --config {party}/duet.toml --address {address} --data-dir data/{}", node.id)
 }
 
-async fn wait_for_status(
+pub async fn wait_for_status(
     cluster: &LocalCluster,
     party: Party,
     description: &str,
@@ -88,7 +88,7 @@ async fn wait_for_status(
     wait_until(description, async || admin.get_ledger_status().await.is_ok_and(|status| condition(&status))).await;
 }
 
-fn read_record(worker: &Node) -> LedgerRecord {
+pub fn read_record(worker: &Node) -> LedgerRecord {
     let mut entries = fs::read_dir(&worker.data_directory).unwrap();
     let bytes = entries.find_map(|entry| fs::read(entry.unwrap().path().join(LEDGER_RECORD_FILE)).ok());
     bytes.map(|bytes| LedgerRecord::deserialize(&mut &bytes[..]).unwrap()).unwrap_or_default()
@@ -635,7 +635,7 @@ async fn restore_without_witnesses<'a>(cluster: &'a LocalCluster, phones: &Phone
     witnesses
 }
 
-async fn start_cluster_with_four_workers() -> (TempDir, LocalCluster) {
+pub async fn start_cluster_with_four_workers() -> (TempDir, LocalCluster) {
     start_cluster_with(|options| {
         (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 4, 16);
         options.round_deadline = 10 * TEST_TIMEOUT;
@@ -909,23 +909,23 @@ async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
     assert!(status.is_paused, "the pause is undone");
 }
 
-const HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config helper/duet.toml";
-const OTHER_HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 400 --config helper/duet.toml";
-const LEADER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config leader/duet.toml";
-const HELPER_WITHDRAWAL: &str = "withdraw --config helper/duet.toml";
+pub const HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config helper/duet.toml";
+pub const OTHER_HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 400 --config helper/duet.toml";
+pub const LEADER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config leader/duet.toml";
+pub const HELPER_WITHDRAWAL: &str = "withdraw --config helper/duet.toml";
 
 /// Returns the helper's coordinators and its workers.
-fn list_helper_nodes(cluster: &LocalCluster) -> [Vec<&Node>; 2] {
+pub fn list_helper_nodes(cluster: &LocalCluster) -> [Vec<&Node>; 2] {
     [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(cluster, &[Party::Helper], role))
 }
 
-fn back_up_running_node(cluster: &LocalCluster, node: &Node) {
+pub fn back_up_running_node(cluster: &LocalCluster, node: &Node) {
     cluster.pause(node.id).unwrap();
     back_up_nodes(&[node], "old");
     cluster.resume(node.id).unwrap();
 }
 
-async fn wait_for_helper_workers(cluster: &LocalCluster, worker_count: usize) -> LedgerStatus {
+pub async fn wait_for_helper_workers(cluster: &LocalCluster, worker_count: usize) -> LedgerStatus {
     let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == worker_count;
     wait_for_status(cluster, Party::Helper, "the helper has its workers", is_ready).await;
     cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap()
