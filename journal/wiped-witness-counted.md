@@ -12,6 +12,6 @@ the address, so a wiped worker is another witness, in any order of registrations
 
 **Cost.** The file, the registration and the reply have 8 more bytes. A worker writes the file at every start, and waits up to 0.5 s for that if it had none.
 
-**Limit.** A worker that has never been able to write the file registers all the same, and has another ID after a restart. That can defer an approval, but not revive one.
+**Limit.** A worker that has never been able to write the file registers all the same, but [becomes no witness](unwritten-disk-ids-became-witnesses.md).
 
 **Test.** `a_wiped_worker_is_no_witness_of_an_approval_that_another_worker_restores_later`.

@@ -11,7 +11,7 @@ use duet_protocol::Party;
 use duet_server::api::LedgerStatus;
 use duet_server::embedded::LEDGER_RECORD_FILE;
 use tokio::process::Command;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::old_ledgers::{
     HELPER_APPROVAL, HELPER_WITHDRAWAL, LEADER_APPROVAL, OTHER_HELPER_APPROVAL, RECORD_DELAY, back_up_running_node,
@@ -50,6 +50,7 @@ async fn a_reply_to_an_earlier_withdrawal_confirms_no_later_one() {
 
     let withdraw_later_approval = async {
         wait_for_records(&workers[..1], false).await;
+        let start_time = Instant::now();
         let kill_witness = async {
             wait_for_records(&workers[..1], true).await;
             kill_nodes(&cluster, &workers[..1]);
@@ -57,7 +58,7 @@ async fn a_reply_to_an_earlier_withdrawal_confirms_no_later_one() {
                 let is_withdrawn = |status: &LedgerStatus| status.changes.own_approval.is_none();
                 wait_for_status(&cluster, Party::Helper, "the withdrawal applies", is_withdrawn).await;
                 // The first command's requests with its own revision time out, and it sends the later one.
-                sleep(TIMING.attempt_timeout + 4 * TIMING.retry_delay).await;
+                sleep_until(start_time + TIMING.report_timeout + 4 * TIMING.retry_delay).await;
                 fs::remove_dir(&paths[0]).unwrap();
             };
             tokio::join!(collect_output(directory, HELPER_WITHDRAWAL), repair_witness);
