@@ -15,6 +15,7 @@ use futures::future::join_all;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::old_ledgers::{RECORD_DELAY, read_record};
 use crate::support::phones::Phones;
 use crate::support::{
     TEST_TIMEOUT, assert_failure, collect_output, run_duet, start_cluster, start_cluster_with, wait_until,
@@ -298,8 +299,11 @@ async fn assert_drain_is_cancelled(inject_fault: impl AsyncFnOnce(&LocalCluster)
     wait_until("the workers have registered", has_workers).await;
     let arguments = format!("drain --config leader/duet.toml {}", cluster.get_node(drained).unwrap().rpc.advertised);
     tokio::join!(assert_failure(directory.path(), &arguments, "is cancelled, because"), async {
-        let is_draining = async || !admin.get_ledger_status().await.unwrap().draining_addresses.is_empty();
-        wait_until("the drain is accepted", is_draining).await;
+        let workers = [1, 2].map(|index| cluster.get_node(NodeId { index, ..drained }).unwrap());
+        let has_drain = |worker: &&Node| !read_record(worker).settings.draining_addresses.is_empty();
+        wait_until("the other workers have the drain", async || workers.iter().all(has_drain)).await;
+        // A record is visible before its directory is synced, and the command fails if a worker never confirms it.
+        tokio::time::sleep(RECORD_DELAY).await;
         inject_fault(&cluster).await;
         wait_until("the fault is reported", async || {
             let workers = admin.get_ledger_status().await.unwrap().workers;

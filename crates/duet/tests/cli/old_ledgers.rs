@@ -958,6 +958,16 @@ async fn a_withdrawal_ends_an_approval_that_only_stopped_workers_know() {
     }
 }
 
+/// The leader's command waits for the publication only if its primary has heard of the helper's approval.
+pub async fn assert_approval_publishes(directory: &Path, cluster: &LocalCluster) {
+    wait_for_status(cluster, Party::Helper, "the helper is synchronized", |status| status.is_synchronized).await;
+    let has_approval =
+        |status: &LedgerStatus| status.changes.peer_approval.as_ref().is_some_and(|peer| !peer.is_deferred);
+    wait_for_status(cluster, Party::Leader, "the leader knows the helper's approval", has_approval).await;
+    let output = run_duet(directory, LEADER_APPROVAL).await;
+    assert!(output.contains("it is published"), "{output}");
+}
+
 #[tokio::test]
 async fn an_approval_outlasts_a_failover_with_one_dead_worker_and_can_be_repeated_with_two() {
     for dead_count in [1, 2] {
@@ -974,7 +984,7 @@ async fn an_approval_outlasts_a_failover_with_one_dead_worker_and_can_be_repeate
             wait_for_status(&cluster, Party::Helper, "the change is deferred", is_deferred).await;
             run_duet(directory, HELPER_APPROVAL).await;
         }
-        assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+        assert_approval_publishes(directory, &cluster).await;
     }
 }
 
@@ -1057,7 +1067,7 @@ async fn an_approval_outlasts_a_restore_to_an_earlier_one_if_a_wiped_witness_reg
     wait_for_helper_workers(&cluster, 1).await;
     start_nodes(&cluster, &workers[1..]);
     assert!(wait_for_helper_workers(&cluster, 4).await.changes.own_approval.is_some(), "the approval is lost");
-    assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+    assert_approval_publishes(directory, &cluster).await;
 }
 
 #[tokio::test]
@@ -1074,7 +1084,7 @@ async fn workers_that_restart_during_the_first_setting_remain_witnesses() {
     wait_for_helper_workers(&cluster, 4).await;
     tokio::time::sleep(RECORD_DELAY).await;
     assert_eq!(wait_for_helper_workers(&cluster, 4).await.changes.deferral_reason, None);
-    assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+    assert_approval_publishes(directory, &cluster).await;
 }
 
 #[tokio::test]
@@ -1100,7 +1110,7 @@ async fn a_withdrawal_needs_the_witnesses_of_an_earlier_approval_until_that_is_w
             assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
         } else {
             run_duet(directory, HELPER_APPROVAL).await;
-            assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+            assert_approval_publishes(directory, &cluster).await;
         }
         kill_nodes(&cluster, witnesses);
         wait_for_helper_workers(&cluster, 2).await;

@@ -14,9 +14,9 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::old_ledgers::{
-    HELPER_APPROVAL, HELPER_WITHDRAWAL, LEADER_APPROVAL, OTHER_HELPER_APPROVAL, RECORD_DELAY, back_up_running_node,
-    kill_nodes, list_helper_nodes, list_nodes, read_record, restore_nodes, start_cluster_with_four_workers,
-    start_nodes, wait_for_helper_workers, wait_for_status,
+    HELPER_APPROVAL, HELPER_WITHDRAWAL, LEADER_APPROVAL, OTHER_HELPER_APPROVAL, RECORD_DELAY,
+    assert_approval_publishes, back_up_running_node, kill_nodes, list_helper_nodes, list_nodes, read_record,
+    restore_nodes, start_cluster_with_four_workers, start_nodes, wait_for_helper_workers, wait_for_status,
 };
 use crate::support::{assert_failure, collect_output, run_duet, wait_until};
 use crate::worker_faults::format_worker_arguments;
@@ -88,7 +88,7 @@ async fn a_late_worker_with_an_earlier_withdrawal_cancels_no_approval_of_the_cur
     start_nodes(&cluster, late_workers);
     let status = wait_for_helper_workers(&cluster, 4).await;
     assert!(status.changes.own_approval.is_some(), "the approval is lost");
-    assert!(run_duet(directory, LEADER_APPROVAL).await.contains("it is published"));
+    assert_approval_publishes(directory, &cluster).await;
 }
 
 #[tokio::test]
@@ -159,6 +159,7 @@ mod known_issues {
         restore_nodes(&[coordinators[0], workers[2]], "old");
         start_nodes(&cluster, &[&coordinators, &workers[..3]].concat());
         wait_for_helper_workers(&cluster, 3).await;
+        wait_for_status(&cluster, Party::Helper, "the helper is synchronized", |status| status.is_synchronized).await;
         sleep(RECORD_DELAY).await;
         let output = run_duet(directory, LEADER_APPROVAL).await;
         assert!(!output.contains("it is published"), "the withdrawn change is agreed");
