@@ -6,13 +6,12 @@
 
 **Cause.** The count of sent bytes was stored only after they were sent. Neither it nor the ack could be stored, so each call sent the upload again.
 
-**Fix.** A call that resumes an outbox first stores a count that includes one upload, and sends no upload if that write fails. The real count replaces
-it when the call returns or the phone is closed. The write precedes the wait for `upload_delay`. A new outbox gets no such write, and neither does a
-retry, because the time of a write grows with the number of ratings. A session without an outbox still sends its fetch before its first write.
+**A fix that was undone.** In commit 74d8028, a call that resumed an outbox first stored a count that included one upload, and sent nothing if that write failed. That also limited killed processes.
+A second tester that is a language model showed two worse faults on real processes:
 
-**Cost.** One or two more writes in a call that resumes an outbox. An upload on a full disk waits for free space, and may expire. A process that is
-killed between the write and the upload counts bytes that it never sent, for up to 10 minutes.
+- The write replaces the whole state, so 9 of 9 phones with space for only one outbox failed in every call, although the ack would have freed that space.
+- Five kills while offline used up the limit with bytes that were never sent, in 6 of 6 phones.
 
-**Test.** `a_phone_with_a_full_disk_keeps_its_outbox_unsent`, `the_calls_of_killed_processes_share_max_sent_bytes` and
-`calls_that_send_nothing_release_their_reserved_bytes`. Two cases are known issues: `the_retries_of_killed_processes_share_max_sent_bytes` and
-`the_fetches_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes`.
+**Still open.** A count in a small file of its own would avoid the first fault, but `Storage` holds one value.
+
+**Test.** `the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes` is expected to fail.

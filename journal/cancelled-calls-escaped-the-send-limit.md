@@ -6,9 +6,9 @@
 
 **Cause.** Only a call that returned stored the count of sent bytes.
 
-**Fix.** A phone that is dropped also stores its count. A process that is killed still loses the bytes that its call has not reserved.
+**Fix.** A phone that is dropped also stores its count. A process that is killed still loses the bytes since the last call that returned.
 
 **Cost.** Closing a phone after a cancelled call blocks for one write.
 
 **Test.** `cancelled_calls_of_a_reopened_phone_share_max_sent_bytes`. The remaining case is a known issue:
-`the_retries_of_killed_processes_share_max_sent_bytes`.
+`the_calls_of_killed_processes_share_max_sent_bytes`.

@@ -6,6 +6,7 @@
 
 **Cause.** An eviction ended at a fixed version, so new versions filled the disks again.
 
-**Fix.** Until the hourly attempt to copy the evicted versions, each new version displaces the oldest.
+**Fix.** Until the hourly attempt to copy the evicted versions, each new version displaces the oldest. The ledger does that at each publication.
+A first attempt did it in the primary's poll, every 5 s, which the tester's short rounds outran.
 
 **Test.** `new_versions_displace_the_oldest_after_an_eviction`.

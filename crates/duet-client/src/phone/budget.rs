@@ -39,14 +39,12 @@ pub(super) struct SendBudget {
     count: SentCount,
     sent_bytes: Arc<AtomicU64>,
     stored_count: Option<SentCount>,
-    /// Whether the storage may hold a count from [`Phone::reserve_sent_bytes`] instead of `stored_count`.
-    has_reservation: bool,
 }
 
 impl SendBudget {
     pub(super) fn new(stored_count: Option<SentCount>) -> Self {
         let count = stored_count.unwrap_or_default();
-        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count, has_reservation: false }
+        Self { count, sent_bytes: Arc::new(count.sent_bytes.into()), stored_count }
     }
 
     /// Assigns the count to the round after `version`, unless it has a round.
@@ -56,7 +54,7 @@ impl SendBudget {
 
     fn get_unstored_count(&self) -> Option<SentCount> {
         let count = SentCount { sent_bytes: self.get_sent_bytes(), ..self.count };
-        (self.has_reservation || (count.sent_bytes > 0 && self.stored_count != Some(count))).then_some(count)
+        (count.sent_bytes > 0 && self.stored_count != Some(count)).then_some(count)
     }
 
     fn get_sent_bytes(&self) -> u64 {
@@ -85,16 +83,6 @@ impl Phone {
         }
     }
 
-    /// Stores the round's count as if `size_bytes` more had been sent, so that they count even if no later write succeeds.
-    pub(super) async fn reserve_sent_bytes(&mut self, size_bytes: usize) -> Result<(), Error> {
-        if self.options.retry.max_sent_bytes == u64::MAX {
-            return Ok(());
-        }
-        let count = SentCount { sent_bytes: self.budget.get_sent_bytes() + size_bytes as u64, ..self.budget.count };
-        self.budget.has_reservation = true;
-        self.store.update(move |state| count.write_to_state(state)).await
-    }
-
     /// Stores the round's count, so that it outlasts the process.
     pub(super) async fn store_sent_count(&mut self) -> Result<(), Error> {
         if self.budget.count.version.is_none() && self.budget.get_unstored_count().is_some() {
@@ -103,7 +91,7 @@ impl Phone {
         }
         if let Some(count) = self.budget.get_unstored_count() {
             self.store.update(move |state| count.write_to_state(state)).await?;
-            (self.budget.stored_count, self.budget.has_reservation) = (Some(count), false);
+            self.budget.stored_count = Some(count);
         }
         Ok(())
     }

@@ -61,8 +61,6 @@ pub struct Phone {
     next_session_delay: Duration,
     /// The worker that has the shared levels of the upload in the outbox, from that session's fetch.
     tree_holder: Option<Worker>,
-    /// Whether this value has filled the outbox and not yet started to deliver it.
-    is_outbox_new: bool,
     budget: SendBudget,
 }
 
@@ -84,7 +82,6 @@ impl Phone {
             resume_at: Instant::now(),
             next_session_delay: Duration::ZERO,
             tree_holder: None,
-            is_outbox_new: false,
             budget: SendBudget::new(state.sent_count),
         })
     }

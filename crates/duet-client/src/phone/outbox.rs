@@ -100,18 +100,12 @@ impl Phone {
     }
 
     pub(super) async fn deliver_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
-        // The time to load or store the state grows with the number of ratings, so it must not follow the wait.
+        // The time to load the state grows with the number of ratings, so it must not follow the wait.
         let connection = self.connection.clone();
         let prepare = move |outbox| prepare_delivery(connection.get_deployment(), outbox);
         let Some((query, request)) = &self.store.read(|state| state.outbox.map(prepare).transpose()).await? else {
             return Ok(None);
         };
-        // A new outbox has just been stored, and `upload_delay` need not cover a second write.
-        if !std::mem::take(&mut self.is_outbox_new)
-            && let Some(request) = request
-        {
-            self.reserve_sent_bytes(request.as_bytes().len()).await?;
-        }
         wait_for_deadline(self.resume_at).await;
         let (connection, token) = (&self.connection, self.get_token()?);
         let delivery = &Delivery::new(connection, self.tree_holder.clone());
@@ -189,7 +183,7 @@ impl Phone {
                 Some(Outbox { upload_id, request: duet_protocol::Payload(request.as_bytes().clone()), pending });
             Ok(PreparedUpload { upload_id, rows, dropped_rows })
         });
-        change.await.inspect(|_| (self.tree_holder, self.is_outbox_new) = (tree_holder, true))
+        change.await.inspect(|_| self.tree_holder = tree_holder)
     }
 
     pub(super) fn draw_resume_time(&mut self) {

@@ -92,20 +92,33 @@ async fn a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_ping
     assert!(message.contains("out of service"), "{message}");
 }
 
-/// A call reserves the bytes of its first attempt only.
+/// Runs `flush_outbox` until the operators have received `request_count` more requests or the call ends, and then drops it.
+async fn interrupt_flush(cluster: &MockCluster, phone: &mut Phone, request_count: usize) {
+    let end_count = cluster.lock().requests.len() + request_count;
+    let wait_for_requests = async {
+        while cluster.lock().requests.len() < end_count {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        result = phone.flush_outbox() => assert!(matches!(result, Err(Error::SendLimit { .. })), "{result:?}"),
+        () = wait_for_requests => {}
+    }
+}
+
+/// The count is stored only when a call returns or the phone is dropped.
 #[tokio::test]
 #[ignore = "known issue"]
 #[should_panic(expected = "killed processes exceed max_sent_bytes")]
-async fn the_retries_of_killed_processes_share_max_sent_bytes() {
+async fn the_calls_of_killed_processes_share_max_sent_bytes() {
     let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
     open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    for refusal_count in [2, 1, 0, 0, 0, 0, 0, 0] {
+    cluster.lock().faults.extend([Fault::NoResponse; 30]);
+    for _ in 0..12 {
         let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
         let mut phone = open_phone(connection, storage.clone());
-        let refusal = Fault::Error(ErrorCode::Unavailable);
-        cluster.lock().faults = std::iter::repeat_n(refusal, refusal_count).chain([Fault::NoResponse]).collect();
-        interrupt_flush(&cluster, &mut phone, refusal_count + 1).await;
+        interrupt_flush(&cluster, &mut phone, 1).await;
         // A killed process runs no destructor.
         std::mem::forget(phone);
     }
@@ -113,19 +126,32 @@ async fn the_retries_of_killed_processes_share_max_sent_bytes() {
     assert!(sent_bytes < 1_000_000, "killed processes exceed max_sent_bytes: {sent_bytes} bytes in one round");
 }
 
-/// A session's first write follows its fetch.
+/// Fails every write.
+struct FullStorage(MemoryStorage);
+
+impl Storage for FullStorage {
+    fn load(&mut self) -> std::io::Result<Option<bytes::Bytes>> {
+        self.0.load()
+    }
+
+    fn store(&mut self, _: bytes::Bytes) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::StorageFull.into())
+    }
+}
+
+/// Neither the ack nor the count can be stored, so each call sends the upload again.
 #[tokio::test]
 #[ignore = "known issue"]
-#[should_panic(expected = "fetches on a full disk exceed max_sent_bytes")]
-async fn the_fetches_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes() {
+#[should_panic(expected = "calls on a full disk exceed max_sent_bytes")]
+async fn the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes() {
     let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
-    drop(open_phone(cluster.connect(), storage.clone()));
-    for _ in 0..200 {
+    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    for _ in 0..25 {
         let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
         open_phone(connection, FullStorage(storage.clone())).run_session(&create_ratings(5)).await.unwrap_err();
         let sent_bytes = link.get_sent_bytes().len();
-        assert!(sent_bytes < 1_000_000, "fetches on a full disk exceed max_sent_bytes: {sent_bytes} bytes");
+        assert!(sent_bytes < 1_000_000, "calls on a full disk exceed max_sent_bytes: {sent_bytes} bytes");
     }
 }
 

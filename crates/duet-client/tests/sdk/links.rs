@@ -175,46 +175,6 @@ async fn cancelled_calls_of_a_reopened_phone_share_max_sent_bytes() {
 }
 
 #[tokio::test]
-async fn the_calls_of_killed_processes_share_max_sent_bytes() {
-    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
-    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
-    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    cluster.lock().faults.extend([Fault::NoResponse; 30]);
-    for _ in 0..12 {
-        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
-        let mut phone = open_phone(connection, storage.clone());
-        interrupt_flush(&cluster, &mut phone, 1).await;
-        // A killed process runs no destructor.
-        std::mem::forget(phone);
-    }
-    let sent_bytes = link.get_sent_bytes().len();
-    assert!(sent_bytes < 1_000_000, "killed processes exceed max_sent_bytes: {sent_bytes} bytes in one round");
-}
-
-#[tokio::test]
-async fn a_phone_with_a_full_disk_keeps_its_outbox_unsent() {
-    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
-    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    for _ in 0..12 {
-        let result = open_phone(cluster.connect(), FullStorage(storage.clone())).run_session(&create_ratings(5)).await;
-        assert!(matches!(result, Err(Error::Storage(_))), "{result:?}");
-    }
-    assert_eq!(cluster.lock().list_requests(RequestKind::Upload).len(), 0);
-    assert!(open_phone(cluster.connect(), storage).run_session(&create_ratings(5)).await.unwrap().is_resumed);
-}
-
-#[tokio::test]
-async fn calls_that_send_nothing_release_their_reserved_bytes() {
-    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
-    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    for _ in 0..12 {
-        let mut phone = Phone::open(cluster.connect(), storage.clone(), create_phone_options()).unwrap();
-        assert!(matches!(phone.flush_outbox().await, Err(Error::MissingToken)));
-    }
-    assert!(open_phone(cluster.connect(), storage).flush_outbox().await.unwrap().is_some());
-}
-
-#[tokio::test]
 async fn a_silently_dropped_connection_is_replaced_before_the_response_timeout() {
     let cluster = MockCluster::start(1);
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;

@@ -88,11 +88,10 @@ fn new_versions_displace_the_oldest_after_an_eviction() {
     pair.leader.apply(Command::SetRetention(policy.get_retention())).unwrap();
     let timer = &mut EvictionTimer::new(Duration::ZERO);
     let [end] = poll_evictions(&mut pair, timer, 0..15, true)[..] else { panic!("expected one eviction") };
-    assert_eq!(poll_evictions(&mut pair, timer, 15..30, false), [0; 0]);
     for count in 1..4 {
         pair.fill_round();
         pair.publish_version();
-        assert_eq!(poll_evictions(&mut pair, timer, 30 * count..30 * count + 30, false), [end + count]);
+        assert_eq!(pair.get_chain().find_evictable_versions().unwrap().start, Version(end + count));
     }
 }
 

@@ -96,6 +96,8 @@ pub(crate) struct RetentionRecord {
     peer_kept: Option<KeptVersions>,
     /// The disks have no room for the earlier versions that only the other operator keeps.
     eviction_end: Version,
+    /// The next version when `eviction_end` was set.
+    eviction_version: Version,
 }
 
 /// The versions that an operator retains, which include all future ones. The set only shrinks, so an
@@ -171,7 +173,7 @@ impl Retention {
     /// of records that stay.
     pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
         self.kept = self.select_versions(state).intersect_with(&self.record.kept);
-        let (peer_kept, end) = (self.record.peer_kept.clone().unwrap_or_default(), self.record.eviction_end);
+        let (peer_kept, end) = (self.record.peer_kept.clone().unwrap_or_default(), self.get_eviction_end(state));
         let unevicted = KeptVersions { first_listed_version: end, first_recent_version: end, ..Default::default() };
         self.held = self.kept.unite_with(&peer_kept);
         self.stored = self.kept.unite_with(&peer_kept.intersect_with(&unevicted));
@@ -182,6 +184,15 @@ impl Retention {
             !state.manifests.contains_key(version) && !state.operator_updates.contains_key(version)
         };
         state.history.extract_if(..self.held.first_listed_version, is_unreferenced).for_each(drop);
+    }
+
+    /// After an eviction, each new version displaces the oldest, so that the disks do not fill again.
+    fn get_eviction_end(&self, state: &Checkpoint) -> Version {
+        let new_version_count = state.summary.counters.next_version.0.saturating_sub(self.record.eviction_version.0);
+        match self.record.eviction_end {
+            Version(0) => Version(0),
+            Version(end) => Version(end.saturating_add(new_version_count)),
+        }
     }
 
     /// Returns the versions whose blobs must have copies. Before the other operator's first report, `stored` includes
@@ -288,7 +299,7 @@ impl Chain {
 
     /// Returns the version before which this operator stores nothing that only the other operator keeps.
     pub fn get_eviction_end(&self) -> Version {
-        self.retention.record.eviction_end
+        self.retention.get_eviction_end(&self.state)
     }
 
     /// Returns the smallest range of all versions whose lists or models are stored only for the other operator.
@@ -512,6 +523,7 @@ impl Chain {
 
     pub(crate) fn set_eviction_end(&mut self, end: Version) {
         self.retention.record.eviction_end = end;
+        self.retention.record.eviction_version = self.get_next_version();
         self.retention.prune_state(&mut self.state);
     }
 

@@ -106,3 +106,19 @@ fn id_survives_json_for_any_floating_point_setting() {
         assert_eq!(parsed.get_id(), deployment.get_id(), "rating_mean={rating_mean}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Release 0.3.0 seals a list. Every disk returns to a backup in which that round is open, and this release seals it.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the list gets a second draw of noise")]
+    fn a_list_that_both_releases_seal_has_one_draw_of_noise() {
+        let deployment = Fixture::new().deployment;
+        let secrets = get_secret(Party::Leader).derive_worker_secrets(&deployment, Party::Leader);
+        let [old_seed, new_seed] = [None, Some(Digest([1; 32]))]
+            .map(|list_hash| secrets.derive_noise_seed(&deployment, NoiseContext { round: Round(7), list_hash }, 0).0);
+        assert!(old_seed == new_seed, "the list gets a second draw of noise");
+    }
+}

@@ -152,30 +152,3 @@ impl Interceptor for AttemptLog {
 pub fn compute_key_expiry() -> duet_protocol::Day {
     duet_protocol::Day::from_unix_time(std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap()).add_days(3)
 }
-
-/// Runs `flush_outbox` until the operators have received `request_count` more requests or the call ends, and then drops it.
-pub async fn interrupt_flush(cluster: &MockCluster, phone: &mut Phone, request_count: usize) {
-    let end_count = cluster.lock().requests.len() + request_count;
-    let wait_for_requests = async {
-        while cluster.lock().requests.len() < end_count {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    };
-    tokio::select! {
-        result = phone.flush_outbox() => assert!(matches!(result, Err(duet_client::Error::SendLimit { .. })), "{result:?}"),
-        () = wait_for_requests => {}
-    }
-}
-
-/// Fails every write.
-pub struct FullStorage(pub MemoryStorage);
-
-impl Storage for FullStorage {
-    fn load(&mut self) -> std::io::Result<Option<bytes::Bytes>> {
-        self.0.load()
-    }
-
-    fn store(&mut self, _: bytes::Bytes) -> std::io::Result<()> {
-        Err(std::io::ErrorKind::StorageFull.into())
-    }
-}
