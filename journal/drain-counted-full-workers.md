@@ -11,7 +11,8 @@ drain and fails. The primary does not do that by itself, because it cannot know 
 The first attempt still reported success during such a shortage if no file was left to copy, which failed the test in 2 of 6 runs.
 
 A second tester that is a language model found three faults in that cancellation. It did not fire if the drain's own copies filled all other workers, or if one's disk failed, because the drain
-deferred that cordon. It also took `copy_count` from the administrator's file. The command now cancels during any shortage if its own worker is healthy, and the status has `copy_count`.
+deferred that cordon. It also took `copy_count` from the administrator's file. The command now cancels during any shortage unless its own worker is cordoned, and the status has `copy_count`.
+A third showed that this must include the drain of a full worker.
 
 **Cost.** While all disks are full, every drain is refused. A worker that fills after the command has ended or was interrupted still stops uploads, until another
 starts or `duet drain --cancel` runs.

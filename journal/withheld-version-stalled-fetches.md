@@ -12,6 +12,7 @@ The leader also separates the fetches that require a version which the helper is
 **Cost.** RPC 3 has one more call. Just after a publication, a batch can take two scans.
 
 **Limits.** While the helper has no primary, a fetch that requires N+1 fails, and only after the usual attempts at the helper's workers.
+A leader's worker that restarts then loads only N+1, so 10 and 12 of 30 new phones had no answer in 20 s.
 The confirmation is not durable, so the helper's status and models still omit N+1 until the outage ends.
 
 **Test.** `the_helper_serves_a_version_that_the_leader_requests_in_an_outage` in `crates/duet-server/tests/simulation/pending_block.rs`. The separate slots have no test of their own.

@@ -77,7 +77,7 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
     let mut shortage_start: Option<Instant> = None;
     loop {
         match find_draining_worker(admin, address).await {
-            Ok((WorkerStatus { remaining_blob_count: count, is_drained, state, load, .. }, status)) => {
+            Ok((WorkerStatus { remaining_blob_count: count, is_drained, state, .. }, status)) => {
                 seen_at = Instant::now();
                 let LedgerStatus { mut workers, copy_count, .. } = status;
                 // The drain itself defers the cordon of a worker that has failed.
@@ -88,7 +88,8 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
                         format!("fewer than copy_count={copy_count} other workers have disk space")
                     }
                 });
-                let stops_uploads = shortage.is_some() && load.has_space && state.get_fault().is_none();
+                // Even if this worker is full, a cancellation frees the copies that the others have made.
+                let stops_uploads = shortage.is_some() && state.get_fault().is_none();
                 if is_drained && !stops_uploads {
                     return Ok(());
                 }

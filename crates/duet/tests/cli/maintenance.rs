@@ -330,7 +330,11 @@ async fn a_drain_is_cancelled_if_a_remaining_worker_fills_while_it_waits() {
 
 #[tokio::test]
 async fn a_drain_is_cancelled_if_all_remaining_workers_fill() {
-    assert_drain_is_cancelled(async |cluster| (1..3).for_each(|index| fill_disk(cluster, index))).await;
+    // From index 0, the drained worker is full too.
+    let drains = [0, 1].map(|start| {
+        assert_drain_is_cancelled(async move |cluster| (start..3).for_each(|index| fill_disk(cluster, index)))
+    });
+    join_all(drains).await;
 }
 
 #[tokio::test]
