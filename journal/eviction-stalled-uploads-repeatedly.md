@@ -9,4 +9,4 @@
 **Fix.** Until the hourly attempt to copy the evicted versions, each new version displaces the oldest. The ledger does that at each publication.
 A first attempt did it in the primary's poll, every 5 s, which the tester's short rounds outran.
 
-**Test.** `new_versions_displace_the_oldest_after_an_eviction`.
+**Test.** `new_versions_displace_the_oldest_after_an_eviction`. The tester's script then had one eviction in 478 versions.

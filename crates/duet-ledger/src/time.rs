@@ -46,6 +46,13 @@ pub struct ProposalGuard {
 }
 
 impl ProposalGuard {
+    /// Lets `proposal` end the epoch at once, because the helper may have signed it in a log that it has lost.
+    pub fn exempt_proposal(&mut self, now: Duration, proposal: &Proposal) {
+        if proposal.body.advances_epoch {
+            self.last_advance.get_or_insert((proposal.header.value.height, now));
+        }
+    }
+
     /// Accepts `proposal` unless it ends an epoch early, or is a second block with earlier rules. The first may have
     /// been pending when the leader was upgraded. A proposal may be repeated, and an early one is accepted later.
     pub fn check_proposal(&mut self, now: Duration, proposal: &Proposal) -> Result<(), LedgerError> {

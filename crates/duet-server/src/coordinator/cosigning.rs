@@ -240,7 +240,11 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_put_checkpoint(self: Arc<Self>, request: PutCheckpoint) -> Result<()> {
-        self.adopt_checkpoint(request.checkpoint, request.pending).await
+        self.adopt_checkpoint(request.checkpoint, request.pending.clone()).await?;
+        if let Some(proposal) = &request.pending {
+            self.proposal_guard.lock().exempt_proposal(self.get_time(), proposal);
+        }
+        Ok(())
     }
 }
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use duet_control::Objection;
 use duet_protocol::{Party, Version};
-use duet_server::api::{Cosign, ExchangeStatus, RelayFetches};
+use duet_server::api::{Cosign, ExchangeStatus, PutCheckpoint, RelayFetches};
 use duet_transport::{EncodedCall, Method, Role, RpcError, Side};
 use futures::FutureExt;
 use futures::future::ready;
 
-use crate::endpoint::Message;
+use crate::endpoint::{Endpoint, Message};
 use crate::hung_disks::{get_worker_status, run_until_condition};
 use crate::phone::Phone;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
@@ -214,6 +214,7 @@ fn an_empty_block_replaces_a_refused_publication() {
 
 /// Has the helper sign a block that publishes a version and ends the epoch, and drops the signature. Then restores the
 /// coordinators of `restored_parties`: the leader's to the block before it, and the helper's to an earlier version.
+/// If only the helper is restored, an injected objection voids the block.
 /// The workers of `restarted_parties` restart before the restore, the leader's together with its coordinators.
 /// The leader gets no attestation for `attestation_delay_seconds` after the restore.
 fn measure_republication_delay(
@@ -234,9 +235,20 @@ fn measure_republication_delay_with(
     inject_fault: impl FnOnce(&mut Scenario),
 ) -> u64 {
     let mut scenario = Scenario::start(directory, Options::default());
-    start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
+    let [has_adopted, has_objected] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let (is_voided, objection_flag) = (restored_parties == [Party::Helper], has_objected.clone());
+    let carrier = move |endpoint: Endpoint, call: EncodedCall| {
         let is_exchange = call.method_name == ExchangeStatus::NAME;
         let is_publication = is_publishing_call(&call);
+        has_adopted.fetch_or(call.method_name == PutCheckpoint::NAME, Ordering::Relaxed);
+        if is_voided
+            && is_publication
+            && has_adopted.load(Ordering::Relaxed)
+            && !objection_flag.swap(true, Ordering::Relaxed)
+        {
+            let response: <Cosign as Method>::Response = Some(Err(Objection::Paused));
+            return ready(Ok(borsh::to_vec(&response).unwrap().into())).boxed();
+        }
         Box::pin(async move {
             let response = endpoint.send(Message::Rpc(call)).await?;
             // The leader gets the attestation only once the end of the epoch is due too.
@@ -252,7 +264,8 @@ fn measure_republication_delay_with(
             };
             if is_dropped { Err(RpcError::NoAnswer("timed out".into())) } else { Ok(response) }
         })
-    });
+    };
+    start_servers(&mut scenario.world, Role::Coordinator, carrier.clone());
     for image_time in [3, 34].map(Duration::from_secs) {
         scenario.run_until(image_time);
         scenario.world.images.take_image(&scenario.world.nodes, &[]);
@@ -279,6 +292,9 @@ fn measure_republication_delay_with(
             world.images.restore_disk(&world.nodes[&id], Some(usize::from(party == Party::Leader)));
         }
     }
+    if is_voided && restarted_parties.contains(&Party::Leader) {
+        start_servers(world, Role::Coordinator, carrier);
+    }
     if !restored_parties.is_empty() {
         world.checkers.lock().discard_publishing_block();
     }
@@ -286,7 +302,40 @@ fn measure_republication_delay_with(
         scenario.run_for(1);
         read_position(&scenario, Party::Leader).1 < next_version + 2
     };
-    (0..60).take_while(is_waiting).count() as u64
+    let delay_seconds = (0..60).take_while(is_waiting).count() as u64;
+    assert_eq!(has_objected.load(Ordering::Relaxed), is_voided, "the block was not voided");
+    delay_seconds
+}
+
+/// The helper's signature of the first block that ends an epoch is dropped. The trigger then restores its coordinators, and
+/// the chain's checker fails if it signs another block of that height.
+#[test]
+fn a_restored_helper_signs_a_block_that_ends_the_epoch_again() {
+    assert_within_limit("seconds until the epoch ends", 5, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options::default());
+        let is_dropping = Arc::new(AtomicBool::new(true));
+        let drop_flag = is_dropping.clone();
+        start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
+            let is_dropped = drop_flag.load(Ordering::Relaxed)
+                && call.method_name == Cosign::NAME
+                && borsh::from_slice::<Cosign>(&call.request).unwrap().proposal.body.advances_epoch;
+            Box::pin(async move {
+                let response = endpoint.send(Message::Rpc(call)).await?;
+                if is_dropped { Err(RpcError::NoAnswer("timed out".into())) } else { Ok(response) }
+            })
+        });
+        scenario.run_for(3);
+        scenario.world.images.take_image(&scenario.world.nodes, &[]);
+        run_until_condition(&mut scenario, 20, |scenario| read_position(scenario, Party::Helper).0 == 1);
+        assert_eq!(PARTIES.map(|party| read_position(&scenario, party).0), [0, 1]);
+        let world = &mut scenario.world;
+        for id in world.topology.list_nodes(Party::Helper, Role::Coordinator).into_iter().filter(|_| has_trigger) {
+            world.stop_process(id, false);
+            world.images.restore_disk(&world.nodes[&id], Some(0));
+        }
+        is_dropping.store(false, Ordering::Relaxed);
+        run_until_condition(&mut scenario, 20, |scenario| read_position(scenario, Party::Leader).0 == 1)
+    });
 }
 
 fn is_publishing_call(call: &EncodedCall) -> bool {
