@@ -24,7 +24,7 @@ for each shard of a model. The other operator can therefore make them grow with 
 and RPC 3 has two more methods.
 
 **Tests.** `an_adopted_ledger_lists_the_models_that_only_this_operator_retains`, and in `duet-ledger` `a_checkpoint_has_the_versions_that_only_its_adopter_retains`,
-`versions_that_only_the_other_operator_retains_are_garbage` and `a_backfill_brings_only_signed_manifests_of_the_other_operators_models`.
+`versions_that_only_the_other_operator_retains_are_stored_and_not_listed` and `a_backfill_brings_only_signed_manifests_of_the_other_operators_models`.
 The operator updates have `an_operator_update_from_before_the_upgrade_outlasts_a_recovery` and `a_backfill_brings_only_signed_operator_updates_and_none_twice`.
 On real processes, a restore that 0.3.0 had published outlasted the upgrade and a recovery. Without the fix it answered 404, and its parts were deleted.
 `a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks` relied on the bug to lose its records. It now removes them from a checkpoint, and makes the same assertions.

@@ -9,8 +9,9 @@ Two blocks of one height had both signatures. The first had acked nothing.
 
 **Fix.** A primary that adopts the leader's checkpoint exempts the block that is pending then, once in its term.
 
-**Cost.** One epoch can end early after each restore of the helper.
+**Cost.** After a restore, the helper can end one epoch up to 10 s early in each term in which it adopts a checkpoint. `a_restored_helper_accepts_no_early_epoch` is expected to fail.
+Waiting instead would stop acks and publication for that time.
 
 **Limits.** A restore to exactly the preceding block needs no adoption, and a pause can still void such a block. The ledgers then [agree on one of the two](different-blocks-of-one-height.md).
 
-**Test.** `a_restored_helper_signs_a_block_that_ends_the_epoch_again`. The tests of voided publications had relied on this refusal. They now inject an objection, and assert that it was used.
+**Test.** `a_restored_helper_signs_a_block_that_ends_the_epoch_again`. The tests of voided publications had relied on this refusal. They now inject objections until the replacement is signed, as a reviewer that is a language model required.

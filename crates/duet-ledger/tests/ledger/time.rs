@@ -96,3 +96,19 @@ fn a_new_primary_of_the_helper_accepts_no_early_epoch() {
     });
     assert!(results.iter().any(Result::is_err), "two epochs end within a second");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The helper exempts the pending block when it adopts the leader's checkpoint.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "an epoch ends at the start of the term")]
+    fn a_restored_helper_accepts_no_early_epoch() {
+        let (mut pair, mut guard) = (LedgerPair::with_initial_version(2), ProposalGuard::default());
+        pair.leader.apply(Command::Propose(BlockBody { advances_epoch: true, ..pair.create_body() })).unwrap();
+        let proposal = &pair.leader.get_pending().unwrap().0;
+        guard.exempt_proposal(Duration::ZERO, proposal);
+        assert!(guard.check_proposal(Duration::ZERO, proposal).is_err(), "an epoch ends at the start of the term");
+    }
+}

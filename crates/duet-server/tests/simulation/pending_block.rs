@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use duet_control::Objection;
+use duet_ledger::CosignReply;
 use duet_protocol::{Party, Version};
-use duet_server::api::{Cosign, ExchangeStatus, PutCheckpoint, RelayFetches};
+use duet_server::api::{Cosign, ExchangeStatus, PutCheckpoint, RelayFetches, ReplaceBlock};
 use duet_transport::{EncodedCall, Method, Role, RpcError, Side};
 use futures::FutureExt;
 use futures::future::ready;
@@ -23,7 +24,7 @@ use crate::updates::UpdateKind;
 const REPUBLICATION_DELAY: &str = "seconds until the leader has two more versions";
 const REPUBLICATION_TIMEOUT_SECONDS: u64 = 25;
 
-/// The block also ends the epoch, to which the restored helper's new primary objects. The control restores no ledger.
+/// The restored helper objects to the block. The control restores no ledger.
 #[test]
 fn publication_continues_after_a_restored_helper_objects_to_a_publishing_block() {
     assert_within_limit(REPUBLICATION_DELAY, REPUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
@@ -235,8 +236,8 @@ fn measure_republication_delay_with(
     inject_fault: impl FnOnce(&mut Scenario),
 ) -> u64 {
     let mut scenario = Scenario::start(directory, Options::default());
-    let [has_adopted, has_objected] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
-    let (is_voided, objection_flag) = (restored_parties == [Party::Helper], has_objected.clone());
+    let [has_adopted, is_replaced] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let (is_voided, replacement_flag) = (restored_parties == [Party::Helper], is_replaced.clone());
     let carrier = move |endpoint: Endpoint, call: EncodedCall| {
         let is_exchange = call.method_name == ExchangeStatus::NAME;
         let is_publication = is_publishing_call(&call);
@@ -244,13 +245,17 @@ fn measure_republication_delay_with(
         if is_voided
             && is_publication
             && has_adopted.load(Ordering::Relaxed)
-            && !objection_flag.swap(true, Ordering::Relaxed)
+            && !replacement_flag.load(Ordering::Relaxed)
         {
             let response: <Cosign as Method>::Response = Some(Err(Objection::Paused));
             return ready(Ok(borsh::to_vec(&response).unwrap().into())).boxed();
         }
+        let (is_replacement, replacement_flag) = (call.method_name == ReplaceBlock::NAME, replacement_flag.clone());
         Box::pin(async move {
             let response = endpoint.send(Message::Rpc(call)).await?;
+            if is_replacement && matches!(borsh::from_slice(&response).unwrap(), Some(CosignReply::Signed(_))) {
+                replacement_flag.store(true, Ordering::Relaxed);
+            }
             // The leader gets the attestation only once the end of the epoch is due too.
             let is_dropped = match get_time().as_secs() {
                 35..38 => is_publication,
@@ -303,7 +308,7 @@ fn measure_republication_delay_with(
         read_position(&scenario, Party::Leader).1 < next_version + 2
     };
     let delay_seconds = (0..60).take_while(is_waiting).count() as u64;
-    assert_eq!(has_objected.load(Ordering::Relaxed), is_voided, "the block was not voided");
+    assert!(is_replaced.load(Ordering::Relaxed) || !is_voided, "the block was not voided");
     delay_seconds
 }
 

@@ -963,7 +963,8 @@ pub async fn assert_approval_publishes(directory: &Path, cluster: &LocalCluster)
     wait_for_status(cluster, Party::Helper, "the helper is synchronized", |status| status.is_synchronized).await;
     let has_approval =
         |status: &LedgerStatus| status.changes.peer_approval.as_ref().is_some_and(|peer| !peer.is_deferred);
-    wait_for_status(cluster, Party::Leader, "the leader knows the helper's approval", has_approval).await;
+    let wait = wait_for_status(cluster, Party::Leader, "the leader knows the helper's approval", has_approval);
+    tokio::time::timeout(2 * RECORD_DELAY, wait).await.expect("the helper defers its approval");
     let output = run_duet(directory, LEADER_APPROVAL).await;
     assert!(output.contains("it is published"), "{output}");
 }
