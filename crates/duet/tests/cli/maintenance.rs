@@ -307,7 +307,9 @@ async fn assert_drain_is_cancelled(inject_fault: impl AsyncFnOnce(&LocalCluster)
         inject_fault(&cluster).await;
         wait_until("the fault is reported", async || {
             let workers = admin.get_ledger_status().await.unwrap().workers;
-            workers.iter().any(|worker| !worker.load.has_space || worker.deferred_fault.is_some())
+            // The drained worker can register again before the primary notices that the others have restarted.
+            let mut other_workers = workers.iter().filter(|worker| !worker.is_draining);
+            other_workers.any(|worker| !worker.load.has_space || worker.deferred_fault.is_some())
         })
         .await;
         cluster.start(helper).unwrap();
