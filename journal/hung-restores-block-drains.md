@@ -14,6 +14,6 @@ once its reads have all hung for 10 s, it fails further ones after 100 ms. It st
 The first version also counted hung writes, and ended reads in progress. A tester that is a language model showed that this made a disk with hung syncs and reads of 1 s unreadable,
 and one with reads of 8.5 s too.
 
-**Cost.** Beside one file that hangs, the first slow read after 10 s without any fails. A read from the page cache hides a hung disk for another 10 s.
+**Cost.** Beside one file that hangs, the first slow read after 10 s without any fails. A read from the page cache hides a hung disk for another 10 s, so `a_cached_read_does_not_hide_a_hung_disk` is expected to fail.
 
 **Tests.** `a_drain_does_not_wait_for_restores_from_hung_disks`, whose drain takes 66 s without the fix, and `a_slow_disk_stays_readable_even_if_one_file_hangs`.

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use duet_config::{
     CONFIG_VERSION, Config, IssuerPair, Operator, PARTIES, Paths, TokenIssuer, files, find_difference, get_party_name,
 };
@@ -44,9 +44,18 @@ impl Setup {
         let directory = &options.directory;
         let lock = lock_directory(directory).with_context(|| format!("cannot use {}", directory.display()))?;
         check_fixed_options(options)?;
-        let nodes = load_nodes(options)?;
+        let layout_path = directory.join("layout.json");
+        let is_new = !layout_path.exists();
+        let addresses = if is_new { AddressBlock::allocate(options) } else { read_addresses(&layout_path) }?;
+        let nodes = addresses.list_nodes(options);
         let initialize = |party| initialize_operator(party, options, &nodes);
         let (leader, helper) = (initialize(Party::Leader)?, initialize(Party::Helper)?);
+        if is_new {
+            // The configuration has fixed the size of the groups. No node starts before the layout file exists, so that
+            // file also records that they are initialized.
+            initialize_groups(&nodes)?;
+            files::write_json(&layout_path, &Layout { format_version: LAYOUT_VERSION, addresses })?;
+        }
         helper.join(files::read_json(&leader.get_profile_path())?)?;
         let deployment = leader.join(files::read_json(&helper.get_profile_path())?)?;
         files::write_json(&directory.join(DEPLOYMENT_FILE), &deployment)?;
@@ -89,20 +98,21 @@ fn check_fixed_options(options: &LocalOptions) -> Result<()> {
     if let Some(difference) = difference {
         bail!("{difference}: it cannot change for the cluster in {}", options.directory.display());
     }
+    // A worker that is not started keeps its files, so fewer than `copy_count` may leave at once.
+    let min_worker_count = existing.workers_per_operator + 1 - existing.get_policy().copy_count;
+    ensure!(
+        options.workers_per_operator >= min_worker_count,
+        "workers_per_operator is {}, expected at least {min_worker_count}: the removed workers can hold every copy of a \
+         file. Lower it by one at each start, once `duet status` shows no file that lacks copies",
+        options.workers_per_operator
+    );
     Ok(())
 }
 
-/// No node starts before the layout file exists, so that file also records that the Raft groups are initialized.
-fn load_nodes(options: &LocalOptions) -> Result<Vec<Node>> {
-    let path = options.directory.join("layout.json");
-    if !path.exists() {
-        let addresses = AddressBlock::allocate(options)?;
-        initialize_groups(&addresses.list_nodes(options))?;
-        files::write_json(&path, &Layout { format_version: LAYOUT_VERSION, addresses })?;
-    }
-    let layout: Layout = files::read_json(&path)?;
+fn read_addresses(path: &Path) -> Result<AddressBlock> {
+    let layout: Layout = files::read_json(path)?;
     files::check_format_version(layout.format_version, LAYOUT_VERSION).with_context(|| path.display().to_string())?;
-    Ok(layout.addresses.list_nodes(options))
+    Ok(layout.addresses)
 }
 
 /// Skips the stores of an interrupted setup.
@@ -161,6 +171,36 @@ pub(crate) mod tests {
         initialize_groups(&AddressBlock::allocate(&options).unwrap().list_nodes(&options)[..2]).unwrap();
         let nodes = Setup::open(&options).unwrap().nodes;
         assert_eq!(nodes.iter().filter(|node| duet_consensus::is_initialized(&node.data_directory)).count(), 6);
+    }
+
+    #[test]
+    fn an_interrupted_setup_refuses_another_coordinator_count_and_continues_with_its_own() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = build_options(directory.path());
+        // A file in place of a data directory ends the setup after the first stores.
+        let blocked_path = directory.path().join("data/helper.coordinator.0");
+        fs::create_dir(directory.path().join("data")).unwrap();
+        fs::write(&blocked_path, "").unwrap();
+        assert!(Setup::open(&options).is_err());
+        assert!(duet_consensus::is_initialized(&directory.path().join("data/leader.coordinator.0")));
+        fs::remove_file(blocked_path).unwrap();
+        let error = Setup::open(&LocalOptions { coordinators_per_operator: 1, ..options.clone() }).err().unwrap();
+        assert!(format!("{error:#}").contains("coordinators_per_operator is 1, expected 3"), "{error:#}");
+        Setup::open(&options).unwrap();
+    }
+
+    #[test]
+    fn a_reopened_directory_cannot_lose_copy_count_workers_at_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_setup = |workers_per_operator| {
+            Setup::open(&LocalOptions { workers_per_operator, ..build_options(directory.path()) }).map(drop)
+        };
+        open_setup(4).unwrap();
+        let error = open_setup(2).unwrap_err().to_string();
+        assert!(error.contains("workers_per_operator is 2, expected at least 3"), "{error}");
+        for worker_count in [3, 2, 1] {
+            open_setup(worker_count).unwrap();
+        }
     }
 
     #[test]

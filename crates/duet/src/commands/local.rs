@@ -42,7 +42,7 @@ pub struct Arguments {
     /// A smaller round is sealed after this time [default: 5000]
     #[arg(long, value_name = "MS")]
     round_deadline_ms: Option<u64>,
-    /// The workers of each operator [default: 3]
+    /// The workers of each operator, at most one fewer than at the last start [default: 3]
     #[arg(long, value_name = "COUNT")]
     workers: Option<usize>,
     /// The coordinators of each operator, fixed at the first start [default: 3]

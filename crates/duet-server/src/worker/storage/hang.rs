@@ -86,4 +86,20 @@ mod tests {
             detector.serve_read(read_file(detector.clone(), 1)).await.unwrap();
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[tokio::test(start_paused = true)]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "the caller waits for a hung disk")]
+        async fn a_cached_read_does_not_hide_a_hung_disk() {
+            let detector = Arc::<HangDetector>::default();
+            tokio::spawn(read_file(detector.clone(), 3600));
+            sleep(2 * HANG_DURATION).await;
+            detector.serve_read(read_file(detector.clone(), 0)).await.unwrap();
+            let result = timeout(10 * HUNG_READ_TIMEOUT, detector.serve_read(read_file(detector.clone(), 3600))).await;
+            assert!(result.is_ok(), "the caller waits for a hung disk");
+        }
+    }
 }
