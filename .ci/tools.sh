@@ -2,6 +2,7 @@
 # Installs the programs that the checks need. Source it from the repository's root. Several checks may run at once.
 
 TARGET_DIRECTORY="${CARGO_TARGET_DIR:-$PWD/target}"
+RELEASE_PROGRAM="$TARGET_DIRECTORY/release/duet"
 TOOL_DIRECTORY="$TARGET_DIRECTORY/ci-tools"
 PYTHON_DIRECTORY="$TOOL_DIRECTORY/python-${0##*/}"
 PATH="$PYTHON_DIRECTORY/bin:$TOOL_DIRECTORY/conda/bin:$PATH"
@@ -37,4 +38,9 @@ install_conda_program() {
 build_duet() {
     [[ -n ${DUET_IS_BUILT:-} ]] || cargo build --workspace --all-targets --locked --quiet
     PATH="$TARGET_DIRECTORY/debug:$PATH"
+}
+
+# Builds RELEASE_PROGRAM at a low priority, because tests with real timeouts may be running.
+build_release() {
+    nice -n 19 cargo build --release --locked --quiet --package duet
 }
