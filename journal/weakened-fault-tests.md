@@ -13,6 +13,7 @@
 | The progress limits of 10 s and 15 s | Exact again, except in runs with passes of 3 s, which need the time of their passes. | In 1,200 seeds the longest waits were 7.7 s and 13.3 s, apart from the stall below. With passes of 3 s they were 18.6 s and 19.0 s. |
 | Memory errors at both operators at once | Drawn. | 92 of those seeds had them, and 142 of 300 more that were forced to draw memory errors. None failed. |
 | A deletion that rests on lost copies | The storage checker counts a destroyed copy only if it was intact at a verification. | 616 of those seeds deleted a surplus copy. `a_lost_copy_does_not_justify_a_deletion` tests the checker. |
+| The fault campaign and more seeds in CI | `.ci/run` runs every scenario on the release build, and 2,000 seeds. | |
 
 **Review.** A language model that wrote none of these changes found three gaps in the checkers, which are closed. A verification now serves one deletion and ends when a later one
 finds the copy lost. A deletion must keep the spread over zones. A marker of damage beside an intact copy counts as garbage.
@@ -41,7 +42,5 @@ The limit has [its own tests](refused-uploads-were-resent-whole.md).
   `rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers` shows it. See [two-workers-have-no-proxy.md](two-workers-have-no-proxy.md).
 - The progress checker counts a worker that is cordoned for wrong results as faulty for the rest of the run. `uploads_are_acked_if_copy_count_needs_a_worker_that_was_wrong` is
   the case that needed this, which is [fixed](cordon-ignored-full-disks.md). The checker still has the exception.
-- A phone asks another worker about its own only after a late ping. `a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_pings` shows it waiting for
-  `response_timeout`. Whether that caused the [fetch of 12.4 s](failure-detector.md#left) is unknown.
 
 **Cost.** A fixed arrival rate can overload a machine that is much slower than those runs had.

@@ -225,7 +225,6 @@ def test_session_with_a_wrong_type_sets_the_delay(cluster: Cluster, tmp_path: Pa
     assert 60_000 <= phone.get_next_session_delay_ms() <= 960_000
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="known issue")
 def test_forked_child_neither_keeps_nor_releases_the_lock(cluster: Cluster, tmp_path: Path) -> None:
     subprocess.run([sys.executable, CRATE / "tests/close_after_fork.py", cluster.deployment, tmp_path], check=True)
 

@@ -42,7 +42,9 @@ pub struct FileStorage {
     /// False while a `store`, of this process or an earlier one, may have ended between its rename and its sync.
     is_synced: bool,
     /// Two phones on one directory would overwrite each other's outbox.
-    _lock_file: File,
+    lock_file: File,
+    /// The process that took the lock.
+    process_id: u32,
 }
 
 impl FileStorage {
@@ -60,7 +62,8 @@ impl FileStorage {
             Ok(lock_file)
         };
         Ok(Self {
-            _lock_file: lock_directory().map_err(|error| add_path(&directory, error))?,
+            lock_file: lock_directory().map_err(|error| add_path(&directory, error))?,
+            process_id: std::process::id(),
             directory,
             is_synced: false,
         })
@@ -95,6 +98,15 @@ impl FileStorage {
             self.is_synced = true;
         }
         Ok(())
+    }
+}
+
+impl Drop for FileStorage {
+    /// A forked child shares the lock. Closing the file thus does not release it, and unlocking it in the child would.
+    fn drop(&mut self) {
+        if self.process_id == std::process::id() {
+            let _ = fs4::FileExt::unlock(&self.lock_file);
+        }
     }
 }
 

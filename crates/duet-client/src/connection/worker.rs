@@ -21,6 +21,8 @@ use crate::Error;
 
 /// A failed worker is avoided until the coordinators have had time to remove it from service discovery.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+/// A request is stalled after `response_timeout` divided by this. By default that exceeds the backlog that a worker admits.
+const STALL_DIVISOR: u32 = 3;
 
 /// A worker that [`Connection::choose_worker`](super::Connection::choose_worker) chose. Cheap to clone.
 #[derive(Clone)]
@@ -31,7 +33,7 @@ struct Inner {
     uri: Uri,
     dialer: Arc<Dialer>,
     health: Mutex<Health>,
-    /// Notified when the worker is slow to answer a ping.
+    /// Notified when the worker is slow to answer a ping or to advance a request.
     stall_signal: Notify,
 }
 
@@ -83,7 +85,7 @@ impl Worker {
         self.0.health.lock().responded_at.is_some_and(|at| at.elapsed() < duration)
     }
 
-    /// Resolves when this worker is slow to answer a ping.
+    /// Resolves when this worker is slow to answer a ping or to advance a request.
     pub(super) async fn wait_for_stall(&self) {
         self.0.stall_signal.notified().await;
     }
@@ -115,10 +117,15 @@ impl Worker {
         let (exchange, has_body) = (Exchange::new(), message.body().is_some());
         // A refusal is usually followed by others, which then cost only a head each.
         let early_bytes = if dialer.is_refusing.load(Ordering::Relaxed) { 0 } else { EARLY_BYTES };
+        let wait_for_timeout = async {
+            exchange.wait_for_timeout(dialer.options.response_timeout / STALL_DIVISOR).await;
+            stall_signal.notify_waiters();
+            exchange.wait_for_timeout(dialer.options.response_timeout).await
+        };
         let result = tokio::select! {
             biased;
             result = exchange.run(&mut socket.sender, message, early_bytes, max_body_bytes) => result,
-            cause = exchange.wait_for_timeout(dialer.options.response_timeout) => Err(ExchangeError::Connection(cause)),
+            cause = wait_for_timeout => Err(ExchangeError::Connection(cause)),
             cause = socket.monitor.wait_for_failure(&dialer.options, || stall_signal.notify_waiters()) => {
                 Err(ExchangeError::Connection(cause))
             }

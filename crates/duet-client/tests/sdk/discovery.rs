@@ -180,3 +180,23 @@ async fn public_records_are_read_and_verified() {
     let error = connection.get_version(Party::Helper, None).await.unwrap_err();
     assert!(error.to_string().contains("is not the one that the co-signed header names"), "{error}");
 }
+
+#[tokio::test]
+async fn a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_pings() {
+    let cluster = MockCluster::start(2);
+    let (mut phone, _) = cluster.create_phone();
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    let request = phone.get_outbox().await.unwrap().unwrap();
+    // A busy machine must not delay a ping by `probe_delay`.
+    let (probe_delay, connect_timeout) = (Duration::from_secs(5), Duration::from_secs(60));
+    let options =
+        ConnectionOptions { probe_delay, connect_timeout, response_timeout: 4 * probe_delay, ..Default::default() };
+    let connection = Connection::new(cluster.deployment.clone(), options).unwrap();
+    let worker = connection.choose_worker(None).await.unwrap();
+    cluster.lock().service.endpoints.retain(|endpoint| endpoint.url != worker.get_url());
+    cluster.lock().service.out_of_service_urls = vec![worker.get_url().into()];
+    cluster.lock().faults.push_back(Fault::NoResponse);
+    let message = connection.send_upload(&worker, TOKEN, &request).await.unwrap_err().to_string();
+    assert!(!message.contains("response_timeout"), "the phone waits for a worker that is out of service: {message}");
+    assert!(message.contains("out of service"), "{message}");
+}

@@ -69,29 +69,6 @@ async fn a_phone_that_outlasts_upload_delay_does_not_show_its_number_of_ratings(
     assert!(difference < delay / 10, "the time of the upload shows the number of ratings: {durations:?}");
 }
 
-/// A phone asks another worker about its own only after a late ping, and this worker answers every ping at once.
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "the phone waits for a worker that is out of service")]
-async fn a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_pings() {
-    let cluster = MockCluster::start(2);
-    let (mut phone, _) = cluster.create_phone();
-    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    let request = phone.get_outbox().await.unwrap().unwrap();
-    // A busy machine must not delay a ping by `probe_delay`.
-    let (probe_delay, connect_timeout) = (Duration::from_secs(5), Duration::from_secs(60));
-    let options =
-        ConnectionOptions { probe_delay, connect_timeout, response_timeout: 4 * probe_delay, ..Default::default() };
-    let connection = Connection::new(cluster.deployment.clone(), options).unwrap();
-    let worker = connection.choose_worker(None).await.unwrap();
-    cluster.lock().service.endpoints.retain(|endpoint| endpoint.url != worker.get_url());
-    cluster.lock().service.out_of_service_urls = vec![worker.get_url().into()];
-    cluster.lock().faults.push_back(Fault::NoResponse);
-    let message = connection.send_upload(&worker, TOKEN, &request).await.unwrap_err().to_string();
-    assert!(!message.contains("response_timeout"), "the phone waits for a worker that is out of service: {message}");
-    assert!(message.contains("out of service"), "{message}");
-}
-
 /// Runs `flush_outbox` until the operators have received `request_count` more requests or the call ends, and then drops it.
 async fn interrupt_flush(cluster: &MockCluster, phone: &mut Phone, request_count: usize) {
     let end_count = cluster.lock().requests.len() + request_count;
