@@ -20,7 +20,6 @@ at the first unreachable list. A model counted as missing only if all its shards
 
 **Cost.** Both operators need disks for the larger retention. Deletions wait up to 5 s for the other's report. Evicted versions have only `copy_count` copies, and
 disks that stay too small stop uploads briefly each hour. Ledger format 3 has one more command and two changed fields, and `FindMissingVersions` names shards.
-A model still counts as stored while its lost shard has a damaged copy, or if only a part of its reversal is lost.
 
 **Tests.** In `crates/duet/tests/cli/retention.rs`: `versions_that_one_operator_retains_survive_the_loss_of_its_worker_disks` and the three tests after it.
 In `crates/duet/tests/promises/late_retry.rs`: `a_lost_list_withholds_no_ack_of_a_later_list_and_causes_no_rejection`.

@@ -15,29 +15,42 @@ pub struct EvictionTimer {
     are_disks_full: bool,
     next_version: Version,
     start_time: Duration,
+    /// The number of active workers at this term's last eviction.
+    eviction_worker_count: Option<usize>,
 }
 
 impl EvictionTimer {
     /// Returns the timer of a term that starts at `now`.
     pub fn new(now: Duration) -> Self {
-        Self { are_disks_full: false, next_version: Version(0), start_time: now }
+        Self { are_disks_full: false, next_version: Version(0), start_time: now, eviction_worker_count: None }
     }
 
     /// Returns a new value for [`Chain::get_eviction_end`], if one is due. An eviction takes the older half of the versions.
-    pub fn poll_eviction_end(&mut self, now: Duration, chain: &Chain, are_disks_full: bool) -> Option<Version> {
+    /// It ends as soon as the disks have space and `worker_count`, the number of active workers, has grown.
+    pub fn poll_eviction_end(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        are_disks_full: bool,
+        worker_count: usize,
+    ) -> Option<Version> {
         let next_version = chain.get_next_version();
         let is_publishing = next_version != self.next_version
             || next_version.get_source_round().is_some_and(|round| chain.get_sealed_round(round).is_some());
         if are_disks_full != self.are_disks_full || are_disks_full && is_publishing {
-            *self = Self { are_disks_full, next_version, start_time: now };
-        }
-        if now < self.start_time + if are_disks_full { STALL_TIMEOUT } else { RETRY_INTERVAL } {
-            return None;
+            *self = Self { are_disks_full, next_version, start_time: now, ..*self };
         }
         if !are_disks_full {
-            return (chain.get_eviction_end() > Version(0)).then_some(Version(0));
+            let has_more_workers = self.eviction_worker_count.is_some_and(|count| worker_count > count);
+            let is_retry_due = has_more_workers || now >= self.start_time + RETRY_INTERVAL;
+            return (is_retry_due && chain.get_eviction_end() > Version(0)).then_some(Version(0));
+        }
+        if now < self.start_time + STALL_TIMEOUT {
+            return None;
         }
         self.start_time = now;
-        chain.find_evictable_versions().map(|versions| Version((versions.start.0 + versions.end.0).div_ceil(2)))
+        let versions = chain.find_evictable_versions()?;
+        self.eviction_worker_count = Some(worker_count);
+        Some(Version((versions.start.0 + versions.end.0).div_ceil(2)))
     }
 }

@@ -95,6 +95,12 @@ impl Manifest {
             .then(|| OperatorUpdate { origin: UpdateOrigin::Reversal(version), parts: self.reversal_parts.clone() })
     }
 
+    /// Returns the blobs that an export of `version` reads: its shards, and then the parts of its reversal.
+    pub fn list_model_blobs(&self, version: Version) -> impl Iterator<Item = BlobId> {
+        let reversal_parts = Vec::from_iter(self.get_reversal(version).iter().flat_map(BlobId::list_update_parts));
+        BlobId::list_shards(version, &self.shards).chain(reversal_parts)
+    }
+
     /// Returns the blobs that workers load `version` from: its serving shards, or its exact shards if it has none.
     pub fn list_serving_sources(&self, version: Version) -> Vec<BlobId> {
         if self.serving_shards.is_empty() {

@@ -41,7 +41,7 @@ pub enum Command {
     SetPeerKeptVersions(KeptVersions),
     /// Adds models from the other operator's ledger. Formats 1 and 2 held none that only the other operator retained.
     BackfillModels(Vec<SignedModel>),
-    /// Sets the version before which this operator stores no blob that only the other operator keeps.
+    /// Sets the version before which this operator requires no blob that only the other operator keeps.
     SetEvictionEnd(Version),
     /// Records that a member of every quorum of witnesses stores these settings, which hold a withdrawal.
     ConfirmWithdrawal(Box<Settings>),

@@ -1,5 +1,5 @@
 //! Chooses the old lists and models that a scan examines. A month of short rounds has too many for every scan.
-//! Also finds those that no worker stores.
+//! Also finds those that no worker stores, and those that an eviction may delete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,7 +22,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct AbsentVersions {
     /// The versions without a list, as ascending ranges. A worker that missed deletions has lists between them.
     pub lists: Vec<Range<Version>>,
-    /// The incomplete models, each with the indices of its shards that have no copy, as ascending ranges.
+    /// The incomplete models, each with its blobs that have no intact copy, as ascending ranges of indices into
+    /// [`Manifest::list_model_blobs`].
     pub models: BTreeMap<Version, Vec<Range<u32>>>,
 }
 
@@ -65,26 +66,42 @@ impl Scheduler {
             let Some(manifest) = chain.get_held_manifest(version) else {
                 return !self.storage.stores_any_shard(version);
             };
-            *indices = self.find_absent_shards(version, manifest, indices);
+            *indices = self.find_absent_blobs(version, manifest, indices);
             !indices.is_empty()
         });
         Some(candidates)
     }
 
-    /// Returns whether each shard in `manifest`, which is that of `version`, has a copy. The copy may be damaged.
-    pub fn stores_model(&self, version: Version, manifest: &Manifest) -> bool {
-        BlobId::list_shards(version, &manifest.shards)
-            .all(|shard| self.storage.list_all_holders(&shard).next().is_some())
+    /// Returns the evicted blobs that workers still store.
+    pub fn list_evicted_blobs(&self, chain: &Chain) -> Vec<BlobId> {
+        self.storage.list_evicted_blobs(chain).into_iter().collect()
     }
 
-    /// Returns the part of `indices` whose shards in `manifest` have no copy, not even a damaged one.
-    fn find_absent_shards(&self, version: Version, manifest: &Manifest, indices: &[Range<u32>]) -> Vec<Range<u32>> {
+    /// Returns those of `blobs` that the other operator may evict, because this one keeps all its copies of them.
+    pub fn find_replicated_blobs(&self, chain: &Chain, mut blobs: Vec<BlobId>) -> Vec<BlobId> {
+        blobs.retain(|blob| self.stores_blobs(&[*blob]) && !chain.is_evicted(blob));
+        blobs
+    }
+
+    /// Deletes the evicted ones of `blobs`, which are the other operator's latest result of [`Self::find_replicated_blobs`].
+    pub fn confirm_evictions(&mut self, blobs: BTreeSet<BlobId>) {
+        if !blobs.is_empty() {
+            self.last_scan = None;
+        }
+        self.storage.confirmed_evictions = blobs;
+    }
+
+    /// Returns whether each blob of the model in `manifest`, which is that of `version`, has an intact copy.
+    pub fn stores_model(&self, version: Version, manifest: &Manifest) -> bool {
+        manifest.list_model_blobs(version).all(|blob| self.has_intact_copy(&blob))
+    }
+
+    /// Returns the part of `indices` whose blobs in [`Manifest::list_model_blobs`] have no intact copy.
+    fn find_absent_blobs(&self, version: Version, manifest: &Manifest, indices: &[Range<u32>]) -> Vec<Range<u32>> {
         let mut absent: Vec<Range<u32>> = Vec::new();
-        for (index, shard) in (0..).zip(BlobId::list_shards(version, &manifest.shards)) {
+        for (index, blob) in (0..).zip(manifest.list_model_blobs(version)) {
             let range = indices.get(indices.partition_point(|range| range.end <= index));
-            if range.is_some_and(|range| range.contains(&index))
-                && self.storage.list_all_holders(&shard).next().is_none()
-            {
+            if range.is_some_and(|range| range.contains(&index)) && !self.has_intact_copy(&blob) {
                 let start = absent.pop_if(|last| last.end == index).map_or(index, |last| last.start);
                 absent.push(start..index + 1);
             }

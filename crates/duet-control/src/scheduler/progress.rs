@@ -39,7 +39,7 @@ pub struct WorkerStatus {
 pub struct Progress {
     /// The co-signed uploads that are not yet evaluated.
     pub backlog_upload_count: u64,
-    /// The required blobs that lack copies.
+    /// The required blobs that lack copies, and the evicted ones.
     pub underreplicated_blob_count: u64,
     /// The stored shards of the next version.
     pub built_shard_count: u32,
@@ -83,7 +83,7 @@ impl Scheduler {
     pub fn get_progress(&self, chain: &Chain) -> Progress {
         Progress {
             backlog_upload_count: self.aggregation.evaluation.count_backlog(),
-            underreplicated_blob_count: self.storage.count_underreplicated() as u64,
+            underreplicated_blob_count: self.storage.count_underreplicated() as u64 + chain.count_evicted_blobs(),
             built_shard_count: self.storage.list_shards(chain.get_next_version()).count() as u32,
             has_disagreement: self.aggregation.passes.has_disagreement() || self.aggregation.build.is_disputed(),
         }

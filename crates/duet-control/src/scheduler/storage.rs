@@ -29,6 +29,8 @@ pub(super) struct Storage {
     catch_up: Option<RepairProgress>,
     /// Whether the last publication can be voided. The chain no longer names the segments that its round would need.
     pub(super) has_voidable_version: bool,
+    /// The evicted blobs that the next garbage collection deletes.
+    pub(super) confirmed_evictions: BTreeSet<BlobId>,
     sweep: ArchiveSweep,
     proposed: ProposedBlobs,
     /// The number of active or recent blobs that lacked copies at the last scan.
@@ -201,7 +203,10 @@ impl Storage {
         if !conditions.is_synchronized {
             return;
         }
-        let is_garbage = |blob: &BlobId| chain.is_garbage(blob) || expired.contains(blob);
+        let confirmed = std::mem::take(&mut self.confirmed_evictions);
+        let is_garbage = |blob: &BlobId| {
+            chain.is_garbage(blob) || expired.contains(blob) || confirmed.contains(blob) && chain.is_evicted(blob)
+        };
         // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
         let oldest = chain.get_listed_versions().start;
         let [start, end] = [oldest, oldest.max(ArchiveSweep::get_recent_versions(chain).start)]
@@ -281,12 +286,28 @@ impl Storage {
     /// Returns the archived blobs of `versions`, and then their stored lists and shards that are not garbage. The chain
     /// does not list those of a version that is logged as missing, or whose record awaits the backfill.
     fn list_archived_blobs(&self, chain: &Chain, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
+        let stored = self.list_lists_and_shards(versions.clone());
+        chain.list_archived_blobs(versions).chain(stored.filter(|blob| !chain.is_garbage(blob)))
+    }
+
+    /// Returns the evicted blobs that have a copy, which may be damaged.
+    pub(super) fn list_evicted_blobs(&self, chain: &Chain) -> BTreeSet<BlobId> {
+        let end = chain.get_eviction_end();
+        if end == Version(0) {
+            return BTreeSet::new();
+        }
+        let stored = self.list_lists_and_shards(Version(0)..end).chain(self.list_applied_parts(chain));
+        stored.filter(|blob| chain.is_evicted(blob)).collect()
+    }
+
+    /// Returns the stored lists and shards of `versions`. A blob can be repeated.
+    fn list_lists_and_shards(&self, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
         let get_first_list =
             |version: Version| BlobId::List { round: Round(version.0.saturating_sub(1)), hash: Digest::default() };
         let get_first_shard = |version| BlobId::Shard { version, index: 0, hash: Digest::default() };
         let lists = self.list_stored_blobs(get_first_list(versions.start)..get_first_list(versions.end));
         let shards = self.list_stored_blobs(get_first_shard(versions.start)..get_first_shard(versions.end));
-        chain.list_archived_blobs(versions).chain(lists.chain(shards).filter(|blob| !chain.is_garbage(blob)))
+        lists.chain(shards)
     }
 
     /// Returns the stored parts of published reversals and of agreed restores that are not garbage.

@@ -1,13 +1,14 @@
 //! What the scheduler concludes about old versions from its workers' files.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use duet_control::{AbsentVersions, EvictionTimer, Registration};
-use duet_ledger::{BlobId, Command, Policy};
+use duet_control::{AbsentVersions, Event, EvictionTimer, Registration, WorkerCommand};
+use duet_ledger::{BlobId, BlockBody, Command, Manifest, Policy};
 use duet_protocol::Version;
 
-use crate::fixture::{Keys, LedgerPair};
-use crate::scheduler::{Harness, SETTLING_MS, create_registration};
+use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest};
+use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_restores};
 
 /// Returns a harness with 20 rounds from before the first logged policy, whose worker lacks the lists of `absent_rounds`.
 fn create_upgraded_harness(absent_rounds: &[u64]) -> Harness {
@@ -56,7 +57,7 @@ fn poll_evictions(
     are_disks_full: bool,
 ) -> Vec<u64> {
     let poll_timer = |second| {
-        let end = timer.poll_eviction_end(Duration::from_secs(second), pair.get_chain(), are_disks_full)?;
+        let end = timer.poll_eviction_end(Duration::from_secs(second), pair.get_chain(), are_disks_full, 2)?;
         pair.leader.apply(Command::SetEvictionEnd(end)).unwrap();
         Some(end.0)
     };
@@ -75,7 +76,8 @@ fn full_disks_evict_only_the_other_operators_versions_and_only_until_they_have_s
     let blobs = Vec::from_iter(pair.get_chain().list_required_blobs());
     assert_eq!(poll_evictions(&mut pair, timer, 100..200, true), [9, 13, 15, 16, 17]);
     let is_evicted = |blob: &BlobId| matches!(blob, BlobId::List { round, .. } if round.0 < 16);
-    assert!(blobs.iter().all(|blob| pair.get_chain().is_garbage(blob) == is_evicted(blob)));
+    assert!(blobs.iter().all(|blob| pair.get_chain().is_evicted(blob) == is_evicted(blob)));
+    assert!(!blobs.iter().any(|blob| pair.get_chain().is_garbage(blob)));
     assert!(!pair.get_chain().list_required_blobs().any(|blob| is_evicted(&blob)));
     assert_eq!(poll_evictions(&mut pair, timer, 200..4000, false), [0]);
     assert_eq!(Vec::from_iter(pair.get_chain().list_required_blobs()), blobs);
@@ -93,6 +95,82 @@ fn new_versions_displace_the_oldest_after_an_eviction() {
         pair.publish_version();
         assert_eq!(pair.get_chain().find_evictable_versions().unwrap().start, Version(end + count));
     }
+}
+
+/// Returns a harness whose worker stores the lists of rounds 0 to 3, which are evicted, and its timer.
+fn create_evicting_harness() -> (Harness, EvictionTimer) {
+    let (mut harness, mut timer) = (create_upgraded_harness(&[]), EvictionTimer::new(Duration::ZERO));
+    let policy = Policy { retained_lists: 11, retained_list_days: 0, ..Policy::new(2) };
+    harness.pair.leader.apply(Command::SetRetention(policy.get_retention())).unwrap();
+    assert_eq!(poll_evictions(&mut harness.pair, &mut timer, 0..15, true), [5]);
+    (harness, timer)
+}
+
+#[test]
+fn an_eviction_ends_when_a_worker_returns() {
+    let (harness, mut timer) = create_evicting_harness();
+    for (worker_count, expected) in [(1, None), (2, None), (3, Some(Version(0)))] {
+        assert_eq!(
+            timer.poll_eviction_end(Duration::from_secs(15), harness.pair.get_chain(), false, worker_count),
+            expected
+        );
+    }
+}
+
+#[test]
+fn an_evicted_blob_is_stored_and_repaired_until_the_other_operator_confirms_it() {
+    let (mut harness, _) = create_evicting_harness();
+    let evicted = harness.scheduler.list_evicted_blobs(harness.pair.get_chain());
+    assert_eq!(evicted.len(), 4);
+    harness.add_worker(1, create_registration(1));
+    // The other operator also names blobs that it was not asked about.
+    harness.scheduler.confirm_evictions(harness.pair.get_chain().list_required_blobs().chain([evicted[0]]).collect());
+    let commands = harness.run_for(SETTLING_MS);
+    let deleted = commands.iter().filter_map(|(_, command)| match command {
+        WorkerCommand::Delete(blob) => Some(*blob),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(deleted), evicted[..1]);
+    let restored = BTreeSet::from_iter(list_restores(&commands).into_iter().map(|(_, blob)| blob));
+    assert_eq!(Vec::from_iter(evicted.iter().map(|blob| restored.contains(blob))), [false, true, true, true]);
+}
+
+#[test]
+fn an_operator_confirms_only_the_blobs_of_which_it_keeps_all_copies() {
+    let (mut harness, _) = create_evicting_harness();
+    let mut blobs = Vec::from_iter(harness.pair.get_chain().list_required_blobs().take(2));
+    blobs.extend(harness.scheduler.list_evicted_blobs(harness.pair.get_chain()));
+    assert_eq!(harness.scheduler.find_replicated_blobs(harness.pair.get_chain(), blobs.clone()), []);
+    harness.add_worker(1, Registration { blobs: blobs.clone(), ..create_registration(1) });
+    harness.report_events(1, vec![Event::Damaged(blobs[1])]);
+    harness.run_for(SETTLING_MS);
+    assert_eq!(harness.scheduler.find_replicated_blobs(harness.pair.get_chain(), blobs.clone()), blobs[..1]);
+}
+
+#[test]
+fn a_model_is_missing_if_both_operators_lack_the_same_part_of_its_reversal() {
+    let create_harness = |is_lost: fn(&BlobId) -> bool| {
+        let mut harness = Harness::new(0);
+        let pair = &mut harness.pair;
+        *pair = LedgerPair::new(Keys::new(2, 2), Policy { retained_models: 10, ..Policy::new(2) });
+        pair.publish_version();
+        pair.fill_round();
+        let shards = create_manifest(Version(1)).shards;
+        let manifest =
+            Manifest { serving_shards: shards.clone(), shards, reversal_parts: [(0, create_digest(9))].into() };
+        let publication = pair.keys.sign_publication(pair.get_chain(), manifest);
+        pair.commit_block(BlockBody { publication, ..pair.create_body() });
+        pair.complete_rounds(3);
+        let blobs = pair.get_chain().list_required_blobs().filter(|blob| !is_lost(blob)).collect();
+        harness.add_worker(0, Registration { blobs, ..create_registration(0) });
+        harness.run_for(SETTLING_MS);
+        harness
+    };
+    let without_part = create_harness(|blob| matches!(blob, BlobId::UpdatePart { .. }));
+    let without_shard = create_harness(|blob| matches!(blob, BlobId::Shard { version: Version(1), index: 0, .. }));
+    let absent = find_absent_versions(&without_part);
+    assert_eq!(Vec::from_iter(filter_candidates(&without_part, absent.clone()).models.into_keys()), [Version(1)]);
+    assert_eq!(filter_candidates(&without_shard, absent), AbsentVersions::default());
 }
 
 mod known_issues {

@@ -251,8 +251,8 @@ impl Chain {
     /// Continues from a later, verified `checkpoint`, and keeps the history that it lacks.
     pub(crate) fn adopt_checkpoint(&mut self, mut checkpoint: Checkpoint) {
         // The leader adopts a single block after each `ReplaceBlock`, without having lost any part of its log.
-        let skips_publications = checkpoint.get_height() > self.get_height() + 1
-            && checkpoint.summary.counters.next_version > self.get_next_version();
+        let skips_blocks = checkpoint.get_height() > self.get_height() + 1;
+        let skips_publications = skips_blocks && checkpoint.summary.counters.next_version > self.get_next_version();
         if checkpoint.summary.rules >= Rules::V3 {
             // This chain's last block may have been voided, so the checkpoint alone decides on the versions that it
             // holds or has yet to publish. No block was voided under earlier rules.
@@ -269,6 +269,10 @@ impl Chain {
         *self = self.restore_checkpoint(checkpoint, self.get_retention_record().clone());
         if skips_publications && self.get_retention_policy().is_some() {
             self.reset_list_confirmation();
+        }
+        // The lost part of the log may have ended the eviction.
+        if skips_blocks {
+            self.set_eviction_end(Version(0));
         }
     }
 

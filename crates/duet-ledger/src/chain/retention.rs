@@ -77,7 +77,7 @@ impl SignedModel {
 pub struct MissingVersions {
     /// The lists of the versions before this one are missing.
     pub list_end: Version,
-    /// The versions whose models lack a shard.
+    /// The versions whose models lack an intact copy of a shard, or of a part of their reversal.
     pub models: BTreeSet<Version>,
 }
 
@@ -152,9 +152,9 @@ pub(super) struct Retention {
     record: RetentionRecord,
     /// The subset of `record.kept` that the policy keeps of the current state.
     kept: KeptVersions,
-    /// The union of `kept` and `record.peer_kept`.
+    /// The union of `kept` and `record.peer_kept`. The blobs of all other versions are garbage.
     held: KeptVersions,
-    /// `held` without the evicted versions. The blobs of all others are garbage.
+    /// `held` without the evicted versions.
     stored: KeptVersions,
 }
 
@@ -297,7 +297,7 @@ impl Chain {
         self.retention.kept.first_listed_version.max(self.get_missing_versions().list_end)..self.get_next_version()
     }
 
-    /// Returns the version before which this operator stores nothing that only the other operator keeps.
+    /// Returns the version before which this operator requires nothing that only the other operator keeps.
     pub fn get_eviction_end(&self) -> Version {
         self.retention.get_eviction_end(&self.state)
     }
@@ -310,6 +310,23 @@ impl Chain {
         let models = models.filter(|version| !kept.keeps_model(*version));
         let versions = BTreeSet::from_iter(models.chain(lists.next()).chain(lists.next_back()));
         Some(*versions.first()?..Version(versions.last()?.0 + 1))
+    }
+
+    /// Returns the number of blobs for which [`Chain::is_evicted`] holds, without those of missing versions.
+    pub fn count_evicted_blobs(&self) -> u64 {
+        let Retention { held, stored, .. } = &self.retention;
+        // Version 0 has no list.
+        let first_list = held.first_listed_version.max(self.get_missing_versions().list_end).max(Version(1));
+        let is_evicted = |version: Version| !stored.keeps_model(version) && !self.is_model_missing(version);
+        let manifests = self.state.manifests.iter().filter(|(version, _)| is_evicted(**version));
+        let shard_count: usize = manifests.clone().map(|(_, manifest)| manifest.shards.len()).sum();
+        let reversals = Vec::from_iter(manifests.filter_map(|(version, manifest)| manifest.get_reversal(*version)));
+        let updates = self.state.operator_updates.range(..stored.find_first_updated_version(&self.state));
+        let updates = updates.filter(|(version, _)| !self.are_updates_missing(**version));
+        let parts =
+            updates.flat_map(|(_, updates)| updates.iter()).chain(&reversals).flat_map(BlobId::list_update_parts);
+        let part_count = BTreeSet::from_iter(parts.filter(|part| self.is_evicted(part))).len();
+        stored.first_listed_version.0.saturating_sub(first_list.0) + (shard_count + part_count) as u64
     }
 
     /// Returns the oldest version whose list or model is required.
@@ -373,7 +390,17 @@ impl Chain {
     /// Returns whether `blob` is not to be stored. No later state of the chain then uses or serves it, so it is safe to act
     /// on the answer of a coordinator that is out of date.
     pub fn is_garbage(&self, blob: &BlobId) -> bool {
-        let kept = &self.retention.stored;
+        self.is_unused(&self.retention.held, blob)
+    }
+
+    /// Returns whether only the other operator keeps `blob`, and this one has no room for it. Its copies may be the last
+    /// ones, so they are deleted only after the other operator has confirmed its own.
+    pub fn is_evicted(&self, blob: &BlobId) -> bool {
+        self.is_unused(&self.retention.stored, blob) && !self.is_garbage(blob)
+    }
+
+    /// Returns whether neither a round nor a version in `kept` uses `blob`.
+    fn is_unused(&self, kept: &KeptVersions, blob: &BlobId) -> bool {
         let lacks_hash = |hashes: &[Digest], index: u32| hashes.get(index as usize) != Some(&blob.get_hash());
         match *blob {
             BlobId::Segment(segment) => self.is_closed(segment) && !self.index.needed_segments.contains_key(&segment),

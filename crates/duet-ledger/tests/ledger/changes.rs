@@ -70,8 +70,12 @@ fn is_required(pair: &LedgerPair, blob: BlobId) -> bool {
     pair.helper = pair.keys.create_ledger(Party::Helper, &pair.policy);
     pair.helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
     pair.exchange_kept_versions();
+    // This ledger has no report of the other operator.
+    let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
+    adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
     let is_required = pair.get_chain().list_required_blobs().any(|required| required == blob);
-    assert_eq!([pair.get_chain(), pair.helper.get_chain()].map(|chain| chain.is_garbage(&blob)), [!is_required; 2]);
+    let ledgers = [&pair.leader, &pair.helper, &adopter];
+    assert_eq!(ledgers.map(|ledger| ledger.get_chain().is_garbage(&blob)), [!is_required; 3]);
     is_required
 }
 

@@ -168,8 +168,10 @@ fn create_unequal_pair() -> LedgerPair {
 #[test]
 fn a_checkpoint_has_the_versions_that_only_its_adopter_retains() {
     let mut pair = create_unequal_pair();
-    drop_peer_versions(&mut pair.helper);
-    let expected: Vec<BlobId> = pair.helper.get_chain().list_required_blobs().collect();
+    // The helper's last report of the leader is out of date, and names more than the helper retains.
+    let mut own_ledger = pair.helper.clone();
+    drop_peer_versions(&mut own_ledger);
+    let expected: Vec<BlobId> = own_ledger.get_chain().list_required_blobs().collect();
     // The first iteration precedes any report of these versions.
     for _ in 0..2 {
         let leader = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
@@ -198,6 +200,7 @@ fn versions_that_only_the_other_operator_retains_are_stored_and_not_listed() {
     assert!(chain.get_manifest(Version(20)).is_none() && chain.get_operator_updates(Version(20)).is_none());
     assert_eq!(Vec::from_iter(chain.list_required_blobs()), expected);
     assert!(!expected.iter().any(|blob| chain.is_garbage(blob)));
+    assert!(chain.list_missing_candidates().1.eq([0].into_iter().chain(11..39).map(Version)));
 
     pair.helper.apply(Command::SetRetention(create_minimal_policy().get_retention())).unwrap();
     pair.helper.apply(Command::SetRetention(pair.policy.get_retention())).unwrap();
@@ -205,6 +208,35 @@ fn versions_that_only_the_other_operator_retains_are_stored_and_not_listed() {
     for chain in [pair.get_chain(), pair.helper.get_chain()] {
         assert_eq!(Vec::from_iter(chain.list_required_blobs()), own_blobs);
         assert!(expected.iter().all(|blob| chain.is_garbage(blob) != own_blobs.contains(blob)));
+        assert_eq!(chain.list_missing_candidates().1.count(), 0);
+    }
+}
+
+#[test]
+fn evicted_blobs_are_counted_and_are_neither_required_nor_garbage() {
+    let mut pair = create_unequal_pair();
+    pair.exchange_kept_versions();
+    let blobs = BTreeSet::from_iter(pair.get_chain().list_required_blobs());
+    for end in (0..=42).rev() {
+        pair.leader.apply(Command::SetEvictionEnd(Version(end))).unwrap();
+        let chain = pair.get_chain();
+        let evicted = &blobs - &chain.list_required_blobs().collect();
+        assert!(blobs.iter().all(|blob| chain.is_evicted(blob) == evicted.contains(blob) && !chain.is_garbage(blob)));
+        assert_eq!((chain.count_evicted_blobs(), evicted.is_empty()), (evicted.len() as u64, end == 0), "end={end}");
+    }
+}
+
+#[test]
+fn the_eviction_of_a_restored_ledger_ends_with_its_adoption() {
+    let mut pair = create_unequal_pair();
+    pair.leader.apply(Command::SetEvictionEnd(Version(20))).unwrap();
+    let backup = pair.leader.clone();
+    // A ledger that adopts a single block has lost no part of its log.
+    for expected_end in [20, 0] {
+        pair.advance_epoch();
+        let mut ledger = backup.clone();
+        ledger.apply(Command::Adopt(Box::new(pair.helper.get_chain().export_checkpoint()))).unwrap();
+        assert_eq!(ledger.get_chain().get_eviction_end(), Version(expected_end));
     }
 }
 
@@ -215,6 +247,7 @@ fn a_recovered_operator_deletes_nothing_before_the_first_report_of_the_other() {
     adopter.apply(Command::Adopt(Box::new(pair.helper.get_chain().export_checkpoint()))).unwrap();
     assert!(!pair.helper.get_chain().list_required_blobs().any(|blob| adopter.get_chain().is_garbage(&blob)));
     assert_eq!(adopter.get_chain().find_first_required_version(), Version(38));
+    assert_eq!(adopter.get_chain().list_missing_candidates().1.count(), 0);
 }
 
 #[test]
@@ -292,10 +325,13 @@ fn a_raised_retention_revives_nothing_in_a_replay_a_snapshot_or_an_adoption() {
     log.push(Command::SetRetention(raised.get_retention()));
     log.extend(record_rounds(&mut pair, 3));
 
-    for policy in [create_minimal_policy(), raised] {
+    let policies = [create_minimal_policy(), raised];
+    for (policy, has_report) in policies.into_iter().flat_map(|policy| [(policy.clone(), false), (policy, true)]) {
         let mut replayed = pair.keys.create_ledger(Party::Leader, &policy);
         log.iter().for_each(|command| replayed.apply(command.clone()).unwrap());
-        drop_peer_versions(&mut replayed);
+        if has_report {
+            drop_peer_versions(&mut replayed);
+        }
         let restored = pair.keys.restore_ledger(Party::Leader, &policy, &replayed);
         for ledger in [&replayed, &restored] {
             let chain = ledger.get_chain();
@@ -304,7 +340,18 @@ fn a_raised_retention_revives_nothing_in_a_replay_a_snapshot_or_an_adoption() {
                 (vec![8, 9, 10, 11, 12], Version(7)..Version(13))
             );
             let required: BTreeSet<BlobId> = chain.list_required_blobs().collect();
-            assert!(deleted.iter().all(|blob| chain.is_garbage(blob) != required.contains(blob)));
+            for blob in &deleted {
+                let is_retained = match blob {
+                    BlobId::Shard { version, .. } => *version >= Version(8),
+                    BlobId::List { round, .. } => round.get_output_version() >= Version(7),
+                    _ => panic!("{blob:?} is neither a shard nor a list"),
+                };
+                // Before its first report, the other operator may retain any version.
+                assert_eq!(
+                    (required.contains(blob), chain.is_garbage(blob)),
+                    (is_retained, has_report && !is_retained)
+                );
+            }
         }
         let (mut later, mut adopter) = (pair.clone(), restored);
         later.complete_rounds(1);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::{AbsentVersions, EvictionTimer, TIMING, WorkerShortage};
+use duet_control::{AbsentVersions, EvictionTimer, TIMING, WorkerShortage, WorkerState};
 use duet_ledger::{Command, KeptVersions, MissingVersions, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
@@ -102,11 +102,14 @@ impl PrimaryState {
         let workers = self.scheduler.lock().list_workers();
         let shortage = WorkerShortage::find(&workers, self.coordinator.policy.copy_count);
         let (now, are_disks_full) = (self.get_time(), shortage == Some(WorkerShortage::DisksFull));
-        if let Some(end) = self.coordinator.read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full)) {
+        let worker_count = workers.iter().filter(|worker| worker.state == WorkerState::Active).count();
+        let end =
+            self.coordinator.read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full, worker_count));
+        if let Some(end) = end {
             if are_disks_full {
                 tracing::warn!(
                     before_version = end.0,
-                    "disks are full: deleting versions that only the other operator retains"
+                    "disks are full: deleting versions that only the other operator retains, once it has all its copies"
                 );
             }
             self.commit_command(Command::SetEvictionEnd(end)).await?;

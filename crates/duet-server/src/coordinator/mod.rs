@@ -5,6 +5,7 @@ mod backfill;
 mod commands;
 mod cosigning;
 pub(crate) mod embedded;
+mod eviction;
 mod finality;
 mod gate;
 mod gateways;
@@ -149,6 +150,7 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_confirm_version))
             .merge(self.route_ungated(PrimaryState::handle_list_final_models))
             .merge(self.route(PrimaryState::handle_find_missing_versions))
+            .merge(self.route(PrimaryState::handle_find_replicated_blobs))
             .merge(self.route(PrimaryState::handle_get_operator_updates))
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
@@ -214,6 +216,7 @@ impl Coordinator {
                 () = self.leadership.handover_signal.notified() => {}
                 () = term.run() => {}
                 () = term.run_backfill() => {}
+                () = term.run_eviction() => {}
             }
             self.term.send_replace(None);
             tracing::info!(term = number, "is no longer the primary");

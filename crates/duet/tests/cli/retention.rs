@@ -93,6 +93,12 @@ fn count_files(cluster: &LocalCluster, party: Party, prefixes: &[&str]) -> usize
     list_workers(cluster, party).map(|worker| list_files(worker, prefixes).len()).sum()
 }
 
+/// Kills the workers of `party`, and removes their data directories.
+fn erase_workers(cluster: &LocalCluster, party: Party) {
+    list_workers(cluster, party).for_each(|worker| cluster.kill(worker.id).unwrap());
+    list_workers(cluster, party).for_each(|worker| fs::remove_dir_all(&worker.data_directory).unwrap());
+}
+
 /// Lowers the retention of `party` from 100 to 3 versions, and restarts the cluster.
 async fn lower_retention(cluster: &LocalCluster, party: Party) {
     cluster.stop_all().unwrap();
@@ -112,8 +118,7 @@ async fn versions_that_one_operator_retains_survive_the_loss_of_its_worker_disks
     // The helper learns every 5 s what the leader keeps, and then deletes the rest.
     tokio::time::sleep(Duration::from_secs(7)).await;
     assert_eq!(list_models(&cluster, Party::Helper).await.unwrap(), [4, 5, 6]);
-    list_workers(&cluster, Party::Leader).for_each(|worker| cluster.kill(worker.id).unwrap());
-    list_workers(&cluster, Party::Leader).for_each(|worker| fs::remove_dir_all(&worker.data_directory).unwrap());
+    erase_workers(&cluster, Party::Leader);
     list_workers(&cluster, Party::Leader).for_each(|worker| cluster.start(worker.id).unwrap());
     wait_until("the leader has its old files again", async || {
         let [leader_count, helper_count] = PARTIES.map(|party| count_files(&cluster, party, &prefixes));
@@ -142,16 +147,21 @@ async fn an_operator_copies_the_versions_that_only_the_other_retains() {
     wait_until("the helper has copied the files", are_copied).await;
 }
 
-/// Gives the helper too little space for what the leader retains, and waits until it takes uploads again.
-async fn overfill_helper() -> (TempDir, LocalCluster) {
-    let (directory, cluster) = publish_versions(100).await;
+/// Limits each of the helper's workers to the size of 6 models, from its next start.
+fn limit_helper_disks(cluster: &LocalCluster) {
     let model_count = 6;
-    for worker in list_workers(&cluster, Party::Helper) {
+    for worker in list_workers(cluster, Party::Helper) {
         let model_bytes: u64 =
             list_files(worker, &["shard-1-"]).iter().map(|path| path.metadata().unwrap().len()).sum();
         cluster
             .extend_environment(worker.id, [("DUET_MAX_DISK_BYTES", (model_count * model_bytes).to_string().into())]);
     }
+}
+
+/// Gives the helper too little space for what the leader retains, and waits until it takes uploads again.
+async fn overfill_helper() -> (TempDir, LocalCluster) {
+    let (directory, cluster) = publish_versions(100).await;
+    limit_helper_disks(&cluster);
     lower_retention(&cluster, Party::Helper).await;
     let is_evicted = async || count_files(&cluster, Party::Helper, &["shard-0-", "shard-1-"]) == 0;
     wait_until("the helper has deleted the oldest models", is_evicted).await;
@@ -166,6 +176,59 @@ async fn the_retention_of_one_operator_does_not_keep_the_disks_of_the_other_full
     let (_directory, cluster) = overfill_helper().await;
     assert!(count_files(&cluster, Party::Helper, &["shard-3-"]) > 0, "the helper has deleted more than it had to");
     cluster.get_admin(Party::Leader).unwrap().download_model(Version(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_eviction_deletes_no_file_until_the_other_operator_has_its_copies() {
+    let (_directory, cluster) = publish_versions(100).await;
+    let [leader, helper] = PARTIES.map(|party| cluster.get_admin(party).unwrap());
+    let download =
+        async || Some((leader.download_model(Version(1)).await.ok()?, leader.download_list(Round(0)).await.ok()?));
+    let expected = download().await.unwrap();
+    lower_retention(&cluster, Party::Helper).await;
+    erase_workers(&cluster, Party::Leader);
+    limit_helper_disks(&cluster);
+    for worker in list_workers(&cluster, Party::Helper) {
+        cluster.kill(worker.id).unwrap();
+        cluster.start(worker.id).unwrap();
+    }
+    // The helper examines its disks every 5 s, and evicts after they were full for 10 s.
+    tokio::time::sleep(Duration::from_secs(25)).await;
+    let count_helper_files = || count_files(&cluster, Party::Helper, &["shard-1-", "list-0-"]);
+    assert!(count_helper_files() > 0, "the last copies of version 1 are deleted");
+    wait_until("the helper has logged an eviction", async || {
+        helper.get_ledger_status().await.is_ok_and(|status| status.progress.underreplicated_blob_count > 0)
+    })
+    .await;
+
+    list_workers(&cluster, Party::Leader).for_each(|worker| cluster.start(worker.id).unwrap());
+    wait_until("the helper has deleted version 1", async || count_helper_files() == 0).await;
+    wait_until("the leader has version 1 again", async || download().await.as_ref() == Some(&expected)).await;
+}
+
+#[tokio::test]
+async fn an_evicted_version_counts_as_lacking_copies() {
+    let (_directory, cluster) = overfill_helper().await;
+    let mut blob_count = 0;
+    for party in PARTIES {
+        let status = cluster.get_admin(party).unwrap().get_ledger_status().await.unwrap();
+        blob_count += status.progress.underreplicated_blob_count;
+    }
+    // Versions 0 and 1 have at least two shards and one list each.
+    assert!(blob_count >= 6, "no status counts the evicted files");
+}
+
+#[tokio::test]
+async fn a_model_is_not_listed_if_every_copy_of_a_shard_is_damaged() {
+    let (_directory, cluster) = publish_versions(100).await;
+    let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
+    workers.flat_map(|worker| list_files(worker, &["shard-1-0-"])).for_each(|path| fs::write(path, "x").unwrap());
+    for party in PARTIES {
+        assert!(cluster.get_admin(party).unwrap().download_model(Version(1)).await.is_err());
+    }
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    let models = list_models(&cluster, Party::Leader).await.unwrap();
+    assert!(!models.contains(&1), "a model that cannot be exported is listed");
 }
 
 #[tokio::test]
@@ -320,30 +383,26 @@ mod known_issues {
 
     #[tokio::test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "no status counts the evicted files")]
-    async fn an_evicted_version_counts_as_lacking_copies() {
+    #[should_panic(expected = "the loss of two disks destroys a retained model")]
+    async fn an_evicted_version_survives_the_loss_of_the_other_operators_worker_disks() {
         let (_directory, cluster) = overfill_helper().await;
-        let mut blob_count = 0;
-        for party in PARTIES {
-            let status = cluster.get_admin(party).unwrap().get_ledger_status().await.unwrap();
-            blob_count += status.progress.underreplicated_blob_count;
-        }
-        // Versions 0 and 1 have at least two shards and one list each.
-        assert!(blob_count >= 6, "no status counts the evicted files");
+        erase_workers(&cluster, Party::Leader);
+        let file_counts = PARTIES.map(|party| count_files(&cluster, party, &["shard-1-"]));
+        assert_ne!(file_counts, [0, 0], "the loss of two disks destroys a retained model");
     }
 
     #[tokio::test]
     #[ignore = "known issue"]
     #[should_panic(expected = "a model that cannot be exported is listed")]
-    async fn a_model_is_not_listed_if_every_copy_of_a_shard_is_damaged() {
+    async fn a_served_model_is_not_listed_if_both_operators_lack_the_same_shard() {
         let (_directory, cluster) = publish_versions(100).await;
         let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
-        workers.flat_map(|worker| list_files(worker, &["shard-1-0-"])).for_each(|path| fs::write(path, "x").unwrap());
+        workers.for_each(|worker| remove_files(worker, &["shard-5-0-"]));
         for party in PARTIES {
-            assert!(cluster.get_admin(party).unwrap().download_model(Version(1)).await.is_err());
+            assert!(cluster.get_admin(party).unwrap().download_model(Version(5)).await.is_err());
         }
         tokio::time::sleep(Duration::from_secs(20)).await;
         let models = list_models(&cluster, Party::Leader).await.unwrap();
-        assert!(!models.contains(&1), "a model that cannot be exported is listed");
+        assert!(!models.contains(&5), "a model that cannot be exported is listed");
     }
 }

@@ -47,8 +47,8 @@ async fn a_late_retry_gets_its_original_round_or_is_rejected() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lost_list_withholds_no_ack_of_a_later_list_and_causes_no_rejection() {
+/// Returns a cluster that has lost every copy of the list of round 0, with the uploads of rounds 0 and 1.
+async fn start_cluster_without_first_list() -> (TestCluster, [Upload; 2]) {
     let cluster = TestCluster::start(2, |options| options.parameters.max_staleness = 2).await;
     let create_upload = async || cluster.create_upload(&cluster.create_device(), 0).await;
     let (in_round_0, in_round_1) = (create_upload().await, create_upload().await);
@@ -68,9 +68,31 @@ async fn a_lost_list_withholds_no_ack_of_a_later_list_and_causes_no_rejection() 
         }
     }
     cluster.start_nodes().await;
+    (cluster, [in_round_0, in_round_1])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_list_withholds_no_ack_of_a_later_list_and_causes_no_rejection() {
+    let (cluster, [in_round_0, in_round_1]) = start_cluster_without_first_list().await;
     let ack = cluster.send_request(&in_round_1.token, &in_round_1.request).await.unwrap();
     assert_eq!(ack.get_round(), Round(1));
     let worker = cluster.connection.choose_worker(None).await.unwrap();
     let error = cluster.connection.send_upload(&worker, &in_round_0.token, &in_round_0.request).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Unavailable));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a retry gets no final answer")]
+    async fn a_retry_gets_a_final_answer_after_every_copy_of_its_list_is_lost() {
+        let (cluster, [upload, _]) = start_cluster_without_first_list().await;
+        // The operators compare their files every 5 s.
+        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        let worker = cluster.connection.choose_worker(None).await.unwrap();
+        let error = cluster.connection.send_upload(&worker, &upload.token, &upload.request).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::ListsDeleted), "a retry gets no final answer");
+    }
 }
