@@ -178,6 +178,15 @@ mod known_issues {
 
     #[test]
     #[ignore = "known issue"]
+    #[should_panic(expected = "the eviction outlasts the worker's absence")]
+    fn a_new_primary_ends_an_eviction_when_a_worker_returns() {
+        let ((harness, _), mut timer) = (create_evicting_harness(), EvictionTimer::new(Duration::ZERO));
+        let ends = [2, 3].map(|count| timer.poll_eviction_end(Duration::ZERO, harness.pair.get_chain(), false, count));
+        assert_eq!(ends, [None, Some(Version(0))], "the eviction outlasts the worker's absence");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
     #[should_panic(expected = "the lists of a stopped worker count as deleted")]
     fn the_lists_of_workers_that_are_down_since_the_upgrade_are_not_missing() {
         let mut harness = create_upgraded_harness(&[0, 1, 2]);
