@@ -44,7 +44,7 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
             check_draining(&admin, &address).await?;
             return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
-        admin.configure(Change::SetDraining { address: address.clone(), is_draining: true }).await?;
+        start_drain(&admin, &address).await?;
         wait_until_drained(&admin, &address).await
     })?;
     if cancel {
@@ -53,6 +53,19 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
         println!("{address} is drained. Stop it, then run `duet remove {address}`.");
     }
     Ok(())
+}
+
+/// Marks `address` as draining. A new mark that the workers do not store is removed, because it could stop all uploads.
+async fn start_drain(admin: &Admin, address: &str) -> Result<()> {
+    let had_mark = admin.get_ledger_status().await?.draining_addresses.iter().any(|other| other == address);
+    let set_draining = |is_draining| admin.configure(Change::SetDraining { address: address.into(), is_draining });
+    let result = set_draining(true).await;
+    if result.is_ok() || had_mark || check_draining(admin, address).await.is_err() {
+        return result;
+    }
+    let cause = "because too few workers have confirmed it";
+    set_draining(false).await.with_context(|| format!("tried to cancel the drain of {address}, {cause}"))?;
+    bail!("the drain of {address} is cancelled, {cause}; see `duet status`")
 }
 
 /// Fails unless `address` has the mark of `duet drain`.

@@ -348,6 +348,21 @@ async fn a_drain_is_cancelled_if_the_disk_of_a_remaining_worker_fails() {
     .await;
 }
 
+/// On a slow machine the primary notices the fault first, and refuses the drain.
+#[tokio::test]
+async fn a_drain_that_fails_beside_an_unnoticed_fault_leaves_no_mark() {
+    let (directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
+    let [drained, paused] = [0, 1].map(|index| NodeId { party: Party::Leader, role: NodeRole::Worker, index });
+    // This command outlasts the primary's wait for registrations.
+    run_duet(directory.path(), "resume --config leader/duet.toml").await;
+    cluster.pause(paused).unwrap();
+    let arguments = format!("drain --config leader/duet.toml {}", cluster.get_node(drained).unwrap().rpc.advertised);
+    assert_failure(directory.path(), &arguments, "workers").await;
+    let status = cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap();
+    assert!(status.draining_addresses.is_empty(), "{:?}", status.draining_addresses);
+    Phones::open(directory.path()).upload().await.unwrap();
+}
+
 #[tokio::test]
 async fn a_drain_uses_the_copy_count_of_the_primary() {
     let (directory, cluster) = start_cluster_with(|options| options.coordinators_per_operator = 1).await;
