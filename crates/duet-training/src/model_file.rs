@@ -18,6 +18,7 @@ const EMBEDDINGS: &str = "embeddings";
 const BIASES: &str = "biases";
 const RATER_COUNTS: &str = "rater_counts";
 const ROWS: &str = "rows";
+const DEPLOYMENT_ID: &str = "deployment_id";
 const _: () = assert!(cfg!(target_endian = "little"), "safetensors data is cast to native numbers");
 
 /// An array of numbers in row-major order.
@@ -53,15 +54,11 @@ pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_ro
     let file = EmbeddingFile::read(path, catalog_rows)?;
     let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
     generate_initial_rows(settings, seed, 0, &mut rows);
-    file.write_rows(settings, &mut rows).with_context(|| format!("cannot import {}", path.display()))?;
-    if settings.rule == Rule::BuiltIn {
+    file.write_rows(settings, None, &mut rows).with_context(|| format!("cannot import {}", path.display()))?;
+    if settings.rule == Rule::BuiltIn && settings.noise.is_none() {
         for row in &mut rows {
-            // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
-            row[ACTIVITY_LANE] = 0;
             // A count that noise has made negative decodes as 0. Without noise it would hide the row's next raters.
-            if settings.noise.is_none() {
-                row[COUNT_LANE] = row[COUNT_LANE].max(0);
-            }
+            row[COUNT_LANE] = row[COUNT_LANE].max(0);
         }
     }
     Ok(rows)
@@ -74,6 +71,8 @@ pub struct EmbeddingFile {
     rater_counts: Option<Tensor>,
     /// The rows from which the other tensors were exported.
     rows: Option<Vec<Row>>,
+    /// The deployment that exported the file.
+    deployment_id: Option<String>,
 }
 
 impl EmbeddingFile {
@@ -82,7 +81,13 @@ impl EmbeddingFile {
         let read = || -> Result<_> {
             let file = match is_safetensors(path)? {
                 true => read_safetensors(path)?,
-                false => Self { embeddings: read_npy_tensor(path)?, biases: None, rater_counts: None, rows: None },
+                false => Self {
+                    embeddings: read_npy_tensor(path)?,
+                    biases: None,
+                    rater_counts: None,
+                    rows: None,
+                    deployment_id: None,
+                },
             };
             let embeddings = &file.embeddings;
             let [row_count @ (1..), width @ 1..=DIMENSION] = embeddings.shape[..] else {
@@ -118,10 +123,16 @@ impl EmbeddingFile {
     }
 
     /// Encodes the file's tracks into the first of `rows`, or fails if a lane cannot hold a value. A track keeps the fields
-    /// that the file lacks.
-    pub fn write_rows(&self, settings: &Settings, rows: &mut [Row]) -> Result<()> {
-        let rows = rows.par_iter_mut().take(self.get_row_count()).enumerate();
-        rows.find_map_first(|(index, row)| self.write_row(settings, index, row).err()).map_or(Ok(()), Err)
+    /// that the file lacks. `deployment_id` names the deployment that gets the rows.
+    pub fn write_rows(&self, settings: &Settings, deployment_id: Option<&str>, rows: &mut [Row]) -> Result<()> {
+        let tracks = rows.par_iter_mut().take(self.get_row_count()).enumerate();
+        tracks.find_map_first(|(index, row)| self.write_row(settings, index, row).err()).map_or(Ok(()), Err)?;
+        let is_own_export = deployment_id.is_some() && deployment_id == self.deployment_id.as_deref();
+        if settings.rule == Rule::BuiltIn && self.rows.is_some() && !is_own_export {
+            // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
+            rows.iter_mut().take(self.get_row_count()).for_each(|row| row[ACTIVITY_LANE] = 0);
+        }
+        Ok(())
     }
 
     /// A float has fewer bits than a lane, so a lane that already decodes to the file's value is kept.
@@ -170,8 +181,8 @@ fn decode_sums(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
 }
 
 /// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases`, `rater_counts`
-/// and the exact `rows`.
-pub fn export_embeddings(path: &Path, settings: &Settings, rows: &[Row]) -> Result<()> {
+/// and the exact `rows`, and its metadata names their `deployment_id`.
+pub fn export_embeddings(path: &Path, settings: &Settings, deployment_id: Option<&str>, rows: &[Row]) -> Result<()> {
     let export = || -> Result<_> {
         let (embeddings, biases): (Vec<[f32; DIMENSION]>, Vec<_>) = (rows.par_iter())
             .map(|row| decode_sums(settings, row))
@@ -187,7 +198,8 @@ pub fn export_embeddings(path: &Path, settings: &Settings, rows: &[Row]) -> Resu
             (RATER_COUNTS, TensorView::new(Dtype::I32, vec![rows.len()], bytemuck::cast_slice(&rater_counts))?),
             (ROWS, TensorView::new(Dtype::I32, vec![rows.len(), LANE_COUNT], bytemuck::cast_slice(rows))?),
         ];
-        let bytes = safetensors::serialize(tensors, None)?;
+        let metadata = deployment_id.map(|id| [(DEPLOYMENT_ID.into(), id.into())].into());
+        let bytes = safetensors::serialize(tensors, metadata)?;
         replace_model_file(path, |file| file.write_all(&bytes))
     };
     export().with_context(|| format!("cannot write {}", path.display()))
@@ -244,7 +256,10 @@ fn read_safetensors(path: &Path) -> Result<EmbeddingFile> {
         Ok(view.data().chunks_exact(size_of::<Row>()).map(bytemuck::pod_read_unaligned).collect())
     };
     let rows = file.tensor(ROWS).ok().filter(|_| embeddings_name != ROWS).map(decode_rows).transpose()?;
-    Ok(EmbeddingFile { embeddings, biases: read_tensor(BIASES)?, rater_counts: read_tensor(RATER_COUNTS)?, rows })
+    let (_, header) = SafeTensors::read_metadata(&bytes)?;
+    let deployment_id = header.metadata().as_ref().and_then(|metadata| metadata.get(DEPLOYMENT_ID).cloned());
+    let (biases, rater_counts) = (read_tensor(BIASES)?, read_tensor(RATER_COUNTS)?);
+    Ok(EmbeddingFile { embeddings, biases, rater_counts, rows, deployment_id })
 }
 
 fn convert_bytes<const SIZE: usize>(bytes: &[u8], convert: fn([u8; SIZE]) -> f32) -> Vec<f32> {

@@ -31,10 +31,10 @@ fn rows_and_embeddings_round_trip() {
     write_rows(&rows_path, &rows).unwrap();
     assert_eq!(read_rows(&rows_path).unwrap(), rows);
 
-    export_embeddings(&safetensors_path, &settings, &rows).unwrap();
+    export_embeddings(&safetensors_path, &settings, None, &rows).unwrap();
     assert_eq!(import_embeddings(&safetensors_path, &settings, 0, 5).unwrap(), rows);
 
-    export_embeddings(&npy_path, &settings, &rows).unwrap();
+    export_embeddings(&npy_path, &settings, None, &rows).unwrap();
     for (imported, original) in import_embeddings(&npy_path, &settings, 0, 5).unwrap().iter().zip(&rows) {
         let [imported, original] = [imported, original].map(|row| Track::decode(&settings, row).embedding);
         assert!(imported.iter().zip(original).all(|(left, right)| (left - right).abs() < 1e-4));
@@ -62,8 +62,8 @@ fn a_restore_of_an_export_keeps_every_lane() {
     for settings in [&app_settings, &create_noise_settings(1.0), &Settings::default()] {
         // A `.npy` file takes what it lacks from a version.
         for (path, mut restored) in [(&safetensors_path, [[0; _]; 5]), (&npy_path, rows)] {
-            export_embeddings(path, settings, &rows).unwrap();
-            EmbeddingFile::read(path, 5).unwrap().write_rows(settings, &mut restored).unwrap();
+            export_embeddings(path, settings, Some("a"), &rows).unwrap();
+            EmbeddingFile::read(path, 5).unwrap().write_rows(settings, Some("a"), &mut restored).unwrap();
             assert_eq!(restored, rows, "{path:?}, {settings:?}");
         }
     }
@@ -80,7 +80,7 @@ fn exported_values_are_not_clamped_and_edits_of_them_apply() {
     let [path, edited_path] = ["e.safetensors", "edited.safetensors"].map(|name| directory.path().join(name));
     let mut row = [512; LANE_COUNT];
     (row[BIAS_LANE], row[COUNT_LANE], row[ACTIVITY_LANE]) = (400, -3, 0);
-    export_embeddings(&path, &settings, &[row]).unwrap();
+    export_embeddings(&path, &settings, None, &[row]).unwrap();
     let bytes = std::fs::read(&path).unwrap();
     let file = SafeTensors::deserialize(&bytes).unwrap();
     assert_eq!(file.tensor("biases").unwrap().data(), 10_f32.to_le_bytes());
@@ -106,7 +106,7 @@ fn a_value_that_exceeds_a_lane_under_noise_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let (path, settings) = (directory.path().join("e.npy"), Settings::default());
     let row = Track { embedding: [4.0; _], bias: 0.0, rater_count: 0 }.encode(&settings);
-    export_embeddings(&path, &settings, &[row]).unwrap();
+    export_embeddings(&path, &settings, None, &[row]).unwrap();
     let message = format!("{:#}", import_embeddings(&path, &create_noise_settings(64.0), 0, 1).unwrap_err());
     assert!(message.contains("the value 4 in row 0, outside the range -3.3"), "{message}");
 }
@@ -119,7 +119,7 @@ fn an_export_replaces_the_earlier_file_atomically() {
         let [path, link_path] = [name, &format!("link-{name}")].map(|name| directory.path().join(name));
         std::fs::write(&path, "earlier").unwrap();
         std::fs::hard_link(&path, &link_path).unwrap();
-        export_embeddings(&path, &settings, &create_rows(&settings)).unwrap();
+        export_embeddings(&path, &settings, None, &create_rows(&settings)).unwrap();
         assert_eq!(std::fs::read(&link_path).unwrap(), b"earlier");
         assert_eq!(EmbeddingFile::read(&path, 5).unwrap().get_row_count(), 5);
     }

@@ -163,7 +163,7 @@ fn write_outputs(directory: &Path, plan: &Plan, rows: &[Row], report: &Report) -
         &directory.join(ROWS_FILE_NAME),
         &Vec::from_iter(rows.iter().map(|row| duet_model::convert_to_max_unit(&plan.settings, row))),
     )?;
-    model_file::export_embeddings(&directory.join("embeddings.safetensors"), &plan.settings, rows)?;
+    model_file::export_embeddings(&directory.join("embeddings.safetensors"), &plan.settings, None, rows)?;
     write_json(&directory.join("tracks.json"), &plan.dataset.track_ids)?;
     if !report.learning_curve.is_empty() {
         let path = directory.join(CURVE_FILE_NAME);

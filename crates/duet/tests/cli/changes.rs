@@ -5,8 +5,9 @@ use std::time::Duration;
 use duet_client::{ErrorCode, MemoryStorage};
 use duet_config::PARTIES;
 use duet_local::LocalCluster;
-use duet_model::{Row, Rule};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE, Row, Rule};
 use duet_protocol::{Party, Version};
+use duet_training::model_file::export_embeddings;
 
 use crate::support::phones::Phones;
 use crate::support::{assert_failure, run_duet, start_cluster_with, wait_until};
@@ -79,6 +80,25 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
     assert_contains(run_duet(path, &command).await, "their rows: 4003 retained and verified at the helper");
     let command = format_command(&cluster, Party::Leader, &command);
     assert_contains(run_duet(path, &command).await, "their rows: 4003 retained and equal at both operators");
+}
+
+#[tokio::test]
+async fn a_restore_takes_contribution_counts_only_from_an_export_of_its_own_deployment() {
+    let (directory, cluster) = start_cluster_with(|options| options.retained_models = 10).await;
+    let (path, settings) = (directory.path(), &cluster.get_deployment().get_parameters().learning);
+    Phones::open(path).upload().await.unwrap();
+    let mut rows = download_model(&cluster, 1).await;
+    run_duet(path, &format_command(&cluster, Party::Leader, "model export own.safetensors")).await;
+    (rows[7][COUNT_LANE], rows[7][ACTIVITY_LANE]) = (500, 9000);
+    export_embeddings(&path.join("trained.safetensors"), settings, None, &rows).unwrap();
+    export_embeddings(&path.join("foreign.safetensors"), settings, Some("another deployment"), &rows).unwrap();
+    for (version, (name, expected)) in (2..).zip([("trained", [500, 0]), ("own", [1, 1]), ("foreign", [500, 0])]) {
+        for party in PARTIES {
+            run_duet(path, &format_command(&cluster, party, &format!("model restore {name}.safetensors"))).await;
+        }
+        let row = download_model(&cluster, version).await[7];
+        assert_eq!([row[COUNT_LANE], row[ACTIVITY_LANE]], expected, "{name}");
+    }
 }
 
 #[tokio::test]

@@ -18,8 +18,8 @@ async fn imported_embeddings_become_version_0_and_export_again() {
     let (path, settings) = (directory.path(), Settings::default());
     let create_track = |row: u32| Track { embedding: [(row as f32).cos(); _], bias: 0.5, rater_count: row };
     let mut rows: Vec<Row> = (0..TRACK_COUNT).map(|row| create_track(row).encode(&settings)).collect();
-    export_embeddings(&path.join("in.safetensors"), &settings, &rows).unwrap();
-    export_embeddings(&path.join("other.npy"), &settings, &rows[..9]).unwrap();
+    export_embeddings(&path.join("in.safetensors"), &settings, None, &rows).unwrap();
+    export_embeddings(&path.join("other.npy"), &settings, None, &rows[..9]).unwrap();
     let create_cluster = |name, initial_model_hash| {
         let parameters = Parameters { initial_model_hash, ..Parameters::new(CATALOG_ROWS, 1, 16) };
         LocalCluster::create(LocalOptions {

@@ -67,17 +67,18 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
         Action::Restore(arguments) => runtime::block_on(restore::run(&config, arguments)),
         Action::List => list_models(&config),
         Action::Export { file, model_version, rows, unit } => {
-            let (settings, rows) = match rows {
+            let (settings, deployment_id, rows) = match rows {
                 Some(path) => {
                     let rows = read_rows(&path)?;
-                    (read_row_settings(&path, unit)?, rows)
+                    (read_row_settings(&path, unit)?, None, rows)
                 }
                 None => (
                     config.open()?.get_config().parameters.learning.clone(),
+                    Some(config.open()?.load_deployment()?.get_id().to_string()),
                     runtime::block_on(download_rows(&config, model_version))?,
                 ),
             };
-            export_embeddings(&file, &settings, &rows)?;
+            export_embeddings(&file, &settings, deployment_id.as_deref(), &rows)?;
             println!("Wrote {} embeddings to {}.", rows.len(), file.display());
             Ok(())
         }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use duet_config::files;
 use duet_control::WorkerShortage;
 use duet_model::{LANE_COUNT, Row};
-use duet_protocol::Parameters;
+use duet_protocol::Deployment;
 use duet_server::Admin;
 use duet_training::model_file::EmbeddingFile;
 
@@ -32,9 +32,9 @@ pub struct Arguments {
 }
 
 pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
-    let (admin, parameters) = (config.open_admin()?, config.open()?.get_config().parameters.clone());
+    let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
     let list = arguments.rows_file.as_deref().map(files::read_text).transpose()?.or(arguments.rows.clone());
-    let rows = load_rows(&admin, &parameters, &arguments).await?;
+    let rows = load_rows(&admin, &deployment, &arguments).await?;
     let selection = list.map_or_else(|| Ok(vec![true; rows.len()]), |list| parse_selection(&list, rows.len()))?;
     let restore = admin.prepare_restore(|index| selection.get(index as usize)?.then(|| rows[index as usize]))?;
     let (status, copy_count) = (admin.get_synchronized_status().await?, config.open()?.get_config().policy.copy_count);
@@ -48,7 +48,8 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
 }
 
 /// Returns the rows of the version or of the file, which may have fewer than the catalog.
-async fn load_rows(admin: &Admin, parameters: &Parameters, arguments: &Arguments) -> Result<Vec<Row>> {
+async fn load_rows(admin: &Admin, deployment: &Deployment, arguments: &Arguments) -> Result<Vec<Row>> {
+    let parameters = deployment.get_parameters();
     let version = choose_version(admin, arguments.model_version).await?;
     let Some(path) = &arguments.file else { return admin.download_corrected_model(version).await };
     let file = EmbeddingFile::read(path, parameters.catalog_rows)?;
@@ -59,7 +60,8 @@ async fn load_rows(admin: &Admin, parameters: &Parameters, arguments: &Arguments
         admin.download_corrected_model(version).await?
     };
     rows.truncate(file.get_row_count());
-    file.write_rows(&parameters.learning, &mut rows).with_context(|| format!("cannot restore {}", path.display()))?;
+    file.write_rows(&parameters.learning, Some(&deployment.get_id().to_string()), &mut rows)
+        .with_context(|| format!("cannot restore {}", path.display()))?;
     Ok(rows)
 }
 
