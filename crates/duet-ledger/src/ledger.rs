@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 
 use crate::format::{Snapshot, Stored, v1};
 use crate::{
-    Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
-    Policy, Proposal, RoundAge, Rules, Settings,
+    AckedBlock, Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError,
+    LedgerSnapshot, LogEntry, Policy, Proposal, RoundAge, Rules, Settings,
 };
 
 /// One replica of one operator's ledger.
@@ -33,6 +33,7 @@ pub struct Ledger {
     pending: Option<Arc<(Proposal, Block)>>,
     settings: Settings,
     round_age: RoundAge,
+    confirmed_block: Option<AckedBlock>,
     /// The block that [`Ledger::validate`] executed last, so that a primary executes each block once, and without
     /// excluding readers.
     validated_block: Arc<Mutex<Option<Block>>>,
@@ -50,6 +51,7 @@ impl Ledger {
             pending: None,
             settings: Settings::default(),
             round_age: RoundAge::default(),
+            confirmed_block: None,
             validated_block: Arc::default(),
             format_1_signatures: HashSet::new(),
         }
@@ -73,6 +75,11 @@ impl Ledger {
     /// Returns the latest value of [`Command::SetRoundAge`].
     pub fn get_round_age(&self) -> RoundAge {
         self.round_age
+    }
+
+    /// Returns the latest value of [`Command::ConfirmBlock`].
+    pub fn get_confirmed_block(&self) -> Option<AckedBlock> {
+        self.confirmed_block
     }
 
     /// Returns this operator's approval of the next change, if it has one.
@@ -118,6 +125,7 @@ impl Ledger {
             Command::Backfill(versions) => self.chain.check_records(versions),
             Command::BackfillModels(models) => self.chain.check_models(models),
             Command::SetRetention(_)
+            | Command::ConfirmBlock(_)
             | Command::SetMissing(_)
             | Command::ConfirmLists(_)
             | Command::SetRoundAge(_)
@@ -157,12 +165,13 @@ impl Ledger {
             settings,
             round_age: self.round_age,
             retention,
+            confirmed_block: self.confirmed_block,
         }))
     }
 
     /// Replaces the state with one of this operator's snapshots, if that matches its signed headers.
     pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<(), LedgerError> {
-        let Snapshot { checkpoint, pending, settings, round_age, retention } = snapshot.into_current();
+        let Snapshot { checkpoint, pending, settings, round_age, retention, confirmed_block } = snapshot.into_current();
         let height = checkpoint.get_height();
         let diverge = |cause| LedgerError::Diverged { height, cause: Box::new(cause) };
         checkpoint.verify_stored(self.chain.get_deployment()).map_err(diverge)?;
@@ -172,7 +181,7 @@ impl Ledger {
             header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
         });
         (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
-        self.round_age = round_age;
+        (self.round_age, self.confirmed_block) = (round_age, confirmed_block);
         Ok(())
     }
 
@@ -203,6 +212,7 @@ impl Ledger {
                 self.chain.adopt_checkpoint(*checkpoint);
                 self.pending = None;
             }
+            Command::ConfirmBlock(block) => self.confirmed_block = Some(block),
             Command::Configure(change) => self.settings.apply_legacy_change(change),
             Command::ChangeSetting(change, term_id) => self.settings.apply_change(change, term_id),
             Command::MergeSettings(settings) => self.settings.merge(&settings),

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, Party};
 
 use crate::chain::RetentionRecord;
-use crate::{BlockBody, Checkpoint, Command, RoundAge, Settings};
+use crate::{AckedBlock, BlockBody, Checkpoint, Command, RoundAge, Settings};
 
 const VERSION_MARKER: u8 = 0xff;
 const FORMAT_VERSION: u8 = 3;
@@ -32,6 +32,7 @@ pub(crate) struct Snapshot {
     pub(crate) settings: Settings,
     pub(crate) round_age: RoundAge,
     pub(crate) retention: RetentionRecord,
+    pub(crate) confirmed_block: Option<AckedBlock>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -90,6 +90,7 @@ impl From<Snapshot> for super::Snapshot {
             pending: pending.map(|body| (body.into(), None)),
             settings,
             round_age: Default::default(),
+            confirmed_block: None,
             retention: Default::default(),
         }
     }

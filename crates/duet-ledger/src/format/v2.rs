@@ -29,6 +29,13 @@ impl From<Snapshot> for super::Snapshot {
         let mut settings =
             crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() };
         settings.set_legacy_revisions(checkpoint.get_height());
-        Self { checkpoint, pending, settings, round_age: Default::default(), retention: Default::default() }
+        Self {
+            checkpoint,
+            pending,
+            settings,
+            round_age: Default::default(),
+            retention: Default::default(),
+            confirmed_block: None,
+        }
     }
 }

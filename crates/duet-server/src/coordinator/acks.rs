@@ -3,18 +3,17 @@
 //! If both operators' ledgers are old, they agree with each other and would sign new blocks in place of acked ones. Only
 //! the workers know better, from their [`LedgerRecord`](duet_control::LedgerRecord).
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use duet_control::{Scheduler, TIMING};
-use duet_ledger::{AckedBlock, AckedBlocks, Chain, Checkpoint};
+use duet_ledger::{AckedBlock, AckedBlocks, Chain, Checkpoint, Ledger};
 use duet_protocol::{Party, Version};
 use tokio::time::sleep;
 
 use super::cosigning::CHECKPOINT_TIMEOUT;
 use super::term::{PrimaryState, wait_for_signal};
-use crate::api::{ConfirmVersion, GetCheckpoint, GetHeight};
+use crate::api::{GetCheckpoint, GetHeight};
 
 /// Every worker writes each new block that the primary sends, so between publications it changes at most this often.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,8 +30,6 @@ pub(super) struct AckRecords {
     latest_block: Option<AckedBlock>,
     /// Leader: when `latest_block` was read from the chain, and the next version then.
     sample: Option<(Duration, Version)>,
-    /// Helper: the latest version for which a worker of the leader has relayed fetches.
-    relayed_version: Option<Version>,
 }
 
 /// The ledger lacks a block that a worker has recorded.
@@ -55,16 +52,13 @@ impl MissingAcks {
 }
 
 impl AckRecords {
-    fn find_missing_block(&self, chain: &Chain) -> Option<AckedBlock> {
-        self.known_blocks.iter().filter(|block| !chain.covers_block(*block)).max()
+    pub(super) fn new(ledger: &Ledger) -> Self {
+        let latest_block = ledger.get_confirmed_block();
+        Self { known_blocks: latest_block.into_iter().collect(), latest_block, ..Self::default() }
     }
 
-    /// Helper: returns the version that the last block of `chain` publishes, unless the leader or a worker has reported
-    /// that block. A later block of its term proves nothing, because it may follow the replacement.
-    fn find_voidable_version(&self, chain: &Chain) -> Option<Version> {
-        let block = chain.get_acked_blocks().get_latest().filter(|block| block.height == chain.get_height())?;
-        let latest = chain.get_latest_version().filter(|latest| latest.header.header.height == block.height)?;
-        self.known_blocks.iter().all(|known| known != block).then_some(latest.record.version)
+    fn find_missing_block(&self, chain: &Chain) -> Option<AckedBlock> {
+        self.known_blocks.iter().filter(|block| !chain.covers_block(*block)).max()
     }
 
     fn sample_chain(&mut self, now: Duration, chain: &Chain) {
@@ -94,7 +88,7 @@ impl PrimaryState {
         }
     }
 
-    /// Takes the `block` in the other primary's status.
+    /// Takes the `block` that the other operator has reported.
     pub(super) fn handle_peer_block(&self, block: Option<AckedBlock>) {
         let mut records = self.ack_records.lock();
         // The helper's own last block can still be voided, so it passes on only those that the leader has committed.
@@ -116,28 +110,10 @@ impl PrimaryState {
         })
     }
 
-    /// Helper: returns the first version whose publication the leader is not known to have committed.
-    pub(super) fn find_first_voidable_version(&self) -> Option<Version> {
-        let records = self.ack_records.lock();
-        (self.coordinator.party == Party::Helper).then(|| {
-            self.coordinator
-                .read_chain(|chain| records.find_voidable_version(chain).unwrap_or(chain.get_next_version()))
-        })
-    }
-
-    pub(super) async fn handle_confirm_version(self: Arc<Self>, request: ConfirmVersion) -> Result<()> {
-        let is_published = self.coordinator.read_chain(|chain| request.version < chain.get_next_version());
-        let mut records = self.ack_records.lock();
-        records.relayed_version = records.relayed_version.max(is_published.then_some(request.version));
-        self.scheduler_signal.notify_one();
-        Ok(())
-    }
-
-    /// Helper: returns the first version that the workers must not load. A relayed fetch shows the leader's commit too, but
-    /// the next primary would not know of it, so queries use [`Self::find_first_voidable_version`].
-    pub(super) fn find_first_withheld_version(&self) -> Option<Version> {
-        let first = self.find_first_voidable_version()?;
-        Some(Version(first.0 + u64::from(self.ack_records.lock().relayed_version == Some(first))))
+    /// Returns whether the other operator or a worker has reported exactly `block`. A later block of its term proves nothing,
+    /// because it may follow the replacement.
+    pub(super) fn is_block_reported(&self, block: AckedBlock) -> bool {
+        self.ack_records.lock().known_blocks.iter().any(|known| known == block)
     }
 
     pub(super) fn find_missing_acks(&self) -> Option<MissingAcks> {

@@ -1,4 +1,4 @@
-//! Keeps the helper's answers from showing a version that the leader has not committed.
+//! Logs the leader's commit of each publication at the helper, and keeps the helper's answers from showing it earlier.
 //!
 //! The helper commits each block first. Until the leader does too, a restore can lose the block or let it be voided.
 
@@ -7,17 +7,46 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use duet_control::TIMING;
-use duet_ledger::{RetainedModel, SignedModel};
-use duet_protocol::{SignedVersion, Version};
+use duet_ledger::{AckedBlock, Command, Ledger, RetainedModel, SignedModel};
+use duet_protocol::{Party, SignedVersion, Version};
 use tokio::time::{Instant, sleep};
 
-use super::term::PrimaryState;
-use crate::api::{GetHead, GetLedgerStatus, GetManifest, GetVersion, LedgerStatus, ListModels};
+use super::term::{PrimaryState, wait_for_signal};
+use crate::api::{ConfirmVersion, GetHead, GetLedgerStatus, GetManifest, GetVersion, LedgerStatus, ListModels};
 
 /// The leader's commit and its next status usually take a few milliseconds.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl PrimaryState {
+    /// Helper: logs the last block's publication as final once the leader or a worker has reported that block.
+    pub(super) async fn run_block_confirmation(&self) {
+        loop {
+            if let Some((block, _)) = self.coordinator.read_ledger(find_voidable_publication)
+                && self.is_block_reported(block)
+            {
+                match self.coordinator.replica.propose(Command::ConfirmBlock(block).into()).await {
+                    Ok(_) => self.scheduler_signal.notify_one(),
+                    Err(error) => tracing::warn!(%error, "cannot record the leader's commit of a publication"),
+                }
+            }
+            wait_for_signal(&self.record_signal, TIMING.exchange_interval).await;
+        }
+    }
+
+    pub(super) async fn handle_confirm_version(self: Arc<Self>, request: ConfirmVersion) -> Result<()> {
+        self.handle_peer_block(Some(request.block));
+        Ok(())
+    }
+
+    /// Helper: returns the first version whose publication the ledger does not show as committed by the leader.
+    pub(super) fn find_first_voidable_version(&self) -> Option<Version> {
+        (self.coordinator.party == Party::Helper).then(|| {
+            self.coordinator.read_ledger(|ledger| {
+                find_voidable_publication(ledger).map_or(ledger.get_chain().get_next_version(), |(_, version)| version)
+            })
+        })
+    }
+
     pub(super) async fn handle_get_final_head(self: Arc<Self>, request: GetHead) -> Result<Option<SignedVersion>> {
         self.check_finality(self.clone().handle_get_head(request).await?).await
     }
@@ -75,9 +104,8 @@ impl PrimaryState {
 
     /// Returns whether `version` is still voidable after [`COMMIT_TIMEOUT`].
     async fn is_version_hidden(&self, version: Option<Version>) -> bool {
-        // Neither a new primary without workers nor an old ledger can tell what was shown before. Both are unsynchronized.
-        let lacks_records = self.scheduler.lock().count_workers() == 0 && !self.cosigner.lock().is_synchronized();
-        if lacks_records || self.find_missing_acks().is_some() {
+        // An old ledger cannot tell what was shown before, and reports itself as unsynchronized.
+        if self.find_missing_acks().is_some() {
             return false;
         }
         let is_voidable = || self.find_first_voidable_version().is_some_and(|first| version >= Some(first));
@@ -87,4 +115,12 @@ impl PrimaryState {
         }
         is_voidable()
     }
+}
+
+/// Helper: returns the last block of `ledger` and the version that it publishes, unless that block is confirmed.
+fn find_voidable_publication(ledger: &Ledger) -> Option<(AckedBlock, Version)> {
+    let chain = ledger.get_chain();
+    let block = chain.get_acked_blocks().get_latest().filter(|block| block.height == chain.get_height())?;
+    let latest = chain.get_latest_version().filter(|latest| latest.header.header.height == block.height)?;
+    (ledger.get_confirmed_block() != Some(block)).then_some((block, latest.record.version))
 }

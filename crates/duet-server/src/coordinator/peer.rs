@@ -45,7 +45,7 @@ impl PrimaryState {
 
     pub(super) fn get_conditions(&self) -> Conditions {
         // This is read before `ledger_record`, so that the workers get the record of a version together with it.
-        let first_voidable_version = self.find_first_withheld_version();
+        let first_voidable_version = self.find_first_voidable_version();
         let (is_synchronized, ledger_record) = (self.is_synchronized(), self.create_ledger_record().into());
         let missing_acks = self.find_missing_acks().map(|_| "the ledger lacks acked uploads");
         let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());

@@ -70,7 +70,7 @@ impl PrimaryState {
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             settings_lock: tokio::sync::Mutex::default(),
             term_id: TermId(rand::random()),
-            ack_records: Mutex::default(),
+            ack_records: Mutex::new(coordinator.read_ledger(AckRecords::new)),
             throughput: Mutex::default(),
             key_schedule: Mutex::default(),
             sealing_key: Mutex::default(),
@@ -96,7 +96,7 @@ impl PrimaryState {
                     self.run_round_age_recording()
                 )
             }
-            Party::Helper => self.run_scheduler().await,
+            Party::Helper => _ = tokio::join!(self.run_scheduler(), self.run_block_confirmation()),
         }
     }
 

@@ -75,7 +75,7 @@ impl Replies {
     }
 
     /// Returns the argument of [`Replies::pack`], or `None` if an index is out of range.
-    pub(crate) fn unpack(self) -> Option<Vec<Result<Reply, String>>> {
+    pub fn unpack(self) -> Option<Vec<Result<Reply, String>>> {
         let Self { results, commands } = self;
         let restore_commands = |(mut result, indices): (Result<Reply, String>, Vec<u32>)| {
             if let Ok(Reply::PollCommands(target)) = &mut result {

@@ -56,7 +56,7 @@ use self::admission::AdmissionControl;
 use self::aggregation::Aggregator;
 use self::compute::Compute;
 pub use self::events::EventQueue;
-use self::fetch::{Fetcher, ServingTables, TableLoader};
+use self::fetch::{Fetcher, ServingTables, TableLoader, VersionResolver};
 use self::health::SelfTest;
 use self::https::PhoneApi;
 use self::ingest::Ingest;
@@ -280,6 +280,7 @@ impl Worker {
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), aggregator.first_pass.clone()));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
+        let resolver = Arc::new(VersionResolver::new(shared, tables.clone()));
         let pacer = Arc::new(PhonePacer::new(shared));
         let session = PrimarySession::new(
             shared,
@@ -302,6 +303,7 @@ impl Worker {
                 .merge(aggregator.create_router())
                 .merge(ingest.create_router())
                 .merge(fetcher.create_router())
+                .merge(resolver.create_router())
                 .require_address(&shared.identity.info.address);
         let rpc_router = shared
             .identity
@@ -332,6 +334,9 @@ impl Worker {
         loops.spawn(aggregator.widths.clone().run_loader());
         loops.spawn(loader.clone().run_loader());
         loops.spawn(loader.run_repairs());
+        if shared.identity.party == Party::Helper {
+            loops.spawn(resolver.run_lookups());
+        }
         loops.spawn(storage::run_scrubber(storage.store.clone()));
         Self { rpc_router, https_router: Arc::new(api).create_router(), loops }
     }

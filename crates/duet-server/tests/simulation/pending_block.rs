@@ -1,21 +1,27 @@
 //! A pending block that publishes a version is replaced, or is lost after the helper has signed it.
 
+use std::cmp::Reverse;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use duet_control::Objection;
 use duet_ledger::CosignReply;
 use duet_protocol::{Party, Version};
-use duet_server::api::{Cosign, ExchangeStatus, PutCheckpoint, RelayFetches, ReplaceBlock};
+use duet_server::api::{
+    Call, Cosign, ExchangeStatus, ExecuteCalls, GetManifest, GetVersion, LedgerStatus, PutCheckpoint, RelayFetches,
+    ReplaceBlock, Reply,
+};
 use duet_transport::{EncodedCall, Method, Role, RpcError, Side};
 use futures::FutureExt;
-use futures::future::ready;
+use futures::future::{pending, ready};
+use tokio::task::JoinHandle;
 
 use crate::endpoint::{Endpoint, Message};
 use crate::hung_disks::{get_worker_status, run_until_condition};
 use crate::phone::Phone;
+use crate::publication::set_down;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
@@ -116,15 +122,7 @@ fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
         // A phone creates an upload after each fetch. Each earlier phone is repeating its last upload.
         let (world, id) = (&scenario.world, NodeId::new(Party::Leader, Role::Admin, 0));
         let upload_count = world.checkers.lock().uploads.len();
-        let phone = Phone {
-            topology: world.topology.clone(),
-            endpoint: world.network.create_endpoint(id),
-            checkers: world.checkers.clone(),
-            update_kinds: vec![UpdateKind::Small],
-            index: 7,
-            upload_interval: Duration::from_millis(1),
-            end_time: Duration::MAX,
-        };
+        let phone = create_phone(&scenario, 7);
         world.nodes[&id].process.as_ref().unwrap().runtime.spawn(phone.run_sessions());
         let is_waiting = |_: &u64| {
             scenario.run_for(1);
@@ -141,6 +139,224 @@ fn the_helper_serves_a_version_that_the_leader_requests_in_an_outage() {
         let mut scenario = start_outage_after_publication(directory, has_trigger);
         measure_relay_seconds(&mut scenario)
     });
+}
+
+/// In the control the helper has learned of the leader's commit before the outage.
+#[test]
+fn a_helper_without_a_primary_serves_the_version_that_it_signed_last() {
+    assert_within_limit("seconds until the helper has answered", 3, |directory, has_trigger| {
+        let mut scenario = start_outage_after_publication(directory, has_trigger);
+        let coordinators = scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator);
+        set_down(&mut scenario, &coordinators, true);
+        measure_relay_seconds(&mut scenario)
+    });
+}
+
+/// In the control the helper has learned of the leader's commit before the outage.
+#[test]
+fn the_status_of_a_restarted_helper_does_not_decrease_when_its_workers_register() {
+    assert_within_limit("versions by which the status decreases", 0, |directory, has_trigger| {
+        let mut scenario = start_outage_after_publication(directory, has_trigger);
+        let [leaders, helpers] = PARTIES.map(|party| scenario.world.topology.list_nodes(party, Role::Coordinator));
+        scenario.cut_links(&leaders, &helpers);
+        let groups = [helpers, scenario.list_workers(Party::Helper)];
+        set_down(&mut scenario, &groups.concat(), true);
+        let [first_version, last_version] = groups.map(|nodes| {
+            set_down(&mut scenario, &nodes, false);
+            scenario.run_for(10);
+            let checkers = scenario.world.checkers.lock();
+            checkers.statuses[Party::Helper as usize].as_ref().unwrap().published_version.unwrap().0
+        });
+        first_version.saturating_sub(last_version)
+    });
+}
+
+/// The restarted workers have only the new version. With 16 workers, those of the helper load it in groups.
+#[test]
+fn restarted_workers_of_the_leader_answer_fetches_while_the_helper_has_no_primary() {
+    assert_within_limit("seconds until 10 new phones have fetched", 3, |directory, has_groups| {
+        let options = Options { worker_count: if has_groups { 16 } else { 4 }, ..Options::default() };
+        let mut scenario = interrupt_publication(Scenario::start(directory, options), true);
+        let coordinators = scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator);
+        set_down(&mut scenario, &coordinators, true);
+        for id in scenario.list_workers(Party::Leader) {
+            scenario.world.stop_process(id, false);
+        }
+        scenario.run_for(5);
+        measure_fetch_seconds(&mut scenario, Version(0))
+    });
+}
+
+/// In the control the leader has a primary.
+#[test]
+fn phones_fetch_the_last_version_while_neither_operator_has_a_primary() {
+    assert_within_limit("seconds until 10 phones have fetched", 3, |directory, has_trigger| {
+        let mut scenario = start_outage_after_publication(directory, true);
+        let version = Version(read_position(&scenario, Party::Leader).1 - 1);
+        for party in PARTIES.into_iter().filter(|party| has_trigger || *party == Party::Helper) {
+            let coordinators = scenario.world.topology.list_nodes(party, Role::Coordinator);
+            set_down(&mut scenario, &coordinators, true);
+        }
+        scenario.run_for(5);
+        measure_fetch_seconds(&mut scenario, version)
+    });
+}
+
+/// Only a relay shows the leader's commit to the helper. In the control the leader's status has shown it.
+#[test]
+fn a_restarted_helper_without_workers_shows_a_version_that_a_relay_has_confirmed() {
+    assert_within_limit("versions that the status omits", 0, |directory, has_trigger| {
+        let mut scenario = start_outage_after_publication(directory, has_trigger);
+        measure_relay_seconds(&mut scenario);
+        let [leaders, helpers] = PARTIES.map(|party| scenario.world.topology.list_nodes(party, Role::Coordinator));
+        scenario.cut_links(&leaders, &helpers);
+        let count_omitted_versions = |scenario: &mut Scenario| {
+            scenario.run_for(10);
+            read_position(scenario, Party::Leader).1 - 1 - get_helper_status(scenario).published_version.unwrap().0
+        };
+        let omitted_count = count_omitted_versions(&mut scenario);
+        let workers = scenario.list_workers(Party::Helper);
+        set_down(&mut scenario, &workers, true);
+        set_down(&mut scenario, &helpers, false);
+        omitted_count.max(count_omitted_versions(&mut scenario))
+    });
+}
+
+/// The helper deletes a version's inputs once it serves that version, so a restored ledger must learn that it lacks the block.
+/// In the control the leader's status has shown the commit.
+#[test]
+fn the_helpers_workers_record_a_publication_that_a_relay_has_confirmed() {
+    assert_within_limit("publications without a record", 0, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options::default());
+        start_interrupted_coordinators(&mut scenario, has_trigger);
+        scenario.run_for(3);
+        scenario.world.images.take_image(&scenario.world.nodes, &[]);
+        scenario.run_for(27);
+        measure_relay_seconds(&mut scenario);
+        let [leaders, helpers] = PARTIES.map(|party| scenario.world.topology.list_nodes(party, Role::Coordinator));
+        scenario.cut_links(&leaders, &helpers);
+        for id in scenario.list_workers(Party::Helper) {
+            scenario.world.stop_process(id, true);
+        }
+        for id in helpers {
+            scenario.world.stop_process(id, false);
+            scenario.world.images.restore_disk(&scenario.world.nodes[&id], Some(0));
+        }
+        scenario.run_for(10);
+        let refusal = get_helper_status(&scenario).refusal.unwrap();
+        let (_, suffix) = refusal.split_once("has acked uploads in block ").unwrap();
+        let recorded_height: u64 = suffix.split(' ').next().unwrap().parse().unwrap();
+        let leader = scenario.world.nodes[&leaders[0]].get_coordinator().unwrap();
+        u64::from(recorded_height < leader.read_chain(|chain| chain.get_latest_version().unwrap().header.header.height))
+    });
+}
+
+/// No relay for the new version is answered. In the control no phone requires that version.
+#[test]
+fn fetches_that_wait_for_a_new_version_delay_no_other_fetch() {
+    assert_within_limit("seconds until 10 new phones have fetched", 2, |directory, has_trigger| {
+        let blocked_version = Arc::new(AtomicU64::new(u64::MAX));
+        let carrier_version = blocked_version.clone();
+        let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+            let is_blocked = call.method_name == RelayFetches::NAME
+                && borsh::from_slice::<RelayFetches>(&call.request).unwrap().version.0
+                    == carrier_version.load(Ordering::Relaxed);
+            if is_blocked { pending().boxed() } else { endpoint.send(Message::Rpc(call)).boxed() }
+        });
+        scenario = interrupt_publication(scenario, true);
+        let version = Version(read_position(&scenario, Party::Leader).1 - 1);
+        blocked_version.store(version.0, Ordering::Relaxed);
+        for index in (100..180).filter(|_| has_trigger) {
+            start_fetch(&scenario, index, version);
+            scenario.run_until(get_time() + Duration::from_millis(25));
+        }
+        measure_fetch_seconds(&mut scenario, Version(0))
+    });
+}
+
+/// In the control the helper has learned of the leader's commit before the outage.
+#[test]
+fn the_helper_returns_no_manifest_of_a_voidable_version() {
+    assert_within_limit("wrong answers", 0, |directory, is_voidable| {
+        let mut scenario = start_outage_after_publication(directory, is_voidable);
+        let request = GetManifest { version: Version(read_position(&scenario, Party::Helper).1 - 1) };
+        let result = call_helper_primary(&mut scenario, Role::Admin, request);
+        u64::from(matches!(result, Ok(Some(Some(_)))) == is_voidable)
+    });
+}
+
+/// In the control the helper has learned of the leader's commit before the outage.
+#[test]
+fn a_gateway_of_the_helper_gets_no_record_of_a_voidable_version() {
+    assert_within_limit("wrong answers", 0, |directory, is_voidable| {
+        let mut scenario = start_outage_after_publication(directory, is_voidable);
+        let call = Call::GetVersion(GetVersion { version: Version(read_position(&scenario, Party::Helper).1 - 1) });
+        let replies = call_helper_primary(&mut scenario, Role::Worker, ExecuteCalls { calls: vec![call] });
+        let result = replies.unwrap().unwrap().unpack().unwrap().remove(0);
+        u64::from(matches!(result, Ok(Reply::GetVersion(Some(_)))) == is_voidable)
+    });
+}
+
+/// One of the helper's workers stays down, another one in each of the two runs.
+#[test]
+fn the_segments_of_a_voidable_version_are_repaired() {
+    assert_within_limit("seconds until each segment has two copies", 15, |directory, is_second_worker| {
+        let mut scenario = start_outage_after_publication(directory, true);
+        let list_copies = |scenario: &Scenario, workers: &[NodeId]| {
+            let list_files = |id| Vec::from_iter(scenario.world.nodes[id].files.lock().contents.keys().cloned());
+            Vec::from_iter(workers.iter().flat_map(list_files).filter(|name| name.starts_with("segment-")))
+        };
+        let mut workers = scenario.list_workers(Party::Helper);
+        workers.sort_by_key(|id| Reverse(list_copies(&scenario, &[*id]).len()));
+        let lost_worker = [workers.remove(is_second_worker.into())];
+        let lost_copies = list_copies(&scenario, &lost_worker);
+        assert!(!lost_copies.is_empty(), "the worker stores no segment");
+        set_down(&mut scenario, &lost_worker, true);
+        run_until_condition(&mut scenario, 30, |scenario| {
+            let copies = list_copies(scenario, &workers);
+            lost_copies.iter().all(|lost| copies.iter().filter(|name| *name == lost).count() >= 2)
+        })
+    });
+}
+
+/// Sends `request` from the helper's first node with `role`.
+fn call_helper_primary<M: Method>(scenario: &mut Scenario, role: Role, request: M) -> Result<M::Response, RpcError> {
+    let (world, caller) = (&scenario.world, NodeId::new(Party::Helper, role, 0));
+    let client = world.network.create_endpoint(caller).create_client();
+    let address = world.find_primary(Party::Helper).unwrap().get_address();
+    let call = async move { client.call(Side::Own, &address, request, Duration::from_secs(2)).await };
+    let task = world.nodes[&caller].process.as_ref().unwrap().runtime.spawn(call);
+    scenario.run_for(3);
+    task.now_or_never().unwrap().unwrap()
+}
+
+fn get_helper_status(scenario: &Scenario) -> LedgerStatus {
+    scenario.world.checkers.lock().statuses[Party::Helper as usize].clone().unwrap()
+}
+
+/// Returns the seconds until 10 phones have fetched rows of `min_version` or a later one, at most 20.
+fn measure_fetch_seconds(scenario: &mut Scenario, min_version: Version) -> u64 {
+    let tasks = Vec::from_iter((10..20).map(|index| start_fetch(scenario, index, min_version)));
+    let seconds = run_until_condition(scenario, 20, |_| tasks.iter().all(JoinHandle::is_finished));
+    assert!(tasks.into_iter().filter_map(FutureExt::now_or_never).all(|result| result.is_ok()));
+    seconds
+}
+
+fn start_fetch(scenario: &Scenario, phone_index: usize, min_version: Version) -> JoinHandle<Version> {
+    let process = scenario.world.nodes[&NodeId::new(Party::Leader, Role::Admin, 0)].process.as_ref().unwrap();
+    process.runtime.spawn(create_phone(scenario, phone_index).fetch_once(min_version))
+}
+
+fn create_phone(Scenario { world, .. }: &Scenario, index: usize) -> Phone {
+    Phone {
+        topology: world.topology.clone(),
+        endpoint: world.network.create_endpoint(NodeId::new(Party::Leader, Role::Admin, 0)),
+        checkers: world.checkers.clone(),
+        update_kinds: vec![UpdateKind::Small],
+        index,
+        upload_interval: Duration::from_millis(1),
+        end_time: Duration::MAX,
+    }
 }
 
 /// Returns the seconds until the helper answers a relay for the leader's latest version, at most 10.
@@ -171,7 +387,16 @@ fn a_drain_ends_while_a_publication_is_voidable() {
 
 /// The primaries lose contact once both have committed a publication: at once if `is_immediate`, or else 1 s later.
 fn start_outage_after_publication(directory: &Path, is_immediate: bool) -> Scenario {
-    let mut scenario = Scenario::start(directory, Options::default());
+    interrupt_publication(Scenario::start(directory, Options::default()), is_immediate)
+}
+
+fn interrupt_publication(mut scenario: Scenario, is_immediate: bool) -> Scenario {
+    start_interrupted_coordinators(&mut scenario, is_immediate);
+    scenario.run_for(30);
+    scenario
+}
+
+fn start_interrupted_coordinators(scenario: &mut Scenario, is_immediate: bool) {
     let outage_time = Arc::new(std::sync::OnceLock::new());
     start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
         if call.side == Side::Peer && outage_time.get().is_some_and(|time| get_time() >= *time) {
@@ -182,8 +407,6 @@ fn start_outage_after_publication(directory: &Path, is_immediate: bool) -> Scena
         }
         endpoint.send(Message::Rpc(call)).boxed()
     });
-    scenario.run_for(30);
-    scenario
 }
 
 /// A replacement with the publication would have the `AckedBlock` of its original, and could conceal the loss of that
@@ -354,42 +577,4 @@ fn read_position(scenario: &Scenario, party: Party) -> (u64, u64) {
     let coordinators = ids.iter().filter_map(|id| scenario.world.nodes[id].get_coordinator());
     let positions = coordinators.map(|node| node.read_chain(|chain| (chain.get_epoch(), chain.get_next_version().0)));
     positions.max().unwrap_or_default()
-}
-
-/// In each control the helper has learned of the leader's commit before the outage.
-mod known_issues {
-    use super::*;
-    use crate::publication::set_down;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds until the helper has answered")]
-    fn a_helper_without_a_primary_serves_the_version_that_it_signed_last() {
-        assert_within_limit("seconds until the helper has answered", 3, |directory, has_trigger| {
-            let mut scenario = start_outage_after_publication(directory, has_trigger);
-            let coordinators = scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator);
-            set_down(&mut scenario, &coordinators, true);
-            measure_relay_seconds(&mut scenario)
-        });
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "versions by which the status decreases")]
-    fn the_status_of_a_restarted_helper_does_not_decrease_when_its_workers_register() {
-        assert_within_limit("versions by which the status decreases", 0, |directory, has_trigger| {
-            let mut scenario = start_outage_after_publication(directory, has_trigger);
-            let [leaders, helpers] = PARTIES.map(|party| scenario.world.topology.list_nodes(party, Role::Coordinator));
-            scenario.cut_links(&leaders, &helpers);
-            let groups = [helpers, scenario.list_workers(Party::Helper)];
-            set_down(&mut scenario, &groups.concat(), true);
-            let [first_version, last_version] = groups.map(|nodes| {
-                set_down(&mut scenario, &nodes, false);
-                scenario.run_for(10);
-                let checkers = scenario.world.checkers.lock();
-                checkers.statuses[Party::Helper as usize].as_ref().unwrap().published_version.unwrap().0
-            });
-            first_version.saturating_sub(last_version)
-        });
-    }
 }

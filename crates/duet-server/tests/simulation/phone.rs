@@ -62,13 +62,7 @@ struct Device {
 
 impl Phone {
     pub async fn run_sessions(self) {
-        // Phone 6 belongs to the account of phone 0.
-        let account = if self.index == 6 { 0 } else { self.index };
-        let (subject, key) = (format!("account-{account}"), SigningKey::from_seed(&Secret(rand::random())));
-        let issue = |issuer| issue_token(issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 7 * 86_400);
-        let [leader_token, helper_token] = self.topology.token_issuers.each_ref().map(issue);
-        let token = join_tokens(&leader_token, &helper_token);
-        let device = Device { id: DeviceId(hash_value(Domain::Device, &subject).truncate()), key, token };
+        let device = self.create_device();
         let (mut version, max_pause_ms) = (Version(0), choose(&[2000, 8000, 8000]));
         loop {
             sleep(draw_duration(0..max_pause_ms)).await;
@@ -82,6 +76,22 @@ impl Phone {
             sleep(Duration::from_millis(interval_ms - get_time().as_millis() as u64 % interval_ms)).await;
             self.send_upload(&device, &keys, version).await;
         }
+    }
+
+    /// Returns the version of the rows.
+    pub async fn fetch_once(self, min_version: Version) -> Version {
+        let (device, keys) = (self.create_device(), self.get_sealing_keys().await);
+        self.fetch_rows(&device, &keys, min_version).await
+    }
+
+    fn create_device(&self) -> Device {
+        // Phone 6 belongs to the account of phone 0.
+        let account = if self.index == 6 { 0 } else { self.index };
+        let (subject, key) = (format!("account-{account}"), SigningKey::from_seed(&Secret(rand::random())));
+        let issue = |issuer| issue_token(issuer, &subject, &key.get_public_key(), START_UNIX_SECONDS + 7 * 86_400);
+        let [leader_token, helper_token] = self.topology.token_issuers.each_ref().map(issue);
+        let token = join_tokens(&leader_token, &helper_token);
+        Device { id: DeviceId(hash_value(Domain::Device, &subject).truncate()), key, token }
     }
 
     async fn get_sealing_keys(&self) -> SealingKeys {

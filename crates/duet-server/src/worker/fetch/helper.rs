@@ -7,9 +7,8 @@ use duet_dpf::FETCH_BATCH_SIZE;
 use duet_protocol::{MaskSecret, MaskedAnswer, RequestKind};
 
 use super::Fetcher;
-use super::tables::VERSION_TIMEOUT;
 use crate::Failure;
-use crate::api::{ConfirmVersion, RelayFetches};
+use crate::api::RelayFetches;
 use crate::worker::compute::Priority;
 
 /// The answer to each fetch of a batch, or why the whole batch has none.
@@ -27,11 +26,7 @@ impl Fetcher {
 
     async fn answer_batch(self: &Arc<Self>, RelayFetches { version, fetches }: RelayFetches) -> BatchResult {
         let _slot = self.admit_relay(fetches.len())?;
-        // The leader's workers load only committed versions. In an outage, the primary has no other evidence of that commit.
-        if self.tables.get_announced_version().is_none_or(|latest| latest.record.version < version) {
-            let uplink = self.uplink.clone();
-            tokio::spawn(async move { uplink.call_with_retry(ConfirmVersion { version }, VERSION_TIMEOUT).await });
-        }
+        self.tables.request_version(version);
         self.tables.wait_for_version(version).await?;
         let table = self.tables.get_table(version)?;
         let fetches = fetches.into_iter().map(|(bytes, token)| (bytes.0, token)).collect();

@@ -163,6 +163,7 @@ impl TableLoader {
 
     async fn handle_read_serving_shard(self: Arc<Self>, request: ReadServingShard) -> Result<Payload> {
         let ReadServingShard { version, shard_index } = request;
+        self.tables.request_version(version);
         let select = |table: &Option<Arc<Table>>| table.clone().filter(|table| table.get_version() >= version);
         let table = wait_for_value(&self.loading, select).await;
         ensure!(table.get_version() == version, "this worker has moved on from version {version}");
@@ -222,16 +223,27 @@ impl TableLoader {
         table.write_shard(&self.compute, index, bytes).await
     }
 
-    /// Returns the verified source of a shard, from this worker's disk, from `relay` or else from its holders.
+    /// Returns the verified source of a shard, from this worker's disk, from `relay` or else from its holders. If no primary
+    /// has named the holders, a worker of the other operator is asked before them.
     async fn read_source(&self, table: &Table, index: u32, relay: Option<WorkerId>) -> Result<Payload> {
-        let id = table.get_shard(index)?.source;
-        match relay.filter(|_| matches!(id, BlobId::ServingShard { .. }) && !self.storage.store.contains(&id)) {
-            Some(relay) => {
-                let request = ReadServingShard { version: table.get_version(), shard_index: index };
-                check_hash(id, self.network.call_worker(Side::Own, relay, request, RELAY_TIMEOUT).await?)
+        let (id, holders) = (table.get_shard(index)?.source, table.locations.holders.get(index as usize));
+        let read_from_memory = async |side, worker| {
+            let request = ReadServingShard { version: table.get_version(), shard_index: index };
+            check_hash(id, self.network.call_worker(side, worker, request, RELAY_TIMEOUT).await?)
+        };
+        if matches!(id, BlobId::ServingShard { .. }) && !self.storage.store.contains(&id) {
+            if let Some(relay) = relay {
+                return read_from_memory(Side::Own, relay).await;
             }
-            None => self.storage.load_blob(id, &table.locations.holders[index as usize]).await,
+            if holders.is_none()
+                && let Some(peer) =
+                    self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches()).first()
+                && let Ok(bytes) = read_from_memory(Side::Peer, peer.get_id()).await
+            {
+                return Ok(bytes);
+            }
         }
+        self.storage.load_blob(id, holders.map_or(&[], Vec::as_slice)).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Keeps the published versions in memory as serving tables, and answers fetches from them.
 
+mod finality;
 mod helper;
 mod leader;
 mod loader;
@@ -18,12 +19,12 @@ use duet_transport::Router;
 use rayon::prelude::*;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
+pub(crate) use self::finality::VersionResolver;
 pub(crate) use self::loader::TableLoader;
 use self::table::Table;
 pub(super) use self::table::split_serving_shard;
 pub(crate) use self::tables::ServingTables;
 use crate::Failure;
-use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
 use crate::worker::admission::AdmissionControl;
 use crate::worker::batching::{Batches, Queue, create_queue};
@@ -48,7 +49,6 @@ pub(crate) struct Fetcher {
     utilization_meter: UtilizationMeter,
     network: Arc<Network>,
     tables: Arc<ServingTables>,
-    uplink: Arc<Uplink>,
     /// Leader: the latest version from which the helper has answered this worker.
     helper_version: AtomicU64,
     /// Leader: limits the batches that require a version which the helper may lack.
@@ -71,7 +71,6 @@ impl Fetcher {
             utilization_meter: shared.utilization_meter.clone(),
             network,
             tables,
-            uplink: shared.uplink.clone(),
             helper_version: AtomicU64::new(0),
             new_version_slots: Semaphore::new(leader::BATCH_SLOTS),
             queue,

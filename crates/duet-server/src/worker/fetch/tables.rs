@@ -25,6 +25,8 @@ pub(crate) struct ServingTables {
     pub(super) evaluator: FetchEvaluator,
     /// The latest published version.
     pub(super) announced: watch::Sender<Option<Arc<ModelLocations>>>,
+    /// The latest version that another worker has asked for before it was announced here, until it has been looked up.
+    pub(super) requested: watch::Sender<Option<Version>>,
     /// The complete tables, oldest first.
     pub(super) loaded: watch::Sender<Vec<Arc<Table>>>,
     pub(super) repair_signal: Notify,
@@ -37,6 +39,7 @@ impl ServingTables {
         Self {
             evaluator: FetchEvaluator::new(shared.evaluator.catalog().clone(), shared.evaluator.backend()),
             announced: watch::Sender::default(),
+            requested: watch::Sender::default(),
             loaded: watch::Sender::default(),
             repair_signal: Notify::new(),
             widths: watch::Sender::default(),
@@ -53,6 +56,13 @@ impl ServingTables {
             }
             is_newer
         });
+    }
+
+    /// Has the [`VersionResolver`](super::VersionResolver) look up `version`, unless it or a later one is announced.
+    pub(super) fn request_version(&self, version: Version) {
+        if self.announced.borrow().as_ref().is_none_or(|latest| latest.version.record.version < version) {
+            self.requested.send_modify(|requested| *requested = Some(version).max(*requested));
+        }
     }
 
     pub(crate) fn get_announced_version(&self) -> Option<SignedVersion> {
@@ -119,7 +129,7 @@ impl ServingTables {
     }
 }
 
-fn create_version_failure(version: Version) -> Failure {
+pub(super) fn create_version_failure(version: Version) -> Failure {
     Failure::new(
         ErrorCode::UnknownVersion,
         format!("version {version} is not published, or a worker does not have it in memory"),
