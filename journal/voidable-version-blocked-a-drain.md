@@ -10,4 +10,5 @@
 
 **Cost.** Segments that no round lists are copied too in that state.
 
-**Test.** `a_drain_ends_while_a_publication_is_voidable` in `crates/duet-server/tests/simulation/pending_block.rs`. It does not count the segments' copies. In one run of the tester's script with cut links, the drain returned in 2.7 s.
+**Tests.** `a_drain_ends_while_a_publication_is_voidable` and `the_segments_of_a_voidable_version_are_repaired` in `crates/duet-server/tests/simulation/pending_block.rs`.
+In one run of the tester's script with cut links, the drain returned in 2.7 s.

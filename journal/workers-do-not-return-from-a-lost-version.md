@@ -18,9 +18,9 @@ The workers get the version together with the record of its block, so a later lo
 An earlier attempt kept the publication in the replacement, and [lost an ack](replacement-concealed-a-lost-ack.md).
 
 **Cost.** No format changes. The helper's workers load a version later, by the leader's commit and one message. If the primaries lose contact between those two, this fix
-[stalled fetches](withheld-version-stalled-fetches.md) and [blocked drains](voidable-version-blocked-a-drain.md), and [the status can still decrease](helper-status-shows-a-voidable-version.md).
+[stalled fetches](withheld-version-stalled-fetches.md) and [blocked drains](voidable-version-blocked-a-drain.md), and [the status could decrease](helper-status-shows-a-voidable-version.md).
 
-**Limits.** Version 0 is shown at once, because no worker records its block. A helper's new primary without workers, or one that lacks a recorded block, shows its whole ledger, and reports it as unsynchronized.
+**Limits.** Version 0 is shown at once, because no worker records its block. A helper's primary that lacks a recorded block shows its whole ledger, and reports it as unsynchronized.
 The coordinators' metric of the published version still follows each replica's ledger.
 
 **Tests.** In `crates/duet-server/tests/simulation/pending_block.rs`: `the_latest_version_of_a_restored_helper_does_not_decrease_when_its_block_is_voided`,
