@@ -15,3 +15,4 @@ Showing it for the rest of the term makes the status decrease if the block is vo
 
 **Tests.** In `crates/duet-server/tests/simulation/pending_block.rs`: `the_status_of_a_restarted_helper_does_not_decrease_when_its_workers_register` and
 `a_restarted_helper_without_workers_shows_a_version_that_a_relay_has_confirmed`.
+In one run of the tester's script with late workers, the helper's status stayed at N.

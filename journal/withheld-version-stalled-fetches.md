@@ -19,3 +19,5 @@ Without a primary, the first fetch of N+1 at each of the helper's workers waits 
 **Tests.** In `crates/duet-server/tests/simulation/pending_block.rs`: `the_helper_serves_a_version_that_the_leader_requests_in_an_outage`,
 `a_helper_without_a_primary_serves_the_version_that_it_signed_last`, `restarted_workers_of_the_leader_answer_fetches_while_the_helper_has_no_primary`,
 `phones_fetch_the_last_version_while_neither_operator_has_a_primary` and `fetches_that_wait_for_a_new_version_delay_no_other_fetch`.
+In two runs of the tester's script that killed the helper's coordinators, all 20 participants had their rows, within 5 s and within 15 s, on an overloaded machine with a debug build.
+In one run that also restarted a leader's worker, none of 86 fetches failed.

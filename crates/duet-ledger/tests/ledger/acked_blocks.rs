@@ -1,6 +1,7 @@
 //! A chain covers its own acked blocks, and none of a fork.
 
-use duet_ledger::{AckedBlock, BlockBody, TermId};
+use duet_ledger::{AckedBlock, BlockBody, Command, TermId};
+use duet_protocol::Party;
 
 use crate::fixture::{LedgerPair, create_upload};
 
@@ -37,4 +38,12 @@ fn a_chain_covers_the_blocks_of_terms_that_it_no_longer_lists() {
     let acked_blocks = pair.get_chain().get_acked_blocks();
     assert_eq!(acked_blocks.iter().count(), 256);
     assert!(blocks.into_iter().all(|block| acked_blocks.covers(block)));
+}
+
+#[test]
+fn a_snapshot_keeps_the_confirmed_block() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let block = list_upload(&mut pair, 1);
+    pair.helper.apply(Command::ConfirmBlock(block)).unwrap();
+    assert_eq!(pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper).get_confirmed_block(), Some(block));
 }

@@ -81,3 +81,27 @@ fn an_administrators_download_does_not_wait_for_a_cordoned_worker() {
         (get_time() - start_time).as_secs()
     });
 }
+
+mod known_issues {
+    use super::*;
+    use crate::hung_disks::get_worker_status;
+
+    /// Each pass of the leader's only evaluating worker takes 4 s. In the control that worker is not slow.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "milliseconds from a seal to its publication")]
+    fn a_slow_worker_that_is_the_only_evaluating_one_delays_no_round() {
+        assert_within_limit("milliseconds from a seal to its publication", 10_000, |directory, has_trigger| {
+            let mut scenario = Scenario::start(directory, Options { min_workers_for_roles: 4, ..Options::default() });
+            scenario.run_for(8);
+            let mut workers = scenario.list_workers(Party::Leader);
+            workers.retain(|id| get_worker_status(&scenario, *id).role.evaluates_uploads());
+            assert_eq!(workers.len(), 1);
+            if has_trigger {
+                scenario.world.nodes.get_mut(&workers[0]).unwrap().conditions.slowdown = 100;
+            }
+            scenario.run_for(40);
+            scenario.max_publication_delay.as_millis() as u64
+        });
+    }
+}

@@ -61,6 +61,7 @@ pub struct Options {
     pub round_size: u32,
     pub pass_duration: Duration,
     pub has_noise: bool,
+    pub min_workers_for_roles: usize,
 }
 
 impl Default for Options {
@@ -74,6 +75,7 @@ impl Default for Options {
             round_size: 1000,
             pass_duration: Duration::from_millis(40),
             has_noise: false,
+            min_workers_for_roles: Policy::new(1).min_workers_for_roles,
         }
     }
 }
@@ -255,7 +257,12 @@ fn create_topology(options: &Options) -> Topology {
     };
     Topology {
         deployment: Deployment::new(leader, helper).unwrap(),
-        policy: Policy { copy_count: 2, round_deadline: options.round_deadline, ..Policy::new(options.round_size) },
+        policy: Policy {
+            copy_count: 2,
+            round_deadline: options.round_deadline,
+            min_workers_for_roles: options.min_workers_for_roles,
+            ..Policy::new(options.round_size)
+        },
         changes: Vec::new(),
         nodes: PARTIES.into_iter().flat_map(create_nodes).collect(),
         coordinator_count: COORDINATOR_COUNT,
