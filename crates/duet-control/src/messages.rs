@@ -194,7 +194,8 @@ pub struct ModelLocations {
     pub version: Arc<SignedVersion>,
     /// The hash of each shard.
     pub manifest: Arc<Manifest>,
-    /// The workers that stored each of the manifest's serving sources when the command was made.
+    /// The workers that stored each of the manifest's serving sources when the command was made. It is empty if the
+    /// version comes from the other operator.
     pub holders: Vec<Vec<WorkerId>>,
 }
 

@@ -45,6 +45,8 @@ pub enum Command {
     SetEvictionEnd(Version),
     /// Records that a member of every quorum of witnesses stores these settings, which hold a withdrawal.
     ConfirmWithdrawal(Box<Settings>),
+    /// Helper: records that the leader has committed this block, whose publication can therefore not be voided.
+    ConfirmBlock(crate::AckedBlock),
 }
 
 /// A block that the leader has committed and signed.

@@ -94,8 +94,8 @@ define_methods! {
     Primary GetOpeningSeed { id: SealingKeyId } -> Secret, callers: [WORKER];
     /// Returns the workers that store a blob, and then those that have a damaged copy.
     Primary LocateBlob { id: BlobId } -> Vec<WorkerInfo>, callers: [WORKER, ADMIN];
-    /// Helper: reports that a worker of the leader has relayed fetches for `version`, so the leader has committed it.
-    Primary ConfirmVersion { version: Version } -> (), callers: [WORKER];
+    /// Helper: reports that the leader has committed `block`, and with it any version that it publishes.
+    Primary ConfirmVersion { block: duet_ledger::AckedBlock } -> (), callers: [WORKER];
     /// Returns the list of a round that is sealed or was published recently.
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns a published version whose list is retained.
@@ -175,6 +175,9 @@ define_methods! {
     /// Helper: answers fetches, each with its token, from one version.
     Worker RelayFetches { version: Version, fetches: Vec<(Payload, String)> }
         -> Result<Vec<Result<MaskedAnswer, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
+    /// Leader: returns this worker's latest version unless it precedes `min_version`, and the latest block in its status.
+    Worker GetCommittedModel { min_version: Version }
+        -> Result<(duet_control::ModelLocations, Option<duet_ledger::AckedBlock>), Failure>, callers: [PEER_WORKER];
     /// Returns this operator's total over a co-signed list. It is the only call that releases a sum to the other operator.
     Worker GetTotal { query: TotalQuery } -> Result<Total, SumError>, callers: [PEER_WORKER], bulk: true;
     /// Computes this operator's total from `inputs`, for a worker that compares it with another's.
@@ -204,7 +207,7 @@ define_methods! {
     /// Fails unless this worker's device holds an intact copy of a blob that the worker is not deleting.
     Worker VerifyCopy { id: BlobId } -> (), callers: [WORKER];
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.
-    Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER], bulk: true;
+    Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER, PEER_WORKER], bulk: true;
     /// Returns the widths of this worker's newest serving table, or `None` if that stays older than `min_version` for a while.
     Worker ReadWidths { min_version: Version } -> Option<VersionWidths>, callers: [WORKER], bulk: true;
     /// Looks for an upload in the list of a published round.
