@@ -20,11 +20,11 @@ const MAX_SMALL_CATALOG_ROWS: u32 = 1 << 18;
 const NEAR_LIMIT_RATIO: usize = 8;
 
 /// What version N records about one row, to fix its width in the two rounds that can be unpublished while N is the
-/// latest version. All zeros, as in a table without history, stand for 8 bits in both.
+/// latest version. A table without history has all zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WidthHistory {
-    /// The widths in rounds N and N + 1.
-    pub widths: [Width; 2],
+    /// The predictions for rounds N and N + 1, or 8 bits for a round that has none.
+    widths: [Width; 2],
     /// The number of changes in `scores`, up to [`MAX_AVERAGED_ROUNDS`] - 1.
     round_count: u8,
     /// The moving averages of the scores against 8 and against 16 bits.
@@ -42,6 +42,19 @@ impl WidthHistory {
     pub fn encode(self) -> [u8; 3] {
         let [current, next] = self.widths.map(|width| (width as u8).trailing_zeros() as u8);
         [current | next << 2 | self.round_count << 4, self.scores[0], self.scores[1]]
+    }
+
+    /// Returns the widths in rounds N and N + 1.
+    ///
+    /// The first two rounds have no prediction, so a small catalog gives them 16 bits. A worker's minimum memory does not cover
+    /// that in a large one.
+    pub fn get_widths(self, catalog_rows: u32) -> [Width; 2] {
+        let mut widths = self.widths;
+        if catalog_rows <= MAX_SMALL_CATALOG_ROWS {
+            let unpredicted_count = widths.len().saturating_sub(self.round_count.into());
+            widths[..unpredicted_count].fill(Width::Bits16);
+        }
+        widths
     }
 
     /// Returns the history in version N + 1, given the row's `change` in round N.
@@ -112,6 +125,27 @@ mod tests {
             histories[0] = histories[0].advance(&[i32::MAX; LANE_COUNT]);
             WidthHistory::widen_shard(&mut histories, catalog_rows);
             assert_eq!([histories[0].widths, histories[1].widths], [[Bits8, Bits32], [Bits8, expected]]);
+        }
+    }
+
+    #[test]
+    fn a_small_catalog_has_16_bits_in_the_first_two_rounds_and_does_not_store_that() {
+        let mut history = WidthHistory::decode([0; 3]);
+        for (flags, expected) in [(0, [Bits16; 2]), (0x10, [Bits16, Bits8]), (0x20, [Bits8; 2]), (0x30, [Bits8; 2])] {
+            assert_eq!((history.encode(), history.get_widths(MAX_SMALL_CATALOG_ROWS)), ([flags, 0, 0], expected));
+            history = history.advance(&[0; LANE_COUNT]);
+        }
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "a change of 200 needs a widened pass")]
+        fn the_first_two_rounds_of_a_large_catalog_have_16_bits() {
+            let widths = WidthHistory::decode([0; 3]).get_widths(2_000_000);
+            assert!(!widths.contains(&Bits8), "a change of 200 needs a widened pass after widths={widths:?}");
         }
     }
 

@@ -9,6 +9,8 @@ use crate::{Member, TIMING, WorkerId};
 const HEDGE_FACTOR: u32 = 4;
 /// The usual latency is the third quartile of this many, so that the calls that outlast one fault do not raise it.
 const LATENCY_SAMPLE_COUNT: usize = 64;
+/// A late call is repeated only after this many times the duration of the last attempt of its method.
+const LAST_ATTEMPT_FACTOR: u32 = 2;
 const MIN_PROBE_COUNT: usize = 2;
 /// These are the neighbors that store its copies, so probes open no further connections, even if all of them are late.
 const MAX_PROBE_COUNT: usize = 8;
@@ -46,6 +48,8 @@ pub struct RouteSelector {
     links: BTreeMap<WorkerId, Link>,
     /// The latest latencies of each method, to any worker.
     latencies: BTreeMap<&'static str, VecDeque<Duration>>,
+    /// The end and the duration of each method's last attempt that succeeded or timed out.
+    last_attempts: BTreeMap<&'static str, (Duration, Duration)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -125,7 +129,7 @@ impl RouteSelector {
         start_time.max(self.get_link(id).answer_time.unwrap_or_default()) + TIMING.link_check_delay
     }
 
-    /// Records that a call to `id` was late or refused, and has been repeated to another worker.
+    /// Records that a call to `id` was late or refused, and another worker could take it.
     pub fn record_suspicion(&mut self, now: Duration, id: WorkerId) {
         self.links.entry(id).or_default().suspicion_time = Some(now);
     }
@@ -143,6 +147,26 @@ impl RouteSelector {
         let mut latencies = Vec::from(latencies.clone());
         let index = latencies.len() * 3 / 4;
         (HEDGE_FACTOR * *latencies.select_nth_unstable(index).1).clamp(TIMING.min_hedge_delay, TIMING.max_hedge_delay)
+    }
+
+    /// Records that an attempt of `method` has succeeded or timed out after `duration`, and that no other has overtaken it.
+    pub fn record_attempt(&mut self, now: Duration, method: &'static str, duration: Duration) {
+        self.last_attempts.insert(method, (now, duration));
+    }
+
+    /// Like [`Self::record_attempt`], for an attempt that is still in progress, so that `duration` is only a lower bound.
+    pub fn record_pending_attempt(&mut self, now: Duration, method: &'static str, duration: Duration) {
+        if duration > self.get_last_duration(now, method) {
+            self.record_attempt(now, method, duration);
+        }
+    }
+
+    /// Returns whether another worker is likely to overtake an attempt of `method` that has lasted for `duration`.
+    ///
+    /// If the last attempt was about as slow, the workers or the link to them are saturated, and a repetition only adds load.
+    /// One timely answer from any worker ends that state.
+    pub fn should_hedge_attempt(&self, now: Duration, method: &str, duration: Duration) -> bool {
+        duration >= LAST_ATTEMPT_FACTOR * self.get_last_duration(now, method)
     }
 
     /// Returns a key that orders workers by the state of their links, then by suspicion, then by their calls in progress
@@ -171,6 +195,11 @@ impl RouteSelector {
     /// Forgets the idle links whose targets do not satisfy `is_member`.
     pub fn retain_links(&mut self, is_member: impl Fn(WorkerId) -> bool) {
         self.links.retain(|id, link| is_member(*id) || link.call_count > 0 || link.state != LinkState::Working);
+    }
+
+    fn get_last_duration(&self, now: Duration, method: &str) -> Duration {
+        let recent = self.last_attempts.get(method).filter(|(end_time, _)| now < *end_time + TIMING.attempt_timeout);
+        recent.map_or(Duration::ZERO, |(_, duration)| *duration)
     }
 
     fn get_link(&self, id: WorkerId) -> Link {

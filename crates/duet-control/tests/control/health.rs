@@ -258,6 +258,21 @@ fn the_hedge_delay_follows_the_usual_latency_and_ignores_a_few_outliers() {
 }
 
 #[test]
+fn a_slow_attempt_delays_hedging_until_a_timely_one_or_its_expiry() {
+    let (mut routes, duration) = (RouteSelector::default(), Duration::from_secs(5));
+    routes.record_attempt(Duration::ZERO, "Method", duration);
+    routes.record_pending_attempt(duration, "Method", TIMING.min_hedge_delay);
+    assert!(!routes.should_hedge_attempt(duration, "Method", duration));
+    assert!(routes.should_hedge_attempt(duration, "Method", 2 * duration));
+    assert!(routes.should_hedge_attempt(duration, "OtherMethod", duration));
+    assert!(routes.should_hedge_attempt(TIMING.attempt_timeout, "Method", duration));
+    routes.record_attempt(duration, "Method", Duration::from_millis(50));
+    assert!(routes.should_hedge_attempt(duration, "Method", TIMING.min_hedge_delay));
+    routes.record_pending_attempt(duration, "Method", TIMING.min_hedge_delay);
+    assert!(!routes.should_hedge_attempt(duration, "Method", TIMING.min_hedge_delay));
+}
+
+#[test]
 fn workers_are_ranked_by_link_then_by_suspicion_then_by_load() {
     let mut routes = RouteSelector::default();
     routes.set_state(WorkerId(0), LinkState::Broken);

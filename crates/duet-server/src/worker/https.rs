@@ -47,6 +47,9 @@ const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The queues stay long enough to keep the cores busy until refused phones return.
 const MAX_FETCH_BACKLOG: Duration = Duration::from_secs(3);
 const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(8);
+/// A request's priority adds up to this to `CAPACITY_TIMEOUT` and to its limit on the backlog. Refused devices thus hold the
+/// backlog above the limit of later ones, and a device that never returns reserves nothing.
+const MAX_PRIORITY_EXTENSION: Duration = Duration::from_secs(3);
 /// An upload that takes longer to arrive waits for its own link, and is not part of the backlog meanwhile.
 const FAST_BODY_TIME: Duration = Duration::from_secs(1);
 /// The least time between two submissions of a held upload.
@@ -123,6 +126,17 @@ impl PhoneApi {
         Ok((token, permit))
     }
 
+    /// Fails if this worker cannot take the request of `permit`, whose body is not read yet.
+    async fn check_capacity(&self, kind: RequestKind, permit: &RequestPermit<'_>) -> Result<(), Failure> {
+        let extension = MAX_PRIORITY_EXTENSION.mul_f64(permit.priority);
+        let availability = self.check_availability(kind, CAPACITY_TIMEOUT + extension).await;
+        let result = availability.and_then(|()| self.check_backlog(kind, extension));
+        if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::Overloaded) {
+            permit.record_refusal();
+        }
+        result
+    }
+
     /// Fails if this worker would refuse any request of `kind`, after waiting up to `timeout` for a publication.
     async fn check_availability(&self, kind: RequestKind, timeout: Duration) -> Result<(), Failure> {
         if self.view.get_state() == WorkerState::Active {
@@ -136,11 +150,11 @@ impl PhoneApi {
     }
 
     /// Fails if the queues are too long for a request of `kind`. Fetches are refused first, so that started sessions end.
-    fn check_backlog(&self, kind: RequestKind) -> Result<(), Failure> {
+    fn check_backlog(&self, kind: RequestKind, extension: Duration) -> Result<(), Failure> {
         let upload_delay = self.pacer.estimate_upload_delay();
         let has_capacity = match kind {
-            RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG,
-            RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
+            RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
+            RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG + extension,
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
@@ -208,8 +222,7 @@ async fn post_request(
         }
         let count_upload = || (kind == RequestKind::Upload).then(|| api.pacer.add_waiting_upload());
         let waiting_upload = count_upload();
-        api.check_availability(kind, CAPACITY_TIMEOUT).await?;
-        api.check_backlog(kind)?;
+        api.check_capacity(kind, &permit).await?;
         let sent_bytes = body.size_hint().lower();
         let body = trees.complete_body(deployment.get_catalog(), &token.claims, &head.headers, body)?;
         let mut read = pin!(permit.read_body(deployment, body, sent_bytes));
@@ -220,6 +233,9 @@ async fn post_request(
         let start_time = Instant::now();
         let request = Request::decode(deployment, kind, bytes)?;
         let result = api.hold_request(kind, request.clone(), token).await;
+        if result.as_ref().is_err_and(|failure| api.is_capacity_failure(&request, failure)) {
+            permit.record_refusal();
+        }
         if result.as_ref().map_or_else(|failure| awaits_capacity(kind, failure), |_| kind == RequestKind::Fetch) {
             trees.insert_request(deployment.get_catalog(), device, &request);
         }

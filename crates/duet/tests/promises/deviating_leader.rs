@@ -20,8 +20,9 @@ use futures::future::join_all;
 use crate::support::{TIMEOUT, TestCluster, wait_until_ok};
 
 const MIN_ROUND_SIZE: usize = 3;
+/// The leader chooses the width of a widened pass, so these cover every kind and every width.
 const PASSES: [(PassKind, Width); 3] =
-    [(PassKind::Predicted, Width::Bits8), (PassKind::Widened, Width::Bits16), (PassKind::Replicated, Width::Bits32)];
+    [(PassKind::Predicted, Width::Bits16), (PassKind::Widened, Width::Bits8), (PassKind::Replicated, Width::Bits32)];
 
 pub struct DeviatingLeader {
     pub cluster: TestCluster,
@@ -182,7 +183,7 @@ impl DeviatingLeader {
             }
         };
         join_all(PASSES.map(check_pass)).await;
-        let totals = self.request_totals(0, (PassKind::Predicted, Width::Bits16)).await.unwrap();
+        let totals = self.request_totals(0, (PassKind::Predicted, Width::Bits8)).await.unwrap();
         assert!(totals.iter().all(|total| matches!(total, Err(SumError::OtherWidths))));
     }
 }

@@ -13,7 +13,10 @@ use crate::Failure;
 /// budget, and `n` sources that take all they can leave `1 / (1 + 7n)` of it to the others.
 const MAX_HELD_TO_FREE_RATIO: usize = 7;
 
-pub(super) struct Budget(Mutex<State>);
+pub(super) struct Budget {
+    size_bytes: usize,
+    state: Mutex<State>,
+}
 
 struct State {
     free_bytes: usize,
@@ -29,7 +32,7 @@ pub(super) struct Reservation {
 
 impl Budget {
     pub(super) fn new(size_bytes: usize) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State { free_bytes: size_bytes, held_bytes: BTreeMap::new() })))
+        Arc::new(Self { size_bytes, state: Mutex::new(State { free_bytes: size_bytes, held_bytes: BTreeMap::new() }) })
     }
 
     pub(super) fn reserve_bytes(
@@ -37,10 +40,21 @@ impl Budget {
         source: Option<Source>,
         size_bytes: usize,
     ) -> Result<Reservation, Failure> {
-        let mut state = self.0.lock();
+        self.reserve_bytes_within(1.0, source, size_bytes)
+    }
+
+    /// Like [`Self::reserve_bytes`], as if the budget had only `fraction` of its size.
+    pub(super) fn reserve_bytes_within(
+        self: &Arc<Self>,
+        fraction: f64,
+        source: Option<Source>,
+        size_bytes: usize,
+    ) -> Result<Reservation, Failure> {
+        let withheld_bytes = (self.size_bytes as f64 * (1.0 - fraction)) as usize;
+        let mut state = self.state.lock();
         let held_bytes = state.held_bytes.get(&source).unwrap_or(&0) + size_bytes;
         let free_bytes = state.free_bytes.saturating_sub(size_bytes);
-        if held_bytes > MAX_HELD_TO_FREE_RATIO * free_bytes {
+        if held_bytes > MAX_HELD_TO_FREE_RATIO * free_bytes.saturating_sub(withheld_bytes) {
             return Err(Failure::new(ErrorCode::Overloaded, "the worker has no more memory for this address"));
         }
         state.free_bytes = free_bytes;
@@ -51,7 +65,7 @@ impl Budget {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut state = self.budget.0.lock();
+        let mut state = self.budget.state.lock();
         state.free_bytes += self.size_bytes;
         if let Some(held_bytes) = state.held_bytes.remove(&self.source).filter(|bytes| *bytes > self.size_bytes) {
             state.held_bytes.insert(self.source, held_bytes - self.size_bytes);
@@ -73,37 +87,7 @@ mod tests {
         assert_eq!(reservations.each_ref().map(Vec::len), [700, 87]);
         assert!(reserve(1).is_none() && reserve(3).is_some());
         drop(reservations);
-        let state = budget.0.lock();
+        let state = budget.state.lock();
         assert_eq!((state.free_bytes, state.held_bytes.len()), (8000, 0));
-    }
-}
-
-#[cfg(test)]
-mod known_issues {
-    use std::time::Duration;
-
-    use duet_protocol::DeviceId;
-
-    use crate::worker::admission::AdmissionControl;
-    use crate::worker::limits::Limits;
-
-    /// One request ends in each second, and a new device asks just before the one that was refused first.
-    #[tokio::test(start_paused = true)]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "later devices were admitted for 120 s")]
-    async fn a_refused_device_is_admitted_before_later_ones() {
-        let admission = AdmissionControl::default();
-        let admit = |byte| admission.admit_request(DeviceId([byte; 16]), None, Limits::MAX.body_bytes / 16).ok();
-        let mut permits = Vec::from_iter((1..100).map_while(admit));
-        assert!(admit(0).is_none());
-        for byte in 100..220 {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            permits.pop().expect("a request is in progress");
-            permits.extend(admit(byte));
-            if admit(0).is_some() {
-                return;
-            }
-        }
-        panic!("later devices were admitted for 120 s, and the first was not");
     }
 }

@@ -2,6 +2,7 @@
 
 mod body;
 mod budget;
+mod refusals;
 mod trees;
 mod window;
 
@@ -16,9 +17,11 @@ use duet_protocol::{Deployment, DeviceId};
 use duet_transport::{ConnectionHandle, ProtectionGuard};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 use self::body::BufferPool;
 use self::budget::{Budget, Reservation};
+use self::refusals::{RefusalLog, compute_priority};
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
 use self::window::UploadWindow;
@@ -28,6 +31,8 @@ use crate::Failure;
 
 /// A phone has one request in progress. The others are attempts whose connections broke, and that have yet to time out.
 const MAX_REQUESTS_PER_DEVICE: usize = 4;
+/// One part in this many of the memory for bodies is reserved for devices that have been refused.
+const RETRY_BUDGET_DIVISOR: usize = 8;
 /// The memory for the lists that clients have yet to read: 20 lists of 200,000 uploads.
 const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
 /// Reads of records and lists need no token, so only this many run at once.
@@ -36,7 +41,10 @@ const MAX_PUBLIC_READS: usize = 8;
 pub(super) struct AdmissionControl {
     /// The number of requests in progress for each device that has any.
     request_counts: Mutex<BTreeMap<DeviceId, usize>>,
+    refusals: Mutex<RefusalLog>,
     body_budget: Arc<Budget>,
+    /// A request that `body_budget` refuses may use the fraction of this that equals its priority.
+    retry_budget: Arc<Budget>,
     buffers: Arc<BufferPool>,
     response_budget: Arc<Budget>,
     public_reads: Semaphore,
@@ -51,6 +59,10 @@ pub(super) struct RequestPermit<'a> {
     admission: &'a AdmissionControl,
     device: DeviceId,
     max_bytes: usize,
+    /// When the first of the device's consecutively refused requests arrived, or else this one.
+    waiting_since: Instant,
+    /// From 0 for a device that has not been refused, toward 1 for the longest wait.
+    pub(super) priority: f64,
     _memory: Reservation,
     _protection: Option<ProtectionGuard>,
 }
@@ -63,9 +75,12 @@ impl Default for AdmissionControl {
 
 impl AdmissionControl {
     pub(super) fn new(limits: Limits) -> Self {
+        let retry_bytes = limits.body_bytes / RETRY_BUDGET_DIVISOR;
         Self {
             request_counts: Mutex::default(),
-            body_budget: Budget::new(limits.body_bytes),
+            refusals: Mutex::new(RefusalLog::new()),
+            body_budget: Budget::new(limits.body_bytes - retry_bytes),
+            retry_budget: Budget::new(retry_bytes),
             buffers: BufferPool::new(limits.body_bytes / 4),
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
             public_reads: Semaphore::new(MAX_PUBLIC_READS),
@@ -78,6 +93,8 @@ impl AdmissionControl {
 
     /// Reserves all that a body of `max_bytes` needs, so that no request fails for lack of memory once it is being sent.
     /// A worker that is embedded without sockets has no `connection`.
+    ///
+    /// The permit takes over the priority of `device`, so one wait benefits only one request.
     pub(super) fn admit_request(
         &self,
         device: DeviceId,
@@ -90,10 +107,15 @@ impl AdmissionControl {
                 format!("the device already has {MAX_REQUESTS_PER_DEVICE} requests in progress at this worker");
             return Err(Failure::new(ErrorCode::Overloaded, detail));
         }
-        let _memory = self.body_budget.reserve_bytes(connection.map(ConnectionHandle::get_source), max_bytes)?;
+        let (mut refusals, source) = (self.refusals.lock(), connection.map(ConnectionHandle::get_source));
+        let waiting_since = refusals.remove_device(device).unwrap_or_else(Instant::now);
+        let priority = compute_priority(waiting_since.elapsed());
+        let _memory = (self.body_budget.reserve_bytes(source, max_bytes))
+            .or_else(|_| self.retry_budget.reserve_bytes_within(priority, source, max_bytes))
+            .inspect_err(|_| refusals.insert_device(device, waiting_since))?;
         *request_counts.entry(device).or_default() += 1;
         let _protection = connection.map(ConnectionHandle::protect);
-        Ok(RequestPermit { admission: self, device, max_bytes, _memory, _protection })
+        Ok(RequestPermit { admission: self, device, max_bytes, waiting_since, priority, _memory, _protection })
     }
 
     /// Returns `bytes`, which count against the budget for responses until the connection has sent or dropped them.
@@ -119,6 +141,11 @@ impl AdmissionControl {
 }
 
 impl RequestPermit<'_> {
+    /// Records that the request was refused for lack of capacity, so that the device's wait continues to count.
+    pub(super) fn record_refusal(&self) {
+        self.admission.refusals.lock().insert_device(self.device, self.waiting_since);
+    }
+
     /// Returns the request's body. A client that expects `100 Continue` sends it only now.
     ///
     /// `sent_bytes` is the length that the client has declared, or 0.
@@ -168,6 +195,64 @@ mod tests {
         assert!(admit(0, 1).is_ok());
         drop(permits);
         assert!(admission.request_counts.lock().is_empty());
+    }
+
+    /// One request ends in each second, and a new device asks just before the one that was refused first.
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_device_is_admitted_before_later_ones() {
+        let admission = AdmissionControl::default();
+        let admit = |byte| admission.admit_request(DeviceId([byte; 16]), None, Limits::MAX.body_bytes / 16).ok();
+        let mut permits = Vec::from_iter((1..100).map_while(admit));
+        assert!(admit(0).is_none());
+        for byte in 100..220 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            permits.pop().expect("a request is in progress");
+            permits.extend(admit(byte));
+            if admit(0).is_some() {
+                return;
+            }
+        }
+        panic!("later devices were admitted for 120 s, and the first was not");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_benefits_one_request_unless_that_is_refused_too() {
+        let admission = AdmissionControl::default();
+        let admit = || admission.admit_request(DeviceId([0; 16]), None, 1).unwrap();
+        for expected in [0.0, 0.5] {
+            let permit = admit();
+            assert_eq!([permit.priority, admit().priority], [expected, 0.0]);
+            permit.record_refusal();
+            tokio::time::advance(Duration::from_secs(30)).await;
+        }
+        assert!(admit().priority > 0.5);
+        assert_eq!(admit().priority, 0.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_device_gains_no_priority_by_exceeding_its_own_limit() {
+        let admission = AdmissionControl::default();
+        let admit = || admission.admit_request(DeviceId([0; 16]), None, 1).ok();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(admit)).len(), MAX_REQUESTS_PER_DEVICE);
+        tokio::time::advance(Duration::from_secs(30)).await;
+        assert_eq!(admit().unwrap().priority, 0.0);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// Behind a load balancer, each attempt can reach another worker.
+        #[tokio::test(start_paused = true)]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "no priority at another worker")]
+        async fn a_refused_device_has_priority_at_every_worker() {
+            let workers = [(); 2].map(|()| AdmissionControl::default());
+            let admit = |index: usize| workers[index].admit_request(DeviceId([0; 16]), None, 1).unwrap();
+            admit(0).record_refusal();
+            tokio::time::advance(Duration::from_secs(60)).await;
+            assert!(admit(0).priority > 0.0);
+            assert!(admit(1).priority > 0.0, "a device that has waited for 60 s has no priority at another worker");
+        }
     }
 
     #[test]

@@ -94,7 +94,8 @@ impl Builder {
             return self.store_build((version, index, None), vec![blob]).await;
         };
         let history = self.load_history(round, index, base).await?;
-        let predicted_widths = history.widths.iter().map(|row| row.widths[0]).collect();
+        let catalog_rows = self.identity.deployment.get_parameters().catalog_rows;
+        let predicted_widths = history.widths.iter().map(|row| row.get_widths(catalog_rows)[0]).collect();
         let verifier = match base.upload_count {
             0 => None,
             _ => Some(self.exchange.verify_totals(round, index, predicted_widths).await?),

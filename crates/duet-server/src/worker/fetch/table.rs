@@ -82,8 +82,9 @@ impl Table {
             memory.write_rows(shard.rows.start, rows);
             *shard.hash.lock() = hash;
             *shard.trailer.lock() = trailer.to_vec();
-            let get_width =
-                |row: &ServingRow, offset: usize| WidthHistory::decode(row.get_annotations()).widths[offset];
+            let get_width = |row: &ServingRow, offset: usize| {
+                WidthHistory::decode(row.get_annotations()).get_widths(memory.row_count())[offset]
+            };
             Ok([0, 1]
                 .map(|offset| RowWidths::new(&Vec::from_iter(rows.iter().map(|row| Some(get_width(row, offset)))))))
         };

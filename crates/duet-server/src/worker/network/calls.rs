@@ -62,8 +62,8 @@ impl Network {
         }
     }
 
-    /// Sends an idempotent `request` to the first of `candidates`, and to the next whenever one fails or is late.
-    /// Returns the first success and the worker that it came from.
+    /// Sends an idempotent `request` to the first of `candidates`, and to the next whenever one fails, or is late while
+    /// others are not. Returns the first success and the worker that it came from.
     pub(crate) async fn call_hedged<M, T>(
         &self,
         side: Side,
@@ -82,27 +82,45 @@ impl Network {
             Failure::new(ErrorCode::Unavailable, "an operator has too few workers that can take the request");
         let mut attempts = FuturesUnordered::new();
         let mut tried: Vec<WorkerId> = Vec::new();
+        let (mut needs_attempt, mut attempt_time) = (true, Instant::now());
+        let candidates = &candidates[..candidates.len().min(MAX_ATTEMPTS)];
         loop {
-            if let Some(id) = candidates.get(tried.len()).filter(|_| tried.len() < MAX_ATTEMPTS).map(WorkerInfo::get_id)
-            {
+            if let Some(id) = candidates.get(tried.len()).map(WorkerInfo::get_id) {
                 if let Some(&previous) = tried.last() {
                     self.update_routes(side, |routes, now| routes.record_suspicion(now, previous));
-                    self.metrics.hedged_calls.inc();
+                    self.metrics.hedged_calls.inc_by(needs_attempt.into());
                 }
-                tried.push(id);
-                attempts.push(attempt(id, request.clone()));
+                if needs_attempt {
+                    attempt_time = Instant::now();
+                    tried.push(id);
+                    attempts.push(attempt(id, request.clone()));
+                }
             }
             tokio::select! {
-                finished = attempts.next() => match finished {
-                    Some((id, Ok(Ok(output)), latency)) => {
-                        self.update_routes(side, |routes, _| routes.record_latency(M::NAME, latency));
-                        return Ok((id, output));
+                finished = attempts.next() => {
+                    let Some((id, result, latency)) = finished else { return Err(failure) };
+                    if matches!(result, Ok(Ok(_))) || latency >= TIMING.attempt_timeout {
+                        self.update_routes(side, |routes, now| routes.record_attempt(now, M::NAME, latency));
                     }
-                    Some((_, Ok(Err(refusal)), _)) => failure = refusal,
-                    Some((_, Err(error), _)) => failure = Failure::from_outage("a worker is unreachable", error),
-                    None => return Err(failure),
-                },
-                () = sleep(hedge_delay) => {}
+                    failure = match result {
+                        Ok(Ok(output)) => {
+                            self.update_routes(side, |routes, _| routes.record_latency(M::NAME, latency));
+                            return Ok((id, output));
+                        }
+                        Ok(Err(refusal)) => refusal,
+                        Err(error) => Failure::from_outage("a worker is unreachable", error),
+                    };
+                    needs_attempt = true;
+                }
+                () = sleep(hedge_delay) => {
+                    let duration = attempt_time.elapsed();
+                    if attempts.len() > 1 && attempts.len() == candidates.len() {
+                        // Every candidate is late, which other calls can use before any of them answers.
+                        self.update_routes(side, |routes, now| routes.record_pending_attempt(now, M::NAME, duration));
+                    }
+                    let routes = self.get_routes(side).borrow();
+                    needs_attempt = routes.should_hedge_attempt(self.get_time(), M::NAME, duration);
+                }
             }
         }
     }
