@@ -8,7 +8,7 @@
 writes counted against no limit. Shards and lists waited behind them.
 
 **Fix.** A worker writes at most 16 MiB of segments at once. Further segments wait where their callers can cancel them, and other files do not wait there.
-Hedged calls still have no budget, so they multiply the writes of a saturated operator.
+[Hedged calls](hedging-on-saturated-disks.md) added to the writes, and have a separate fix.
 
 **Cost.** By arithmetic, a disk whose writes take 50 ms stores at most 320 MiB of segments a second.
 

@@ -47,9 +47,9 @@ const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The queues stay long enough to keep the cores busy until refused phones return.
 const MAX_FETCH_BACKLOG: Duration = Duration::from_secs(3);
 const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(8);
-/// A request's priority adds up to this to `CAPACITY_TIMEOUT` and to its limit on the backlog. Refused devices thus hold the
+/// A request's priority adds up to this to `CAPACITY_TIMEOUT` and to `MAX_FETCH_BACKLOG`. Refused devices thus hold the
 /// backlog above the limit of later ones, and a device that never returns reserves nothing.
-const MAX_PRIORITY_EXTENSION: Duration = Duration::from_secs(3);
+const MAX_PRIORITY_EXTENSION: Duration = Duration::from_secs(2);
 /// An upload that takes longer to arrive waits for its own link, and is not part of the backlog meanwhile.
 const FAST_BODY_TIME: Duration = Duration::from_secs(1);
 /// The least time between two submissions of a held upload.
@@ -150,11 +150,12 @@ impl PhoneApi {
     }
 
     /// Fails if the queues are too long for a request of `kind`. Fetches are refused first, so that started sessions end.
+    /// No session starts while uploads are refused, so an upload needs no `extension`.
     fn check_backlog(&self, kind: RequestKind, extension: Duration) -> Result<(), Failure> {
         let upload_delay = self.pacer.estimate_upload_delay();
         let has_capacity = match kind {
             RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
-            RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG + extension,
+            RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }

@@ -5,16 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_control::aggregation::PassKind;
-use duet_protocol::{Party, hash_bytes};
+use duet_protocol::http::{FETCH_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
+use duet_protocol::token::issue_token;
+use duet_protocol::{Party, Request, Secret, SigningKey, Version, hash_bytes, join_tokens};
 use duet_server::api::{GetTotal, RelaySegment};
-use duet_transport::Method;
-use futures::FutureExt;
+use duet_transport::{Method, Role};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
 use crate::scenario::{Options, Scenario, assert_within_limit};
-use crate::system::get_time;
+use crate::system::{START_UNIX_SECONDS, get_time};
+use crate::topology::NodeId;
 use crate::updates::UpdateKind;
 
 /// Slow passes limit the rate of rounds. The control's phones already exceed it, and the trigger has five times as many.
@@ -77,5 +81,58 @@ fn hedged_calls_do_not_multiply_the_writes_of_saturated_disks() {
         scenario.run_for(60);
         let relay_hashes = relay_hashes.lock();
         (100 * relay_hashes.len() / BTreeSet::from_iter(&*relay_hashes).len()) as u64
+    });
+}
+
+/// No relay is answered, so 100 uploads are a constant backlog of 4 s. A fetch that is admitted fails for its empty body.
+#[test]
+fn a_refused_fetch_is_admitted_at_a_backlog_that_refuses_later_ones() {
+    assert_within_limit("refusals after a wait of 40 s", 0, |directory, has_trigger| {
+        let options = Options { phone_count: 0, ..Options::default() };
+        let mut scenario = Scenario::start_with_carrier(directory, options, |endpoint, call| {
+            match call.method_name == RelaySegment::NAME {
+                true => std::future::pending().boxed(),
+                false => endpoint.send(Message::Rpc(call)).boxed(),
+            }
+        });
+        scenario.run_for(10);
+        let (id, topology) = (NodeId::new(Party::Leader, Role::Admin, 0), scenario.world.topology.clone());
+        let endpoint = scenario.world.network.create_endpoint(id);
+        let worker = scenario.list_workers(Party::Leader)[0];
+        let task = scenario.world.nodes[&id].process.as_ref().unwrap().runtime.spawn(async move {
+            let key = SigningKey::from_seed(&Secret([1; 32]));
+            let send_request = |device_index: usize, path: &str, body| {
+                let (subject, expiry) = (device_index.to_string(), START_UNIX_SECONDS + 86_400);
+                let issue = |issuer| issue_token(issuer, &subject, &key.get_public_key(), expiry);
+                let [leader_token, helper_token] = topology.token_issuers.each_ref().map(issue);
+                let token = join_tokens(&leader_token, &helper_token);
+                endpoint.send(Message::Http { address: worker.get_address(), path: path.to_owned(), token, body })
+            };
+            let service = send_request(0, SERVICE_PATH, None).await.unwrap();
+            let keys = serde_json::from_slice::<ServiceInfo>(&service).unwrap().sealing_keys;
+            let deployment = &topology.deployment;
+            let (shares, _) = duet_dpf::generate_update(deployment.get_catalog(), &[], &mut rand::rng()).unwrap();
+            let upload = Request::seal_upload(deployment, &keys, &key, Version(0), &shares, &mut rand::rng()).unwrap();
+            let uploads = stream::iter(2..)
+                .map(|device_index| send_request(device_index, UPLOAD_PATH, Some(upload.as_bytes().clone())))
+                .buffer_unordered(if has_trigger { 100 } else { 1 });
+            let is_refused = |device_index| {
+                send_request(device_index, FETCH_PATH, Some(Default::default()))
+                    .map(|response| response.unwrap_err().to_string().contains("overloaded"))
+            };
+            let count_refusals = async {
+                sleep(Duration::from_secs(1)).await;
+                assert_eq!(is_refused(0).await, has_trigger);
+                sleep(Duration::from_secs(40)).await;
+                assert_eq!(is_refused(1).await, has_trigger);
+                u64::from(is_refused(0).await)
+            };
+            tokio::select! {
+                refusal_count = count_refusals => refusal_count,
+                _ = uploads.count() => unreachable!("the stream is infinite"),
+            }
+        });
+        scenario.run_for(45);
+        task.now_or_never().expect("the fetches are answered").unwrap()
     });
 }
