@@ -4,8 +4,9 @@
 
 **How it shows.** Acks fall far below the link's capacity, and rounds are late.
 
-**Cause.** Late relays are repeated, and the bytes of abandoned ones still cross the link.
+**Cause.** Workers start more relays than the link carries within their timeout. Those are repeated, and the bytes of abandoned ones still cross the link.
 
-**Not fixed.** No fix has been tried.
+**Not fixed.** [Later hedging](hedging-on-saturated-disks.md), in its first form, lowered the test's relays for 100 answers from 1,527 to 506, against a limit of 150.
+A limit on the relayed bytes that follows the link's throughput was not tried.
 
 **Test.** `a_saturated_link_between_the_operators_carries_no_abandoned_relays` is expected to fail.
