@@ -1,4 +1,4 @@
-# Overload was unfair
+# Overload is unfair
 
 **Found** in the project's own records.
 
@@ -14,9 +14,12 @@ response timeout, against none before. The backlog's estimate assumes at least 2
 
 **Cost.** A first attempt can use only 7/8 of the memory for bodies, and a refused device's fetch can be admitted behind up to 5 s of backlog.
 
-**Not shown.** The gain on real processes. Other jobs took most of the machine, and runs with and without the fix had similar failures and latencies.
+**On real processes**, 2,500 phones woke within 100 s, at 2,000,000 rows with one worker for each operator. The longest session took 110 s before the fix and 78 s with it, and the p99
+83 s and 57 s. That is weak evidence: it is one pair of runs on a busy machine, and the second also had 13% more acks in its first 100 s. In two other pairs, other jobs left the clusters almost no
+CPU for 100 s. There 74 and 782 phones failed before the fix, and 148 and 755 with it.
 
-**Open.** The priority holds only at the worker that refused the device. A phone retries among three workers, but that sample can change with more than three, and a
-load balancer ignores it. `a_refused_device_has_priority_at_every_worker` is expected to fail.
+**Open.** The priority holds only at the worker that refused the device. A phone retries among three workers, but each service discovery can replace them, and a
+load balancer ignores them. So the gain shrinks as the cluster grows, and the case of 23 machines was not repeated.
+`a_refused_device_has_priority_at_every_worker` is expected to fail.
 
 **Tests.** `a_refused_device_is_admitted_before_later_ones` for the memory, and `a_refused_fetch_is_admitted_at_a_backlog_that_refuses_later_ones` for the backlog.
