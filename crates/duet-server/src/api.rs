@@ -127,6 +127,8 @@ define_methods! {
     /// Returns the part of `candidates` that this operator does not store, if it can tell. Its lists begin at `first_list`.
     Primary FindMissingVersions { candidates: AbsentVersions } -> Option<AbsentVersions>,
         callers: [PEER_COORDINATOR];
+    /// Returns those of `blobs` that have all their copies at this operator, and that it has not evicted.
+    Primary FindReplicatedBlobs { blobs: Vec<BlobId> } -> Vec<BlobId>, callers: [PEER_COORDINATOR];
 
     /// Succeeds if a quorum confirms this primary during the call.
     Primary ConfirmQuorum {} -> (), callers: [COORDINATOR];

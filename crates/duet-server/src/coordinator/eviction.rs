@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::BlobId;
-use duet_transport::{Method, Role, Side};
 
 use super::term::PrimaryState;
-use crate::api::PrimaryMethod;
+use crate::api::FindReplicatedBlobs;
 
 /// The time between two checks for an eviction or a publication, either of which can evict more blobs.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,23 +17,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request of this size has about 50 KB.
 const BLOBS_PER_MESSAGE: usize = 1024;
-
-/// Returns those of `blobs` that have all their copies at this operator, and that it has not evicted.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct FindReplicatedBlobs {
-    blobs: Vec<BlobId>,
-}
-
-impl Method for FindReplicatedBlobs {
-    const NAME: &'static str = "FindReplicatedBlobs";
-    const SERVER: Role = Role::Coordinator;
-    const CALLERS: &'static [(Side, Role)] = &[(Side::Peer, Role::Coordinator)];
-    type Response = Option<Vec<BlobId>>;
-}
-
-impl PrimaryMethod for FindReplicatedBlobs {
-    type Output = Vec<BlobId>;
-}
 
 impl PrimaryState {
     pub(super) async fn run_eviction(&self) {
