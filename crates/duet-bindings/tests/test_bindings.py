@@ -243,6 +243,14 @@ def test_kotlin_reopens_a_phone_right_after_cancelling_and_closing_it(cluster: C
     subprocess.run([*JAVA_COMMAND, "ReopenKt", str(cluster.deployment), str(tmp_path), token], check=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_closing_a_kotlin_phone_ends_its_calls(cluster: Cluster, tmp_path: Path) -> None:
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    result = subprocess.run([*JAVA_COMMAND, "CloseKt", str(cluster.deployment), str(tmp_path), token], check=False)
+    assert result.returncode != 3, "the session continued after close()"
+    result.check_returncode()
+
+
 def test_kotlin_call_ends_without_a_dispatcher(cluster: Cluster, tmp_path: Path) -> None:
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     command = [*JAVA_COMMAND, "NoDispatcherKt", str(cluster.deployment), str(tmp_path), token]

@@ -154,7 +154,9 @@ impl EmbeddingFile {
         for (lane, (value, divisor)) in values.into_iter().zip(compute_divisors(settings, row)).enumerate() {
             if value != row[lane] as f32 / divisor {
                 let name = if lane == BIAS_LANE { BIASES } else { EMBEDDINGS };
-                let limit = MAX_COMPONENT.min(SATURATION as f32 / divisor);
+                // A value that the row already has need only fit its lane.
+                let is_from_file = lane < width || lane == BIAS_LANE && self.biases.is_some();
+                let limit = (SATURATION as f32 / divisor).min(if is_from_file { MAX_COMPONENT } else { f32::MAX });
                 ensure!(
                     value.abs() <= limit,
                     "{name} has the value {value} in row {index}, outside the range -{limit} to {limit} that this \

@@ -102,6 +102,21 @@ fn exported_values_are_not_clamped_and_edits_of_them_apply() {
 }
 
 #[test]
+fn a_new_rater_count_keeps_a_large_bias_that_the_file_lacks() {
+    let (directory, settings) = (tempfile::tempdir().unwrap(), Settings::default());
+    let (path, data) = (directory.path().join("e.safetensors"), 3_f32.to_le_bytes());
+    let tensors = [("embeddings", vec![1, 1]), ("rater_counts", vec![1])];
+    let tensors = tensors.map(|(name, shape)| (name, TensorView::new(Dtype::F32, shape, &data).unwrap()));
+    safetensors::serialize_to_file(tensors, None, &path).unwrap();
+    let encode_bias =
+        |rater_count| 5 * Track { embedding: [0.0; _], bias: 1.0, rater_count }.encode(&settings)[BIAS_LANE];
+    let mut rows = [[0; LANE_COUNT]];
+    rows[0][BIAS_LANE] = encode_bias(0);
+    EmbeddingFile::read(&path, 1).unwrap().write_rows(&settings, None, &mut rows).unwrap();
+    assert_eq!((rows[0][COUNT_LANE], rows[0][BIAS_LANE]), (3, encode_bias(3)));
+}
+
+#[test]
 fn a_value_that_exceeds_a_lane_under_noise_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let (path, settings) = (directory.path().join("e.npy"), Settings::default());
