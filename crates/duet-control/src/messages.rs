@@ -86,6 +86,9 @@ pub struct WorkerLoad {
     pub lacks_memory_for_wide_rows: bool,
     /// Whether the worker has not been able to store its [`DiskId`](crate::DiskId), so that a restart would change it.
     pub is_disk_id_volatile: bool,
+    /// The receipt of the last approving command that has named the worker as a witness and reached it.
+    #[serde(skip)]
+    pub witness_receipt: Option<duet_ledger::WitnessSetId>,
 }
 
 /// A change in a worker's state.

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Day, SealingKeyId, encode, hash_bytes};
 
 use self::witnesses::WitnessSet;
+pub use self::witnesses::WitnessSetId;
 use crate::{Approval, Change};
 
 /// Bounds the revisions of ended drains, because every status carries the settings. Without its revision, the version
@@ -26,6 +27,11 @@ pub struct TermId(pub u64);
 impl TermId {
     /// Stands for all terms of the releases that had no term IDs. The chain's height orders their states.
     pub(crate) const LEGACY: Self = Self(0);
+
+    /// Returns an ID that no term has, and that depends only on `value`.
+    fn derive_from(value: &impl BorshSerialize) -> Self {
+        Self(u64::from_le_bytes(hash_bytes(&encode(value)).truncate()))
+    }
 }
 
 /// The settings that an administrator changes at run time. The other operator does not sign them.
@@ -45,7 +51,7 @@ pub struct Settings {
     pub first_key_expiry: Day,
     /// The change that gave each setting its value. A drain that has ended may have no entry.
     pub(crate) revisions: BTreeMap<SettingKey, Revision>,
-    /// The number of the last change of each term that this copy includes.
+    /// The number of the last change of each term that this copy includes, and 1 for each confirmed [`WitnessSetId`].
     pub(crate) version_vector: BTreeMap<TermId, u64>,
 }
 
@@ -115,6 +121,7 @@ impl Settings {
             let own_number = self.version_vector.entry(term_id).or_default();
             *own_number = number.max(*own_number);
         }
+        self.remove_confirmed_witnesses();
     }
 
     /// Merges a worker's copy `other` for the primary of `term_id`. A change of that term is later than any concurrent one.
@@ -129,6 +136,7 @@ impl Settings {
             if key == SettingKey::Approval {
                 let other_sets = other.witness_sets.iter().filter(|set| !own_sets.contains(set));
                 self.witness_sets = other_sets.chain(&own_sets).cloned().collect();
+                self.remove_confirmed_witnesses();
             }
             self.set_value(if is_later { self.get_value(&key) } else { self.select_safe_value(other, &key) });
             if !is_later || self.witness_sets != own_sets {
@@ -147,7 +155,8 @@ impl Settings {
         }
         let number = self.version_vector.entry(term_id).or_default();
         *number += 1;
-        self.revisions.insert(key, Revision::new(term_id, *number));
+        let revision = Revision::new(term_id, *number);
+        self.set_revision(key, revision);
     }
 
     /// Applies a `change` that a release without revisions has logged.
@@ -164,7 +173,7 @@ impl Settings {
         let revision = Revision::new(TermId::LEGACY, height + 1);
         self.revisions = keys.map(|key| (key, revision)).collect();
         self.version_vector = [(revision.term_id, revision.number)].into();
-        self.version_vector.insert(self.derive_term_id(), 0);
+        self.version_vector.insert(TermId::derive_from(self), 0);
     }
 
     fn get_legacy_height(&self) -> Option<u64> {
@@ -174,13 +183,16 @@ impl Settings {
     /// Gives `key` a new revision that no command has, so that this copy can be merged into a ledger that has moved on.
     fn derive_revision(&mut self, key: SettingKey) {
         let command_term_id = self.revisions.get(&key).map_or(TermId::LEGACY, |revision| revision.command_term_id);
-        let revision = Revision { term_id: self.derive_term_id(), number: 1, command_term_id };
+        let revision = Revision { term_id: TermId::derive_from(self), number: 1, command_term_id };
         self.version_vector.insert(revision.term_id, revision.number);
-        self.revisions.insert(key, revision);
+        self.set_revision(key, revision);
     }
 
-    fn derive_term_id(&self) -> TermId {
-        TermId(u64::from_le_bytes(hash_bytes(&encode(self)).truncate()))
+    fn set_revision(&mut self, key: SettingKey, revision: Revision) {
+        if key == SettingKey::Approval {
+            self.renew_witnesses(revision);
+        }
+        self.revisions.insert(key, revision);
     }
 
     /// Returns a value of `key` that undoes no pause, drain or withdrawal of this copy or of `other`.

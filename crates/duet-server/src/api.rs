@@ -17,7 +17,7 @@ use duet_control::{
 use duet_dpf::CheckState;
 use duet_ledger::{
     BlobId, Change, CheckShare, Checkpoint, CosignReply, KeptVersions, Proposal, Receipt, RetainedModel, SegmentId,
-    SignedModel, Submission, SubmissionResult,
+    SignedModel, Submission, SubmissionResult, WitnessSetId,
 };
 use duet_protocol::{
     Day, Digest, InclusionProof, MaskedAnswer, OperatorUpdate, OutcomeQuery, Payload, Round, SealingKeyId, Secret,
@@ -190,8 +190,9 @@ define_methods! {
     Worker SetMemoryFault { fault: Option<MemoryFault> } -> u64, callers: [ADMIN];
     /// Returns the number of bits that a worker which allows memory faults has flipped.
     Worker CountBitFlips {} -> u64, callers: [ADMIN];
-    /// Stores the later facts of `record` durably on this worker, and returns the ID of the disk.
-    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> Result<DiskId, Failure>, callers: [COORDINATOR, WORKER];
+    /// Stores the later facts of `record`, and any `witness_receipt`, durably on this worker. Returns the ID of the disk.
+    Worker StoreLedgerRecord { record: Arc<LedgerRecord>, witness_receipt: Option<WitnessSetId> }
+        -> Result<DiskId, Failure>, callers: [COORDINATOR, WORKER];
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.

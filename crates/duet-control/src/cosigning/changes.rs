@@ -1,5 +1,6 @@
 //! What the primaries tell each other and their administrators about co-signed changes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -100,10 +101,13 @@ impl Cosigner {
     /// Returns whether the primary of `term_id` knows that the pending approval in `ledger` has no confirmed withdrawal.
     pub fn is_approval_current(&self, ledger: &Ledger, scheduler: &Scheduler, term_id: Option<TermId>) -> bool {
         let Some(approval) = ledger.get_approval() else { return false };
-        let list_ids = || scheduler.list_witnesses().map(|(_, witness_id)| witness_id).collect();
+        let list_receipts = || {
+            let (workers, witness_ids) = (scheduler.list_workers(), BTreeMap::from_iter(scheduler.list_witnesses()));
+            workers.iter().map(|worker| (witness_ids[&worker.info.get_id()], worker.load.witness_receipt)).collect()
+        };
         // An endorsement shows that the quorum had registered earlier in this term.
         self.get_endorsement().is_some_and(|endorsement| endorsement.approval_hash == approval.compute_hash())
-            || ledger.get_settings().has_witness_quorum(term_id, &list_ids())
+            || ledger.get_settings().is_approval_witnessed(term_id, &list_receipts())
     }
 
     /// Records the result of [`Self::find_endorsement`], with this operator's signature.

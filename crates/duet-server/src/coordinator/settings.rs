@@ -12,6 +12,7 @@ use duet_control::{LedgerRecord, TIMING, WithdrawalError, WorkerStatus};
 use duet_ledger::{Approval, Change, Command, CosignedChange, Settings};
 use duet_model::Rule;
 use duet_transport::Side;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,8 @@ use crate::api::StoreLedgerRecord;
 const MAX_DIRECT_COPY_COUNT: usize = 16;
 /// With an election and the registration period, this stays below the 10 s for which an administrator awaits the answer.
 const STORE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A witness that has received its receipt stores it, even if the call times out.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl PrimaryState {
     /// Commits `change`, and returns once `copy_count` workers have stored the result.
@@ -36,7 +39,11 @@ impl PrimaryState {
             self.check_worker_memory(&approval.change)?;
         }
         let Err(error) = self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await else {
-            return self.store_settings(&change, change == Change::SetApproval(None)).await;
+            self.store_settings(&change, change == Change::SetApproval(None)).await?;
+            if let Change::SetApproval(Some(_)) = change {
+                self.send_witness_receipts().await;
+            }
+            return Ok(());
         };
         if !matches!(error.downcast_ref(), Some(WithdrawalError::Agreed(_))) {
             return Err(error);
@@ -105,12 +112,25 @@ impl PrimaryState {
             let ids = Vec::from_iter(workers.map(|(_, witness_id)| *witness_id));
             if settings.approval.as_ref() == Some(approval)
                 && ids.len() >= copy_count
-                && !settings.has_witness_quorum(None, &ids.iter().copied().collect())
+                && !settings.has_witness_quorum(&ids.iter().copied().collect())
             {
-                settings.add_witnesses(self.term_id, ids.into_iter(), copy_count);
+                settings.add_witnesses(ids.into_iter(), copy_count);
             }
         };
         self.update_settings(update).await.map(drop)
+    }
+
+    /// Gives each witness its receipt. One that misses it counts only while all witnesses are registered.
+    async fn send_witness_receipts(&self) {
+        let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
+        let (client, workers) = (&self.coordinator.client, self.list_witnesses());
+        let record = Arc::new(LedgerRecord { settings, ..Default::default() });
+        let calls = workers.iter().filter_map(|(worker, witness_id)| {
+            let receipt = record.settings.derive_witness_receipt(*witness_id)?;
+            let request = StoreLedgerRecord { record: record.clone(), witness_receipt: Some(receipt) };
+            Some(client.call(Side::Own, &worker.info.address, request, RECEIPT_TIMEOUT))
+        });
+        join_all(calls).await;
     }
 
     /// Fails if `change` would make a registered worker exit for lack of memory.
@@ -131,7 +151,7 @@ impl PrimaryState {
     }
 
     /// Fails unless `copy_count` workers store the ledger's settings within [`STORE_TIMEOUT`], and if `needs_witnesses` also
-    /// enough of the approval's witnesses. The error describes `change`.
+    /// enough of the approval's witnesses, and then `copy_count` workers the confirmation. The error describes `change`.
     async fn store_settings(&self, change: &Change, needs_witnesses: bool) -> Result<()> {
         let (client, copy_count) = (&self.coordinator.client, self.coordinator.policy.copy_count);
         let (mut stored_ids, mut stored_addresses) = (BTreeSet::new(), BTreeSet::new());
@@ -153,9 +173,9 @@ impl PrimaryState {
                     previous_settings = settings.clone();
                 }
                 workers.retain(|(_, witness_id)| !stored_ids.contains(witness_id));
-                let request = &StoreLedgerRecord { record: Arc::new(LedgerRecord { settings, ..Default::default() }) };
+                let record = Arc::new(LedgerRecord { settings, ..Default::default() });
+                let request = &StoreLedgerRecord { record, witness_receipt: None };
                 let settings = &request.record.settings;
-                let is_withdrawn = needs_witnesses && settings.approval.is_none();
                 let calls = Vec::from_iter(workers.into_iter().map(|(worker, _)| async move {
                     let result =
                         client.call(Side::Own, &worker.info.address, request.clone(), TIMING.report_timeout).await;
@@ -172,20 +192,21 @@ impl PrimaryState {
                     if stored_addresses.len() >= copy_count
                         && (!needs_witnesses || settings.intersects_witness_quorums(&stored_ids))
                     {
-                        return anyhow::Ok(
-                            is_withdrawn.then(|| Command::ConfirmWithdrawal(Box::new(settings.clone()))),
-                        );
+                        if !needs_witnesses || !settings.has_unconfirmed_withdrawal() {
+                            return anyhow::Ok(());
+                        }
+                        // Without the confirmation, the workers' copies would bring the witnesses back after a restore.
+                        self.commit_command(Command::ConfirmWithdrawal(Box::new(settings.clone()))).await?;
+                        stored_ids.clear();
+                        stored_addresses.clear();
+                        break;
                     }
                 }
                 sleep(TIMING.retry_delay).await;
             }
         };
         if let Ok(result) = timeout(STORE_TIMEOUT, store).await {
-            if let Some(confirmation) = result? {
-                // The withdrawal is stored even if this fails. The next one then needs the same witnesses again.
-                _ = self.commit_command(confirmation).await;
-            }
-            return Ok(());
+            return result;
         }
         let stored_count = stored_addresses.len();
         let effect = describe_effect(change);

@@ -1,6 +1,7 @@
 //! Keeps this worker's [`LedgerRecord`] on its disk.
 //!
-//! The file holds the encoded record, the [`DiskId`] and their hash. A damaged one is ignored, as if the disk were new.
+//! The file holds the encoded record, the [`DiskId`], the receipt of a witness and their hash. A damaged one is ignored,
+//! as if the disk were new.
 //! One that cannot be read may be intact, so the worker neither registers nor writes the file until a read succeeds.
 
 use std::sync::Arc;
@@ -8,9 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{DiskId, LedgerRecord, TIMING};
-use duet_ledger::AckedBlock;
+use duet_ledger::{AckedBlock, WitnessSetId};
 use duet_protocol::hash_bytes;
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -28,11 +30,12 @@ pub(crate) struct LedgerRecorder {
     latest: watch::Sender<LedgerRecord>,
     /// What would survive a loss of power. It is `None` until this process has written the file, because one that an
     /// earlier process left may not be synced.
-    durable: watch::Sender<Option<LedgerRecord>>,
+    durable: watch::Sender<Option<(LedgerRecord, Option<WitnessSetId>)>>,
     /// It is `None` until the worker may register.
     disk_id: watch::Sender<Option<DiskId>>,
     /// Whether this process has generated `disk_id`, because it found no valid file.
     is_new_disk: AtomicBool,
+    witness_receipt: Mutex<Option<WitnessSetId>>,
 }
 
 impl LedgerRecorder {
@@ -44,7 +47,9 @@ impl LedgerRecorder {
         });
         let is_new_disk = stored.is_none();
         self.is_new_disk.store(is_new_disk, Ordering::Relaxed);
-        let (record, disk_id) = stored.unwrap_or_else(|| (LedgerRecord::default(), DiskId(rand::random())));
+        let (record, disk_id, receipt) =
+            stored.unwrap_or_else(|| (LedgerRecord::default(), DiskId(rand::random()), None));
+        *self.witness_receipt.lock() = receipt;
         self.merge_record(&record);
         let follow_statuses = async {
             if is_new_disk {
@@ -76,6 +81,10 @@ impl LedgerRecorder {
         self.is_new_disk.load(Ordering::Relaxed) && self.durable.borrow().is_none()
     }
 
+    pub(super) fn get_witness_receipt(&self) -> Option<WitnessSetId> {
+        *self.witness_receipt.lock()
+    }
+
     /// Returns the latest known block of the term of `block`, whose record covers `block` too.
     pub(crate) fn find_latest_block(&self, block: AckedBlock) -> AckedBlock {
         self.latest.borrow().acked_blocks.iter().filter(|other| other.term_id == block.term_id).fold(block, Ord::max)
@@ -84,7 +93,7 @@ impl LedgerRecorder {
     /// Returns once `record`, or one that covers it, would survive a loss of power.
     pub(crate) async fn store_record(&self, record: &LedgerRecord) -> Result<()> {
         self.merge_record(record);
-        let wait = wait_for_value(&self.durable, |durable| durable.as_ref()?.covers(record).then_some(()));
+        let wait = wait_for_value(&self.durable, |durable| self.is_covered(record, durable).then_some(()));
         timeout(TIMING.attempt_timeout, wait).await.with_context(|| format!("cannot write {LEDGER_RECORD_FILE}"))
     }
 
@@ -92,8 +101,18 @@ impl LedgerRecorder {
         self: Arc<Self>,
         request: StoreLedgerRecord,
     ) -> Result<Result<DiskId, Failure>> {
+        if request.witness_receipt.is_some() {
+            *self.witness_receipt.lock() = request.witness_receipt;
+        }
         let result = self.store_record(&request.record).and_then(|()| self.get_disk_id().map(Ok)).await;
         Ok(result.map_err(|error| Failure::from_outage("a worker cannot write to its disk", error)))
+    }
+
+    /// Returns whether `durable` covers `record` and has the latest receipt.
+    fn is_covered(&self, record: &LedgerRecord, durable: &Option<(LedgerRecord, Option<WitnessSetId>)>) -> bool {
+        durable
+            .as_ref()
+            .is_some_and(|(stored, receipt)| stored.covers(record) && *receipt == self.get_witness_receipt())
     }
 
     async fn get_disk_id(&self) -> DiskId {
@@ -107,12 +126,13 @@ impl LedgerRecorder {
     async fn write_records(&self, store: &BlobStore, disk_id: DiskId) -> Result<()> {
         loop {
             let durable = self.durable.borrow().clone();
-            let needs_write = |latest: &LedgerRecord| durable.as_ref().is_none_or(|durable| !durable.covers(latest));
+            let needs_write = |latest: &LedgerRecord| !self.is_covered(latest, &durable);
             let record = wait_for_value(&self.latest, |latest| needs_write(latest).then(|| latest.clone())).await;
-            let content = borsh::to_vec(&(&record, disk_id))?;
+            let receipt = self.get_witness_receipt();
+            let content = borsh::to_vec(&(&record, disk_id, receipt))?;
             let bytes = [&content[..], &hash_bytes(&content).0].concat();
             match store.write_file(LEDGER_RECORD_FILE.into(), bytes.into()).await {
-                Ok(()) => _ = self.durable.send_replace(Some(record)),
+                Ok(()) => _ = self.durable.send_replace(Some((record, receipt))),
                 Err(_) => sleep(TIMING.report_interval).await,
             }
         }
@@ -120,7 +140,7 @@ impl LedgerRecorder {
 }
 
 /// Fails only if the file's bytes are invalid. Repeats the read after any I/O error, because an ignored file is overwritten.
-pub(super) async fn read_record(store: &BlobStore) -> Result<Option<(LedgerRecord, DiskId)>> {
+pub(super) async fn read_record(store: &BlobStore) -> Result<Option<(LedgerRecord, DiskId, Option<WitnessSetId>)>> {
     let mut logged_error = String::new();
     let bytes = loop {
         match store.get_disk().read_file(LEDGER_RECORD_FILE.into()).await {

@@ -138,53 +138,66 @@ async fn an_approving_command_reports_that_the_other_operator_defers_the_change(
     assert!(output.contains("the other operator has approved it too, but defers it"), "{output}");
 }
 
+/// Restores the coordinators and one of the two workers that stored a withdrawal, and leaves the other stopped.
+async fn assert_restored_worker_is_no_witness(is_backup_before_approval: bool) {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    if is_backup_before_approval {
+        back_up_running_node(&cluster, workers[2]);
+    }
+    run_duet(directory, HELPER_APPROVAL).await;
+    if !is_backup_before_approval {
+        back_up_running_node(&cluster, workers[2]);
+    }
+    back_up_running_node(&cluster, coordinators[0]);
+    kill_nodes(&cluster, &workers[..2]);
+    run_duet(directory, HELPER_WITHDRAWAL).await;
+    let is_withdrawn = |status: &LedgerStatus| status.changes.peer_approval.is_none();
+    wait_for_status(&cluster, Party::Leader, "the leader knows of the withdrawal", is_withdrawn).await;
+
+    kill_nodes(&cluster, &[&coordinators, &workers[2..]].concat());
+    restore_nodes(&[coordinators[0], workers[2]], "old");
+    start_nodes(&cluster, &[&coordinators, &workers[..3]].concat());
+    wait_for_helper_workers(&cluster, 3).await;
+    wait_for_status(&cluster, Party::Helper, "the helper is synchronized", |status| status.is_synchronized).await;
+    sleep(RECORD_DELAY).await;
+    let output = run_duet(directory, LEADER_APPROVAL).await;
+    assert!(!output.contains("it is published"), "the withdrawn change is agreed");
+}
+
+#[tokio::test]
+async fn a_worker_that_is_restored_to_before_the_approval_is_no_witness() {
+    assert_restored_worker_is_no_witness(true).await;
+}
+
+#[tokio::test]
+async fn a_restore_revives_no_witnesses_of_a_confirmed_withdrawal() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    let (witnesses, others) = workers.split_at(2);
+    back_up_running_node(&cluster, coordinators[0]);
+    kill_nodes(&cluster, others);
+    wait_for_helper_workers(&cluster, 2).await;
+    run_duet(directory, OTHER_HELPER_APPROVAL).await;
+    run_duet(directory, HELPER_WITHDRAWAL).await;
+
+    kill_nodes(&cluster, &coordinators);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &[&coordinators, others].concat());
+    wait_for_helper_workers(&cluster, 4).await;
+    kill_nodes(&cluster, witnesses);
+    wait_for_helper_workers(&cluster, 2).await;
+    run_duet(directory, HELPER_APPROVAL).await;
+    run_duet(directory, HELPER_WITHDRAWAL).await;
+}
+
 mod known_issues {
     use super::*;
 
     #[tokio::test]
     #[ignore = "known issue"]
     #[should_panic(expected = "the withdrawn change is agreed")]
-    async fn a_worker_that_is_restored_to_before_the_approval_is_no_witness() {
-        let (directory, cluster) = start_cluster_with_four_workers().await;
-        let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-        back_up_running_node(&cluster, workers[2]);
-        run_duet(directory, HELPER_APPROVAL).await;
-        back_up_running_node(&cluster, coordinators[0]);
-        kill_nodes(&cluster, &workers[..2]);
-        run_duet(directory, HELPER_WITHDRAWAL).await;
-        let is_withdrawn = |status: &LedgerStatus| status.changes.peer_approval.is_none();
-        wait_for_status(&cluster, Party::Leader, "the leader knows of the withdrawal", is_withdrawn).await;
-
-        kill_nodes(&cluster, &[&coordinators, &workers[2..]].concat());
-        restore_nodes(&[coordinators[0], workers[2]], "old");
-        start_nodes(&cluster, &[&coordinators, &workers[..3]].concat());
-        wait_for_helper_workers(&cluster, 3).await;
-        wait_for_status(&cluster, Party::Helper, "the helper is synchronized", |status| status.is_synchronized).await;
-        sleep(RECORD_DELAY).await;
-        let output = run_duet(directory, LEADER_APPROVAL).await;
-        assert!(!output.contains("it is published"), "the withdrawn change is agreed");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "too few of the workers that stored the approval")]
-    async fn a_restore_revives_no_witnesses_of_a_confirmed_withdrawal() {
-        let (directory, cluster) = start_cluster_with_four_workers().await;
-        let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-        let (witnesses, others) = workers.split_at(2);
-        back_up_running_node(&cluster, coordinators[0]);
-        kill_nodes(&cluster, others);
-        wait_for_helper_workers(&cluster, 2).await;
-        run_duet(directory, OTHER_HELPER_APPROVAL).await;
-        run_duet(directory, HELPER_WITHDRAWAL).await;
-
-        kill_nodes(&cluster, &coordinators);
-        restore_nodes(&coordinators, "old");
-        start_nodes(&cluster, &[&coordinators, others].concat());
-        wait_for_helper_workers(&cluster, 4).await;
-        kill_nodes(&cluster, witnesses);
-        wait_for_helper_workers(&cluster, 2).await;
-        run_duet(directory, HELPER_APPROVAL).await;
-        run_duet(directory, HELPER_WITHDRAWAL).await;
+    async fn a_worker_that_is_restored_to_between_the_approval_and_its_withdrawal_is_no_witness() {
+        assert_restored_worker_is_no_witness(false).await;
     }
 }

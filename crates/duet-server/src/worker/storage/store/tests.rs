@@ -334,7 +334,7 @@ async fn no_read_error_discards_the_ledger_record() {
     let store = open_faulty_store(&disk, 0);
     let mut record = LedgerRecord::default();
     record.settings.is_paused = true;
-    let record = (record, DiskId(7));
+    let record = (record, DiskId(7), None);
     let content = borsh::to_vec(&record).unwrap();
     disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &hash_bytes(&content).0].concat().into());
     for errno in (1..=133).map(Errno::from_raw_os_error).filter(|errno| *errno != Errno::NOENT) {
