@@ -10,7 +10,7 @@
 no revision, because that could conflict with a later approval. An approval reuses the last set if a quorum of it runs, so the list grows only when a quorum is lost.
 It has no fixed bound, because dropping a set would bring the bug back.
 
-**Cost.** If the witnesses of a failed withdrawal are gone, later withdrawals apply but fail until the first approval after an agreed change. Workers learn of a confirmation only
-with the next approval, so after a restore a withdrawal can need the witnesses of a confirmed one again. Each withdrawal takes one more log entry.
+**Cost.** If the witnesses of a failed withdrawal are gone, later withdrawals apply but fail until the first approval after an agreed change.
+Each withdrawal takes one more log entry.
 
 **Test.** `a_withdrawal_needs_the_witnesses_of_an_earlier_approval_until_that_is_withdrawn_or_void`.

@@ -37,5 +37,5 @@ pub use ledger::Ledger;
 pub use policy::{Policy, RetentionPolicy};
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
-pub use settings::{Settings, TermId, WitnessSetId};
+pub use settings::{PauseId, Settings, TermId, WitnessSetId};
 pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard, RoundAge};

@@ -64,6 +64,10 @@ pub(crate) enum SettingKey {
     Drain(String),
 }
 
+/// Identifies the change that began a pause.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PauseId(Revision);
+
 /// Identifies one change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Revision {
@@ -85,6 +89,16 @@ impl Settings {
     pub fn covers(&self, other: &Self) -> bool {
         self.first_key_expiry >= other.first_key_expiry
             && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision::new(term_id, number)))
+    }
+
+    /// Returns the pause that is in effect.
+    pub fn get_pause_id(&self) -> Option<PauseId> {
+        self.revisions.get(&SettingKey::Pause).filter(|_| self.is_paused).copied().map(PauseId)
+    }
+
+    /// Returns whether this copy includes the pause `id`, which may have ended.
+    pub fn covers_pause(&self, id: PauseId) -> bool {
+        self.has_revision(id.0)
     }
 
     /// Takes each later value of `other`. Of two concurrent changes, each made without the other, this copy's wins.

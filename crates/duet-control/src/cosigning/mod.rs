@@ -6,6 +6,7 @@
 
 mod changes;
 mod mismatch;
+mod pauses;
 mod pending;
 mod review;
 mod status;
@@ -17,6 +18,7 @@ pub use changes::{ApprovalSummary, ChangeStatus};
 use duet_ledger::{Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
 use duet_protocol::{Day, Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
+use pauses::KnownPauses;
 pub use pending::{Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs};
 pub use review::Decision;
 use review::ReviewState;
@@ -41,6 +43,7 @@ pub struct Cosigner {
     pending_since: Option<Duration>,
     is_synchronized: bool,
     mismatch_detector: MismatchDetector,
+    pauses: KnownPauses,
     review: ReviewState,
 }
 
@@ -58,6 +61,7 @@ impl Cosigner {
             pending_since: None,
             is_synchronized: false,
             mismatch_detector: MismatchDetector::default(),
+            pauses: KnownPauses::default(),
             review: ReviewState::default(),
         }
     }
@@ -67,6 +71,7 @@ impl Cosigner {
         if let Some(directory) = status.directory.take() {
             self.peer_directory = Some((hash_directory(&directory), directory));
         }
+        self.pauses.handle_report(status.pauses);
         self.peer_status = Some((now, status));
     }
 
@@ -114,7 +119,7 @@ impl Cosigner {
     /// Returns which operators have paused the rounds, if any has.
     pub fn describe_pause(&self, settings: &Settings) -> Option<&'static str> {
         let is_peer_paused = self.peer_status.as_ref().is_some_and(|(_, status)| status.is_paused);
-        match (settings.is_paused, is_peer_paused, self.party) {
+        match (self.has_own_pause(settings), is_peer_paused, self.party) {
             (false, false, _) => None,
             (true, true, _) => Some("rounds are paused by both operators"),
             (true, false, Party::Leader) | (false, true, Party::Helper) => Some("rounds are paused by the leader"),
@@ -217,7 +222,8 @@ impl Cosigner {
             is_synchronized: self.is_synchronized,
             acked_block: None,
             open_round: ledger.get_chain().get_open_round(),
-            is_paused: ledger.get_settings().is_paused,
+            is_paused: self.has_own_pause(ledger.get_settings()),
+            pauses: self.create_pause_report(ledger.get_settings()),
             is_catching_up: scheduler.is_catching_up(),
             is_cut_off: scheduler.is_cut_off(),
             is_term_new: now < EPOCH_DURATION,

@@ -70,13 +70,13 @@ pub fn check_agreement(ledger: &Ledger, body: &BlockBody) -> Result<(), Objectio
     if is_approved { Ok(()) } else { Err(Objection::Unapproved) }
 }
 
-/// Fails if `body` has an entry that this operator's own pause holds back. Agreed changes and reversals proceed.
-pub fn check_pause(ledger: &Ledger, body: &BlockBody) -> Result<(), Objection> {
+/// Fails if this operator `is_paused`, and `body` has an entry that a pause holds back. Agreed changes and reversals proceed.
+pub fn check_pause(ledger: &Ledger, body: &BlockBody, is_paused: bool) -> Result<(), Objection> {
     let chain = ledger.get_chain();
     let is_change_waiting = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
     let is_held_back =
         !body.submissions.is_empty() || body.seal.is_some() && !is_change_waiting && !chain.has_reversal_only();
-    if ledger.get_settings().is_paused && is_held_back { Err(Objection::Paused) } else { Ok(()) }
+    if is_paused && is_held_back { Err(Objection::Paused) } else { Ok(()) }
 }
 
 /// Fails unless withdrawing this operator's approval keeps its change from being applied. A repeated withdrawal succeeds.

@@ -7,6 +7,7 @@ use duet_ledger::{AckedBlock, Attestation, Endorsement};
 use duet_protocol::{Digest, Round, SealingKey, Signed, Version};
 use serde::Serialize;
 
+use super::pauses::PauseReport;
 use crate::{ApprovalSummary, ShardBuild, WorkerDirectory, WorkerStatus};
 
 /// What one primary tells the other several times a second.
@@ -20,6 +21,8 @@ pub struct PeerStatus {
     pub open_round: Round,
     /// Whether the administrator has paused the rounds.
     pub is_paused: bool,
+    /// Lets a restored ledger keep a pause that it lacks.
+    pub pauses: PauseReport,
     /// See [`Scheduler::is_catching_up`](crate::Scheduler::is_catching_up).
     pub is_catching_up: bool,
     /// See [`Scheduler::is_cut_off`](crate::Scheduler::is_cut_off).

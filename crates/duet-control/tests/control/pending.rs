@@ -118,7 +118,9 @@ fn a_pause_forbids_uploads_and_seals_unless_a_change_waits() {
     pair.submit_uploads(&[create_upload(0, 0)]);
     let upload = BlockBody { submissions: vec![pair.create_submission(&[create_upload(1, 0)])], ..pair.create_body() };
     let bodies = [upload, BlockBody { seal: Some(Round(0)), ..pair.create_body() }, approve_restore(&mut pair)];
-    let check_bodies = |pair: &LedgerPair| bodies.each_ref().map(|body| check_pause(&pair.helper, body).is_ok());
+    let check_bodies = |pair: &LedgerPair| {
+        bodies.each_ref().map(|body| check_pause(&pair.helper, body, pair.helper.get_settings().is_paused).is_ok())
+    };
     assert_eq!(check_bodies(&pair), [true; 3]);
     pair.helper.apply(Command::Configure(Change::SetPaused(true))).unwrap();
     assert_eq!(check_bodies(&pair), [false, false, true]);

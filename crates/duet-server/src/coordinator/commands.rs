@@ -45,7 +45,7 @@ impl PrimaryState {
             if uses_approval && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
                 return Err(Objection::Unapproved);
             }
-            check_pause(ledger, body)
+            check_pause(ledger, body, cosigner.has_own_pause(ledger.get_settings()))
         })
     }
 

@@ -183,7 +183,7 @@ impl PrimaryState {
                 round_size: cosigner.get_round_size(chain),
                 min_round_size: chain.get_min_round_size(),
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
-                is_paused: settings.is_paused,
+                is_paused: cosigner.has_own_pause(settings),
                 refusal: None,
                 sealing_key_id: sealing_key.value.id,
                 first_needed_key_expiry: key_window.first_needed.min(cosigner.find_peer_valid_expiry(now)),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use duet_control::{Decision, list_block_blobs};
 use duet_ledger::{BlockBody, Command, Proposal};
+use duet_protocol::Party;
 use tokio::time::{Instant, sleep};
 
 use super::term::PrimaryState;
@@ -26,7 +27,10 @@ impl PrimaryState {
             let scheduler = self.scheduler.lock();
             scheduler.count_workers() >= self.coordinator.policy.copy_count || self.has_worker_records(&scheduler)
         };
-        wait_for_workers(|| body.seal.is_none() || has_copy_count_records()).await
+        wait_for_workers(|| body.seal.is_none() || has_copy_count_records()).await?;
+        let needs_report = body.seal.is_some() && self.coordinator.party == Party::Leader;
+        ensure!(!needs_report || self.cosigner.lock().has_pause_report(), "a seal awaits the helper's status");
+        Ok(())
     }
 
     /// Returns once [`Self::has_worker_records`] holds.

@@ -39,6 +39,9 @@ impl PrimaryState {
             self.check_worker_memory(&approval.change)?;
         }
         let Err(error) = self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await else {
+            if let Change::SetPaused(_) = change {
+                self.cosigner.lock().handle_pause_command();
+            }
             self.store_settings(&change, change == Change::SetApproval(None)).await?;
             if let Change::SetApproval(Some(_)) = change {
                 self.send_witness_receipts().await;

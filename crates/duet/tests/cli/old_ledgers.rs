@@ -694,7 +694,8 @@ async fn copy_count_workers_record_an_ack_before_it_is_sent_and_a_new_primary_te
 }
 
 /// Restores the leader to before a pause. The first `stale_count` workers miss that pause, and start before the others.
-async fn assert_restored_leader_keeps_pause(stale_count: usize) {
+/// If `restarts_helper`, the helper's primary cannot report the pause.
+async fn assert_restored_leader_keeps_pause(stale_count: usize, restarts_helper: bool) {
     const ROUND_DEADLINE: Duration = Duration::from_secs(15);
     let (directory, cluster) = start_cluster_with(|options| {
         (options.coordinators_per_operator, options.round_size, options.round_deadline) = (1, 2, ROUND_DEADLINE);
@@ -714,6 +715,11 @@ async fn assert_restored_leader_keeps_pause(stale_count: usize) {
 
     kill_nodes(&cluster, &[&coordinators, witnesses].concat());
     restore_nodes(&coordinators, "old");
+    if restarts_helper {
+        let [helper, _] = list_helper_nodes(&cluster);
+        kill_nodes(&cluster, &helper);
+        start_nodes(&cluster, &helper);
+    }
     start_nodes(&cluster, &[&coordinators, stale].concat());
     tokio::time::sleep(ROUND_DEADLINE + 2 * RECORD_DELAY).await;
     start_nodes(&cluster, witnesses);
@@ -724,7 +730,7 @@ async fn assert_restored_leader_keeps_pause(stale_count: usize) {
 
 #[tokio::test]
 async fn a_restored_leader_seals_no_round_before_its_workers_show_the_pause() {
-    assert_restored_leader_keeps_pause(0).await;
+    tokio::join!(assert_restored_leader_keeps_pause(0, false), assert_restored_leader_keeps_pause(0, true));
 }
 
 /// Restores the helper to a branch that both operators had left, and that is longer than the one with the returned ack.
@@ -847,7 +853,49 @@ async fn a_worker_with_an_unreadable_record_stops_no_round_and_registers_once_th
 
 #[tokio::test]
 async fn a_restored_leader_seals_no_round_if_a_worker_that_missed_the_pause_starts_first() {
-    assert_restored_leader_keeps_pause(1).await;
+    tokio::join!(assert_restored_leader_keeps_pause(1, false), assert_restored_leader_keeps_pause(1, true));
+}
+
+#[tokio::test]
+async fn a_restored_leader_seals_no_round_if_copy_count_workers_that_missed_the_pause_start_first() {
+    assert_restored_leader_keeps_pause(2, false).await;
+}
+
+#[tokio::test]
+async fn a_pause_that_only_the_other_primary_knows_outlasts_failovers_and_ends_with_a_resume() {
+    for [party, peer] in [PARTIES, [Party::Helper, Party::Leader]] {
+        let (directory, cluster) = start_cluster_with_four_workers().await;
+        let (directory, config) = (directory.path(), format!("--config {}/duet.toml", get_party_name(party)));
+        let [coordinators, workers] =
+            [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[party], role));
+        let peer_coordinators = list_nodes(&cluster, &[peer], NodeRole::Coordinator);
+        let wait_for_pause = async |expected| {
+            let has_state =
+                |status: &LedgerStatus| status.is_synchronized && status.peer.is_some() && status.is_paused == expected;
+            wait_for_status(&cluster, party, "the operator shows the state of its pause", has_state).await;
+            let has_state = |status: &LedgerStatus| status.peer.as_ref().is_some_and(|peer| peer.is_paused == expected);
+            wait_for_status(&cluster, peer, "the other operator shows that state", has_state).await;
+        };
+        kill_nodes(&cluster, &workers[..2]);
+        back_up_running_node(&cluster, coordinators[0]);
+        run_duet(directory, &format!("pause {config}")).await;
+        wait_for_pause(true).await;
+        kill_nodes(&cluster, &[&coordinators, &workers[2..]].concat());
+        restore_nodes(&coordinators, "old");
+        start_nodes(&cluster, &[&coordinators, &workers[..2]].concat());
+        for is_paused in [true, false] {
+            if !is_paused {
+                run_duet(directory, &format!("resume {config}")).await;
+            }
+            wait_for_pause(is_paused).await;
+            for nodes in [&peer_coordinators, &coordinators] {
+                kill_nodes(&cluster, nodes);
+                start_nodes(&cluster, nodes);
+                wait_for_pause(is_paused).await;
+            }
+        }
+        open_phones(directory).upload().await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -1126,8 +1174,8 @@ mod known_issues {
     #[tokio::test]
     #[ignore = "known issue"]
     #[should_panic(expected = "a round is sealed during the pause")]
-    async fn a_restored_leader_seals_no_round_if_copy_count_workers_that_missed_the_pause_start_first() {
-        assert_restored_leader_keeps_pause(2).await;
+    async fn a_restored_leader_seals_no_round_if_only_stopped_workers_know_the_pause() {
+        assert_restored_leader_keeps_pause(2, true).await;
     }
 
     #[tokio::test]
