@@ -65,7 +65,7 @@ pub(crate) enum SettingKey {
 }
 
 /// Identifies the change that began a pause.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PauseId(Revision);
 
 /// Identifies one change.

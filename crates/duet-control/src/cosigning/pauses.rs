@@ -2,6 +2,8 @@
 //!
 //! A reminder never enters the settings, so a false one does no more than the other operator's own pause.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{PauseId, Settings};
 
@@ -46,6 +48,11 @@ impl Cosigner {
     /// Returns whether the other primary has reported the pauses in this term.
     pub fn has_pause_report(&self) -> bool {
         self.peer_status.is_some()
+    }
+
+    /// Returns whether the other primary is reachable, and has yet to confirm the pause in `settings` or its end.
+    pub fn is_pause_report_pending(&self, now: Duration, settings: &Settings) -> bool {
+        self.get_peer_status(now).is_some() && self.pauses.own_pause != settings.get_pause_id()
     }
 
     pub(super) fn create_pause_report(&self, settings: &Settings) -> PauseReport {

@@ -43,8 +43,10 @@ impl PrimaryState {
                 self.cosigner.lock().handle_pause_command();
             }
             self.store_settings(&change, change == Change::SetApproval(None)).await?;
-            if let Change::SetApproval(Some(_)) = change {
-                self.send_witness_receipts().await;
+            match change {
+                Change::SetApproval(Some(_)) => self.send_witness_receipts().await,
+                Change::SetPaused(_) => _ = timeout(TIMING.exchange_timeout, self.wait_for_pause_report()).await,
+                _ => {}
             }
             return Ok(());
         };
@@ -121,6 +123,18 @@ impl PrimaryState {
             }
         };
         self.update_settings(update).await.map(drop)
+    }
+
+    /// Returns once the other primary knows whether this operator is paused, or is unreachable.
+    async fn wait_for_pause_report(&self) {
+        let is_pending = || {
+            let (cosigner, now) = (self.cosigner.lock(), self.get_time());
+            self.coordinator.read_ledger(|ledger| cosigner.is_pause_report_pending(now, ledger.get_settings()))
+        };
+        self.exchange_signal.notify_one();
+        while is_pending() {
+            sleep(TIMING.retry_delay).await;
+        }
     }
 
     /// Gives each witness its receipt. One that misses it counts only while all witnesses are registered.
