@@ -12,7 +12,7 @@ A seal first waited for one worker, which could have missed the pause. It now wa
 
 With more workers, `copy_count` that missed the pause can start first. Each primary therefore remembers the revision of the other's pause, and returns it in every status.
 A primary whose settings lack that revision is paused until a worker brings it, or an administrator resumes. The reminder never enters the ledger, so it cannot undo a later `duet resume` that a worker brings.
-The first version failed in about a third of the runs, because `duet pause` returned before the next status. It now waits up to 1.5 s for a reachable primary's reply, and so does `duet resume`.
+The first version failed in 9 of 20 runs, because `duet pause` returned before the next status. It now waits up to 1.5 s for a reachable primary's reply, and so does `duet resume`.
 
 **Cost.** In a new term, such a block holds up the ledger until each operator has `copy_count` workers, and a seal until the leader has the helper's status. A status has up to 51 more bytes.
 

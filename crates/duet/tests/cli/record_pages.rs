@@ -1,0 +1,132 @@
+//! The workers' copies of the records that a checkpoint omits.
+
+use std::fs;
+use std::path::PathBuf;
+
+use duet_config::PARTIES;
+use duet_local::{LocalCluster, Node, NodeRole};
+use duet_protocol::{Party, Round, SignedVersion, Version};
+use duet_server::MissingVersionError;
+use duet_server::api::{GetCheckpoint, PutCheckpoint};
+use duet_server::embedded::RECORD_PAGE_PREFIX;
+use duet_transport::{Role, Side};
+use futures::{StreamExt, stream};
+use tempfile::TempDir;
+
+use crate::old_ledgers::{back_up_running_node, kill_nodes, list_nodes, restore_nodes, start_nodes};
+use crate::support::phones::Phones;
+use crate::support::{TEST_TIMEOUT, start_cluster_with, wait_until};
+
+const ROUND_COUNT: u64 = 300;
+
+async fn start_cluster(worker_count: usize) -> (TempDir, LocalCluster) {
+    start_cluster_with(|options| {
+        (options.round_size, options.coordinators_per_operator, options.workers_per_operator) = (1, 1, worker_count);
+    })
+    .await
+}
+
+/// Backs up the coordinators, publishes [`ROUND_COUNT`] rounds, and returns all records.
+async fn publish_after_backup(directory: &TempDir, cluster: &LocalCluster) -> Vec<SignedVersion> {
+    list_nodes(cluster, &PARTIES, NodeRole::Coordinator).iter().for_each(|node| back_up_running_node(cluster, node));
+    let phones = Phones::open(directory.path()).remove_send_limit();
+    stream::iter(0..ROUND_COUNT).for_each_concurrent(2, async |_| drop(phones.upload().await.unwrap())).await;
+    phones.count_updates(Version(ROUND_COUNT)).await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    stream::iter(0..=ROUND_COUNT).then(async |number| admin.get_version(Version(number)).await.unwrap()).collect().await
+}
+
+/// Restores the helper, and then the leader as soon as the helper has adopted the checkpoint.
+async fn restore_each_operator(cluster: &LocalCluster) {
+    let [leader, helper] = PARTIES.map(|party| list_nodes(cluster, &[party], NodeRole::Coordinator)[0]);
+    let client = cluster.get_rpc_client(Party::Leader, Role::Coordinator).unwrap();
+    let address = helper.rpc.advertised.to_string();
+    let checkpoint = client.call(Side::Peer, &address, GetCheckpoint {}, TEST_TIMEOUT).await.unwrap().unwrap();
+    kill_nodes(cluster, &[leader, helper]);
+    restore_nodes(&[leader, helper], "old");
+    start_nodes(cluster, &[helper]);
+    let (admin, request) = (cluster.get_admin(Party::Helper).unwrap(), PutCheckpoint { checkpoint, pending: None });
+    wait_until("the helper adopts the checkpoint", async || {
+        _ = client.call(Side::Peer, &address, request.clone(), TEST_TIMEOUT).await;
+        admin.get_ledger_status().await.is_ok_and(|status| status.height == request.checkpoint.get_height())
+    })
+    .await;
+    start_nodes(cluster, &[leader]);
+}
+
+/// Fails if an operator declares one of `records` absent before it serves it.
+async fn assert_records_return(cluster: &LocalCluster, records: &[SignedVersion]) {
+    for party in PARTIES {
+        let admin = cluster.get_admin(party).unwrap();
+        for expected in records {
+            wait_until("the operator serves the record", async || {
+                let result = admin.get_version(expected.record.version).await;
+                assert!(!result.as_ref().is_err_and(|error| error.is::<MissingVersionError>()), "the record is lost");
+                result.is_ok_and(|signed| signed == *expected)
+            })
+            .await;
+        }
+        wait_until("the workers serve the list", async || admin.download_list(Round(9)).await.is_ok()).await;
+    }
+}
+
+/// Returns the path of the first page of `worker`, once that exists.
+async fn wait_for_first_page(worker: &Node) -> PathBuf {
+    let find_path = || {
+        let entries = fs::read_dir(&worker.data_directory).unwrap();
+        entries.map(|entry| entry.unwrap().path().join(format!("{RECORD_PAGE_PREFIX}0"))).find(|path| path.exists())
+    };
+    wait_until("the worker has the page", async || find_path().is_some()).await;
+    find_path().unwrap()
+}
+
+#[tokio::test]
+async fn old_records_outlast_the_restore_of_each_operator_before_a_backfill() {
+    let (directory, cluster) = start_cluster(2).await;
+    let records = publish_after_backup(&directory, &cluster).await;
+    restore_each_operator(&cluster).await;
+    assert_records_return(&cluster, &records).await;
+}
+
+#[tokio::test]
+async fn damaged_pages_are_repaired_from_the_ledger_and_skipped_after_a_restore() {
+    let (directory, cluster) = start_cluster(2).await;
+    let records = publish_after_backup(&directory, &cluster).await;
+    let workers = list_nodes(&cluster, &PARTIES, NodeRole::Worker);
+    let paths = [wait_for_first_page(workers[0]).await, wait_for_first_page(workers[3]).await];
+    let intact = fs::read(&paths[0]).unwrap();
+    let damage_pages = || {
+        fs::write(&paths[0], &intact[..100]).unwrap();
+        // The file ends with the oldest records.
+        let mut damaged = intact.clone();
+        damaged[intact.len() * 9 / 10] ^= 1;
+        fs::write(&paths[1], damaged).unwrap();
+    };
+    damage_pages();
+    wait_until("the pages are repaired", async || paths.iter().all(|path| fs::read(path).unwrap() == intact)).await;
+
+    kill_nodes(&cluster, &workers);
+    damage_pages();
+    restore_each_operator(&cluster).await;
+    start_nodes(&cluster, &workers);
+    assert_records_return(&cluster, &records).await;
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the record is lost")]
+    async fn the_records_of_workers_that_are_down_since_consecutive_restores_are_not_absent() {
+        let (directory, cluster) = start_cluster(4).await;
+        let workers = list_nodes(&cluster, &PARTIES, NodeRole::Worker);
+        let (holders, others): (Vec<_>, Vec<_>) = workers.into_iter().partition(|worker| worker.id.index < 2);
+        kill_nodes(&cluster, &others);
+        let records = publish_after_backup(&directory, &cluster).await;
+        kill_nodes(&cluster, &holders);
+        restore_each_operator(&cluster).await;
+        start_nodes(&cluster, &others);
+        assert_records_return(&cluster, &records).await;
+    }
+}
