@@ -27,6 +27,7 @@ use duet_transport::{Method, Padding, Role, RpcError, Side};
 use serde::Serialize;
 
 pub use crate::gateway::{Call, Replies, Reply};
+pub use crate::record_page::RecordPage;
 use crate::{Failure, MemoryFault};
 
 const WORKER: (Side, Role) = (Side::Own, Role::Worker);
@@ -122,6 +123,10 @@ define_methods! {
     /// Returns some of the latest models before `end` that are not in `known_versions`, newest first.
     Primary GetModels { end: Version, known_versions: BTreeSet<Version> } -> Vec<SignedModel>,
         callers: [PEER_COORDINATOR], bulk: true;
+    /// Returns the first page that either operator keeps, and the complete pages whose last record this ledger has.
+    Primary ListRecordPages {} -> (RecordPage, BTreeSet<RecordPage>), callers: [WORKER];
+    /// Returns the records of `page`, newest first, up to the first that this ledger lacks.
+    Primary GetRecordPage { page: RecordPage } -> Vec<Arc<SignedVersion>>, callers: [WORKER];
     /// Returns the versions that this operator keeps. An answer that is out of date names more.
     Primary GetKeptVersions {} -> KeptVersions, callers: [PEER_COORDINATOR];
     /// Returns the part of `candidates` that this operator does not store, if it can tell. Its lists begin at `first_list`.
@@ -207,6 +212,10 @@ define_methods! {
         bulk: true;
     /// Returns the latest model that this worker has recorded, unless it precedes `min_version`.
     Worker GetRecordedModel { min_version: Version } -> Option<SignedModel>, callers: [COORDINATOR];
+    /// Returns the pages of old records for which this worker has a file.
+    Worker ListStoredPages {} -> BTreeSet<RecordPage>, callers: [COORDINATOR];
+    /// Returns this worker's records of `page`, newest first and unverified.
+    Worker ReadStoredPage { page: RecordPage } -> Vec<Arc<SignedVersion>>, callers: [COORDINATOR];
     /// Fails unless this worker's device holds an intact copy of a blob that the worker is not deleting.
     Worker VerifyCopy { id: BlobId } -> (), callers: [WORKER];
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.

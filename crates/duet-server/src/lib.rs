@@ -20,6 +20,7 @@ mod monitor;
 mod options;
 mod ownership;
 mod primary;
+mod record_page;
 mod segment;
 mod stall;
 mod worker;

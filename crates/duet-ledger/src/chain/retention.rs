@@ -456,6 +456,11 @@ impl Chain {
         (versions.start < end).then_some(versions.start..end)
     }
 
+    /// Returns the version from which either operator keeps every record.
+    pub fn get_first_recorded_version(&self) -> Version {
+        self.retention.held.first_listed_version
+    }
+
     /// Returns the latest records in `versions`, newest first, as many as fit in a backfill.
     pub fn list_records(&self, versions: Range<Version>) -> Vec<Arc<SignedVersion>> {
         let records = self.state.history.range(versions.start.min(versions.end)..versions.end).rev();

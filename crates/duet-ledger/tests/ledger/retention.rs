@@ -483,24 +483,3 @@ fn a_backfill_brings_only_signed_operator_updates_and_none_twice() {
     }
     assert_eq!(ledger.get_chain().get_checkpoint(), source.get_checkpoint());
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the record is lost")]
-    fn old_records_outlast_the_restore_of_each_operator_before_a_backfill() {
-        let mut pair = create_pair(Policy { retained_lists: 1000, ..Policy::new(2) });
-        let [mut leader, mut helper] = [pair.leader.clone(), pair.helper.clone()];
-        for _ in 0..300 {
-            pair.fill_round();
-            pair.publish_version();
-        }
-        assert!(pair.get_chain().get_version(Version(10)).is_some());
-        helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
-        leader.apply(Command::Adopt(Box::new(helper.get_chain().export_checkpoint()))).unwrap();
-        let has_record = |ledger: &Ledger| ledger.get_chain().get_version(Version(10)).is_some();
-        assert!(has_record(&leader) || has_record(&helper), "the record is lost");
-    }
-}

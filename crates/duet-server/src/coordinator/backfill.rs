@@ -10,6 +10,7 @@ use duet_control::{AbsentVersions, EvictionTimer, TIMING, WorkerShortage, Worker
 use duet_ledger::{Command, KeptVersions, MissingVersions, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
+use super::record_pages::PageSearch;
 use super::term::PrimaryState;
 use crate::api::{FindMissingVersions, GetKeptVersions, GetModels, GetRecords};
 
@@ -19,13 +20,16 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl PrimaryState {
     pub(super) async fn run_backfill(&self) {
+        let mut page_search = PageSearch::default();
         let mut has_backfilled_models = false;
         let mut eviction_timer = EvictionTimer::new(self.get_time());
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
             let is_synchronized = self.is_synchronized();
-            match self.backfill_records(CALL_TIMEOUT).await {
-                Ok(()) => self.is_backfilled.store(is_synchronized, Ordering::Relaxed),
+            let result = self.backfill_records(CALL_TIMEOUT).await;
+            let has_searched_pages = self.restore_record_pages(&mut page_search).await;
+            match result {
+                Ok(()) => self.is_backfilled.store(is_synchronized && has_searched_pages, Ordering::Relaxed),
                 Err(error) => {
                     tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator")
                 }

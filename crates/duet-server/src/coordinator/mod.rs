@@ -15,6 +15,7 @@ mod ownership;
 mod peer;
 mod queries;
 mod quorum;
+mod record_pages;
 mod refusal;
 mod releases;
 mod review;
@@ -155,6 +156,8 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
             .merge(self.route_ungated(PrimaryState::handle_remove_worker))
+            .merge(self.route(PrimaryState::handle_list_record_pages))
+            .merge(self.route(PrimaryState::handle_get_record_page))
             .merge(match self.party {
                 Party::Leader => {
                     self.route_ungated(PrimaryState::handle_submit).merge(self.route(PrimaryState::handle_seal_round))

@@ -49,7 +49,7 @@ impl PrimaryState {
         let (is_backfilled, listed) = (self.is_backfilled.load(Ordering::Relaxed), find_listed());
         ensure!(
             is_backfilled || !matches!(listed, Some(None)),
-            "the record of version {version} has not yet been copied from the other operator"
+            "the record of version {version} has not yet been copied from the other operator or the workers"
         );
         Ok(listed.flatten().map(Arc::unwrap_or_clone))
     }

@@ -98,7 +98,7 @@ impl PrimaryState {
     }
 
     /// Returns the registered workers with their witness IDs, those without a fault first.
-    fn list_witnesses(&self) -> Vec<(WorkerStatus, u64)> {
+    pub(super) fn list_witnesses(&self) -> Vec<(WorkerStatus, u64)> {
         let scheduler = self.scheduler.lock();
         let (mut workers, ids) = (scheduler.list_workers(), BTreeMap::from_iter(scheduler.list_witnesses()));
         workers.sort_by_key(|worker| worker.state.get_fault().is_some());

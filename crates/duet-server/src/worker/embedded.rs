@@ -12,6 +12,7 @@ pub use super::Worker;
 use super::compute::Compute;
 pub use super::ledger_record::LEDGER_RECORD_FILE;
 pub use super::model_record::MODEL_RECORD_FILE;
+pub use super::record_pages::RECORD_PAGE_PREFIX;
 pub use super::release_log::RELEASE_FILE_PREFIX;
 pub use super::storage::disk::Disk;
 pub use super::storage::store::format_name as format_blob_name;

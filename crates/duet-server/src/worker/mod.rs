@@ -34,6 +34,7 @@ mod network;
 mod operator_updates;
 mod pacing;
 mod problem;
+mod record_pages;
 mod release_log;
 mod session;
 mod storage;
@@ -67,6 +68,7 @@ pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
 use self::pacing::PhonePacer;
+use self::record_pages::PageStore;
 use self::release_log::ReleaseLog;
 use self::session::PrimarySession;
 use self::storage::Storage;
@@ -291,6 +293,7 @@ impl Worker {
             pacer.clone(),
         );
         let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone(), pacer);
+        let page_store = Arc::new(PageStore::new(shared, storage.store.clone()));
         let model_recorder = Arc::<ModelRecorder>::default();
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
@@ -299,6 +302,7 @@ impl Worker {
                 .merge(route(&model_recorder, ModelRecorder::handle_get_model))
                 .merge(network.create_router())
                 .merge(storage.create_router())
+                .merge(page_store.create_router())
                 .merge(loader.create_router())
                 .merge(aggregator.create_router())
                 .merge(ingest.create_router())
@@ -327,6 +331,7 @@ impl Worker {
             shared.clock.clone(),
             move || view.get_directory(Side::Own).members.len(),
         ));
+        loops.spawn(page_store.run());
         loops.spawn(network.run_probes());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());

@@ -14,6 +14,7 @@ mod node;
 mod old_ledgers;
 mod ownership;
 mod parameters;
+mod record_pages;
 mod retention;
 mod setup;
 mod standalone;

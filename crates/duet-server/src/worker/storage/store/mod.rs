@@ -29,9 +29,11 @@ use self::damage::MARKER_PREFIX;
 use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent, is_process_error};
 use super::hang::HangDetector;
 use super::timer::OperationTimer;
+use crate::record_page::RecordPage;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
 use crate::worker::model_record::MODEL_RECORD_FILE;
+use crate::worker::record_pages::parse_page_name;
 use crate::worker::release_log::RELEASE_FILE_PREFIX;
 
 /// The part of the reserve that is for lists, reversals and the writes in progress when the disk becomes full.
@@ -55,6 +57,8 @@ pub(crate) struct BlobStore {
     disk: Box<dyn Disk>,
     /// The release records that the directory held when it was opened.
     release_files: Vec<String>,
+    /// The pages of old records that it held then.
+    record_pages: BTreeSet<RecordPage>,
     timer: OperationTimer,
     pub(super) hang_detector: HangDetector,
     /// When a write last succeeded.
@@ -100,7 +104,7 @@ impl BlobStore {
         corrupt_blobs: Counter,
     ) -> Result<Self> {
         let (mut inventory, mut release_files) = (Inventory::default(), Vec::new());
-        let mut markers = BTreeMap::new();
+        let (mut markers, mut record_pages) = (BTreeMap::new(), BTreeSet::new());
         for (name, size_bytes) in disk.list_files().context("cannot list the stored blobs")? {
             match parse_name(&name) {
                 Some(id) => inventory.insert(id, size_bytes, false),
@@ -108,6 +112,7 @@ impl BlobStore {
                     _ = markers.insert(id, true)
                 }
                 None if name.starts_with(RELEASE_FILE_PREFIX) => release_files.push(name),
+                None if let Some(page) = parse_page_name(&name) => _ = record_pages.insert(page),
                 None if name == LEDGER_RECORD_FILE || name == MODEL_RECORD_FILE => {}
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
@@ -121,6 +126,7 @@ impl BlobStore {
             worker,
             disk,
             release_files,
+            record_pages,
             timer,
             hang_detector: HangDetector::default(),
             write_time,
@@ -143,6 +149,10 @@ impl BlobStore {
 
     pub(crate) fn get_release_files(&self) -> &[String] {
         &self.release_files
+    }
+
+    pub(crate) fn get_record_pages(&self) -> &BTreeSet<RecordPage> {
+        &self.record_pages
     }
 
     /// Returns the blobs whose copies are not known to be damaged.
