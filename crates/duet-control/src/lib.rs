@@ -25,7 +25,7 @@ mod timing;
 pub use clock::ClockEstimate;
 pub use cosigning::{
     ApprovalSummary, ChangeStatus, Cosigner, Decision, Objection, PeerStatus, WithdrawalError, WorkerShortage,
-    check_agreement, check_pause, check_withdrawal, list_block_blobs,
+    check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked,
 };
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use eviction::EvictionTimer;

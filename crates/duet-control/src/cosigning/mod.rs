@@ -19,7 +19,9 @@ use duet_ledger::{Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Polic
 use duet_protocol::{Day, Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 use pauses::KnownPauses;
-pub use pending::{Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs};
+pub use pending::{
+    Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked,
+};
 pub use review::Decision;
 use review::ReviewState;
 pub use status::{PeerStatus, WorkerShortage};

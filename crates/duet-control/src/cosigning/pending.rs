@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Approval, BlobId, Block, BlockBody, Chain, CosignedChange, Ledger, Verdict};
+use duet_ledger::{Approval, BlobId, Block, BlockBody, Chain, CosignedChange, Ledger, Rules, Verdict};
 
 /// Why an operator does not sign a valid block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -70,13 +70,19 @@ pub fn check_agreement(ledger: &Ledger, body: &BlockBody) -> Result<(), Objectio
     if is_approved { Ok(()) } else { Err(Objection::Unapproved) }
 }
 
+/// Returns whether phones can hold acks of `body`, the next block of `chain`. Before [`Rules::V3`] the leader sent them before
+/// its commit. Such a block may wait, but neither a pause nor an early epoch may void it.
+pub fn may_be_acked(chain: &Chain, body: &BlockBody) -> bool {
+    chain.get_rules().max(body.rules) < Rules::V3 && !body.submissions.is_empty()
+}
+
 /// Fails if this operator `is_paused`, and `body` has an entry that a pause holds back. Agreed changes and reversals proceed.
 pub fn check_pause(ledger: &Ledger, body: &BlockBody, is_paused: bool) -> Result<(), Objection> {
     let chain = ledger.get_chain();
     let is_change_waiting = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
     let is_held_back =
         !body.submissions.is_empty() || body.seal.is_some() && !is_change_waiting && !chain.has_reversal_only();
-    if is_paused && is_held_back { Err(Objection::Paused) } else { Ok(()) }
+    if is_paused && is_held_back && !may_be_acked(chain, body) { Err(Objection::Paused) } else { Ok(()) }
 }
 
 /// Fails unless withdrawing this operator's approval keeps its change from being applied. A repeated withdrawal succeeds.

@@ -8,10 +8,11 @@ use duet_control::{
 };
 use duet_ledger::{
     Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCH_DURATION, Endorsement, Ledger,
+    Policy, Rules,
 };
 use duet_protocol::{OperatorSecret, Party, Round, Secret, Signed};
 
-use crate::fixture::{LedgerPair, create_digest, create_upload};
+use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_restores};
 
 fn sign_key(ledger: &Ledger) -> Signed<duet_protocol::SealingKey> {
@@ -126,4 +127,37 @@ fn a_pause_forbids_uploads_and_seals_unless_a_change_waits() {
     assert_eq!(check_bodies(&pair), [false, false, true]);
     pair.commit_block(bodies[2].clone());
     assert_eq!(check_bodies(&pair), [false, true, true]);
+}
+
+/// Returns ledgers that have only blocks under `rules`, and such a block with an upload.
+fn create_upload_block(rules: Rules) -> (LedgerPair, BlockBody) {
+    let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
+    pair.commit_block(BlockBody { rules, publication: pair.create_publication(), ..pair.create_body() });
+    let submissions = vec![pair.create_submission(&[create_upload(0, 0)])];
+    let body = BlockBody { rules, submissions, ..pair.create_body() };
+    (pair, body)
+}
+
+#[test]
+fn a_pause_voids_no_block_that_an_earlier_release_may_have_acked() {
+    for (rules, expected) in [(Rules::V1, Ok(())), (Rules::V2, Ok(())), (Rules::V3, Err(Objection::Paused))] {
+        let (pair, body) = create_upload_block(rules);
+        assert_eq!(check_pause(&pair.helper, &body, true), expected, "{rules:?}");
+        assert_eq!(check_pause(&pair.helper, &BlockBody { rules: Rules::V1, ..body }, true), expected, "{rules:?}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A helper that is restored to before its approval looks like one that withdrew it under an earlier release.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a block that may be acked is voided")]
+    fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
+        let (mut pair, body) = create_upload_block(Rules::V2);
+        let backup = pair.helper.clone();
+        let body = BlockBody { agreement: approve_restore(&mut pair).agreement, ..body };
+        assert!(check_agreement(&backup, &body).is_ok(), "a block that may be acked is voided");
+    }
 }

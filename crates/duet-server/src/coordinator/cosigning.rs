@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Objection, TIMING};
+use duet_control::{Objection, TIMING, may_be_acked};
 use duet_ledger::{
     Block, BlockBody, Checkpoint, Command, CosignReply, EPOCH_DURATION, LedgerError, NextBlock, Proposal,
     SubmissionResult,
@@ -147,7 +147,7 @@ impl PrimaryState {
                 self.check_block_releases(|| Command::Commit(Box::new(head.clone()))).await?;
                 let results = block.list_results(&head);
                 // No ack precedes this commit, so a pending block can be voided even if a ledger that the helper has lost
-                // held it.
+                // held it. See `may_be_acked` for the blocks of earlier releases.
                 self.commit_command(Command::Commit(Box::new(head))).await?;
                 self.cosigner.lock().handle_cosigned_block();
                 for (responder, result) in
@@ -229,8 +229,9 @@ impl PrimaryState {
     /// A block that was proposed to an earlier primary is voided, so that the ledger does not wait for a whole epoch.
     fn check_proposal(&self, proposal: &Proposal) -> Result<()> {
         let now = self.get_time();
+        let is_voidable = !self.coordinator.read_chain(|chain| may_be_acked(chain, &proposal.body));
         self.proposal_guard.lock().check_proposal(now, proposal).map_err(|error| match error {
-            LedgerError::EarlyEpoch { .. } if now < EPOCH_DURATION => Objection::UnknownEpochAge.into(),
+            LedgerError::EarlyEpoch { .. } if now < EPOCH_DURATION && is_voidable => Objection::UnknownEpochAge.into(),
             error => error.into(),
         })
     }
