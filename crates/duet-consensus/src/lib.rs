@@ -11,6 +11,7 @@
 //!
 //! `journal/raft-restart.md` has the safety argument.
 
+mod addresses;
 mod application;
 mod blocking;
 mod directory;

@@ -2,12 +2,13 @@
 
 use std::{
     collections::HashMap,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_transport::{Client, Method, Padding, RpcError, Side};
+use duet_transport::{Client, Method, Padding, Role, RpcError, Side};
 use openraft::{
     RaftNetworkFactory,
     alias::SnapshotOf,
@@ -19,14 +20,20 @@ use openraft::{
     },
 };
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::{
+    addresses::{AddressEntry, AddressTable},
+    report::GetReport,
     storage::Snapshot,
     types::{Encoded, Entry, GroupId, Identity, LogId, NodeId, Types, Vote},
 };
 
-/// A vote that arrives later is discarded, which bounds how long a candidate can use a forgotten vote.
+/// A vote is discarded unless the voter has reached its term this long after the request. That bounds how long a candidate
+/// can add voters to a forgotten vote.
 pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a candidate asks a voter that has not answered for its term.
+const TERM_POLL_INTERVAL: Duration = Duration::from_millis(400);
 /// No heartbeat is sent while one is unanswered, and an answer later than this no longer renews the primary's lease.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Heartbeats are padded once a member has confirmed no entries for this long, so that they stop on a link that passes
@@ -59,9 +66,25 @@ pub(crate) struct Recipient {
     pub(crate) node_id: NodeId,
 }
 
+/// The form in which each of Raft's requests is sent.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Envelope<M> {
+    pub(crate) recipient: Recipient,
+    /// The sender's table.
+    pub(crate) addresses: Vec<AddressEntry>,
+    pub(crate) request: M,
+}
+
+impl<M: Method> Method for Envelope<M> {
+    const NAME: &'static str = M::NAME;
+    const SERVER: Role = M::SERVER;
+    const CALLERS: &'static [(Side, Role)] = M::CALLERS;
+    const IS_BULK: bool = M::IS_BULK;
+    type Response = M::Response;
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct AppendEntries {
-    pub(crate) recipient: Recipient,
     pub(crate) vote: Encoded<Vote>,
     pub(crate) previous_log_id: Encoded<Option<LogId>>,
     pub(crate) entries: Encoded<Vec<Entry>>,
@@ -105,7 +128,6 @@ impl From<AppendReply> for AppendResult<Types> {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct RequestVote {
-    pub(crate) recipient: Recipient,
     pub(crate) is_pre_vote: bool,
     pub(crate) vote: Encoded<Vote>,
     pub(crate) last_log_id: Encoded<Option<LogId>>,
@@ -116,7 +138,6 @@ pub(crate) struct RequestVote {
 /// Ends the lease of the primary with `vote`, and asks `successor` to campaign once it has stored `last_log_id`.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct TransferLeadership {
-    pub(crate) recipient: Recipient,
     pub(crate) vote: Encoded<Vote>,
     pub(crate) successor: NodeId,
     pub(crate) last_log_id: Encoded<Option<LogId>>,
@@ -132,7 +153,6 @@ pub(crate) struct VoteReply {
 /// A part of a snapshot's record. The reply to the last part is the recipient's vote after the installation.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotChunk {
-    pub(crate) recipient: Recipient,
     pub(crate) vote: Encoded<Vote>,
     pub(crate) offset: usize,
     pub(crate) is_last: bool,
@@ -147,7 +167,7 @@ define_method!(SnapshotChunk, Encoded<Option<Vote>>, is_bulk = true);
 
 pub(crate) struct Network {
     pub(crate) client: Client,
-    pub(crate) addresses: Arc<[String]>,
+    pub(crate) addresses: Arc<AddressTable>,
     pub(crate) identity: Identity,
     /// openraft uses several [`Peer`]s for one member, which share its entry.
     pub(crate) append_times: HashMap<NodeId, AppendTime>,
@@ -162,21 +182,33 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, node_id: NodeId, address_index: &usize) -> Peer {
         let recipient = Recipient { group: self.identity.group, node_id };
         let append_time = self.append_times.entry(node_id).or_default().clone();
-        Peer { client: self.client.clone(), address: self.addresses[*address_index].clone(), recipient, append_time }
+        Peer {
+            client: self.client.clone(),
+            addresses: self.addresses.clone(),
+            address_index: *address_index,
+            recipient,
+            append_time,
+        }
     }
 }
 
 pub(crate) struct Peer {
     client: Client,
-    address: String,
+    addresses: Arc<AddressTable>,
+    address_index: usize,
     recipient: Recipient,
     append_time: AppendTime,
 }
 
 impl Peer {
     async fn call<M: Method>(&self, request: M, timeout: Duration) -> Result<M::Response, Unreachable<Types>> {
-        let started_at = Instant::now();
-        let response = match self.client.call(Side::Own, &self.address, request, timeout).await {
+        let (started_at, addresses) = (Instant::now(), self.addresses.list_entries());
+        if !self.addresses.is_claim_in(&addresses) {
+            return Err(Unreachable::new(&RpcError::NotSent("another coordinator has replaced this one".to_owned())));
+        }
+        let address = addresses[self.address_index].address.clone();
+        let request = Envelope { recipient: self.recipient, addresses, request };
+        let response = match self.client.call(Side::Own, &address, request, timeout).await {
             // A paused process finds the response before it notices the timeout.
             Ok(_) if started_at.elapsed() > timeout => Err(RpcError::NoAnswer(format!("{} timed out", M::NAME))),
             result => result,
@@ -190,15 +222,32 @@ impl Peer {
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let (vote, last_log_id) = (Encoded(request.vote), Encoded(request.last_log_id));
-        let request = RequestVote {
-            recipient: self.recipient,
-            is_pre_vote,
-            vote,
-            last_log_id,
-            transfer_from: Encoded(request.leadership_transfer_from),
+        let request =
+            RequestVote { is_pre_vote, vote, last_log_id, transfer_from: Encoded(request.leadership_transfer_from) };
+        let (term, deadline) = (request.vote.0.leader_id.term, Instant::now() + VOTE_TIMEOUT);
+        // A voter syncs its vote before it answers, which may take longer than `VOTE_TIMEOUT`.
+        let mut call = pin!(self.call(request, if is_pre_vote { VOTE_TIMEOUT } else { BULK_TIMEOUT }));
+        let reply = tokio::select! {
+            reply = &mut call => Some(reply?).filter(|_| Instant::now() <= deadline),
+            has_reached_term = self.wait_for_term(term, deadline), if !is_pre_vote => {
+                if has_reached_term { Some(call.await?) } else { None }
+            }
         };
-        let reply = self.call(request, VOTE_TIMEOUT).await?;
+        let reply = reply.ok_or_else(|| Unreachable::new(&RpcError::NoAnswer("the vote timed out".to_owned())))?;
         Ok(VoteResponse::new(reply.vote.0, reply.last_log_id.0, reply.is_granted))
+    }
+
+    /// Returns whether the member reports `term` or a later one, durable or not, before `deadline`.
+    async fn wait_for_term(&self, term: u64, deadline: Instant) -> bool {
+        while Instant::now() < deadline {
+            sleep(TERM_POLL_INTERVAL).await;
+            let request = GetReport::new(&self.addresses, self.address_index, None);
+            let reply = request.send(&self.client, &self.addresses.get_address(self.address_index)).await;
+            if reply.and_then(|reply| reply.report.store).is_some_and(|store| store.latest_term >= term) {
+                return Instant::now() <= deadline;
+            }
+        }
+        false
     }
 
     async fn send_snapshot(&self, vote: Vote, record: &[u8]) -> Result<Vote, Unreachable<Types>> {
@@ -206,13 +255,7 @@ impl Peer {
         for (index, bytes) in record.chunks(SNAPSHOT_CHUNK_BYTES).enumerate() {
             let offset = index * SNAPSHOT_CHUNK_BYTES;
             let is_last = offset + bytes.len() == record.len();
-            let chunk = SnapshotChunk {
-                recipient: self.recipient,
-                vote: Encoded(vote),
-                offset,
-                is_last,
-                bytes: bytes.to_vec(),
-            };
+            let chunk = SnapshotChunk { vote: Encoded(vote), offset, is_last, bytes: bytes.to_vec() };
             reply = self.call(chunk, BULK_TIMEOUT).await?.0;
         }
         reply.ok_or_else(|| Unreachable::new(&RpcError::Failed("the snapshot was not installed".to_owned())))
@@ -229,7 +272,6 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let request = AppendEntries {
-            recipient: self.recipient,
             vote: Encoded(request.vote),
             previous_log_id: Encoded(request.prev_log_id),
             entries: Encoded(request.entries),
@@ -269,7 +311,6 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
         let request = TransferLeadership {
-            recipient: self.recipient,
             vote: Encoded(*request.from_leader()),
             successor: *request.to_node_id(),
             last_log_id: Encoded(request.last_log_id().copied()),

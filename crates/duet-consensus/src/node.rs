@@ -11,10 +11,11 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, watch};
 
 use crate::{
+    addresses::AddressTable,
     member::Member,
-    network::{AppendEntries, Heartbeat, Recipient, RequestVote, SnapshotChunk, TransferLeadership},
+    network::{AppendEntries, Envelope, Heartbeat, Recipient, RequestVote, SnapshotChunk, TransferLeadership},
     options::Slot,
-    report::{ForwardGetReport, GetReport, Report, Reports, StoreReport},
+    report::{ForwardGetReport, GetReport, Report, ReportReply, Reports, StoreReport},
     storage::Store,
     types::{Encoded, GroupId, Vote},
 };
@@ -42,7 +43,7 @@ impl Phase {
 
 pub(crate) struct Node {
     pub(crate) slot: Slot,
-    pub(crate) addresses: Arc<[String]>,
+    pub(crate) addresses: Arc<AddressTable>,
     pub(crate) client: Client,
     pub(crate) phase: RwLock<Phase>,
     /// Held while the term of a store without openraft changes, and while openraft starts on it.
@@ -51,6 +52,8 @@ pub(crate) struct Node {
     pub(crate) requests_recovery: AtomicBool,
     /// The supervisor's latest round.
     pub(crate) reports: RwLock<Reports>,
+    /// The address of another process with this index, which keeps this one from claiming it.
+    pub(crate) duplicate_address: RwLock<Option<String>>,
     pub(crate) primary_term: watch::Sender<Option<u64>>,
 }
 
@@ -81,6 +84,7 @@ impl Node {
         let store = StoreReport {
             identity: store.identity,
             term,
+            latest_term: store.log.get_latest_term(),
             was_elected: vote == Some(Vote::new_committed(term, store.identity.node_id)),
             is_running,
             last_log_id: Encoded(store.get_last_log_id()),
@@ -93,26 +97,48 @@ impl Node {
     pub(crate) fn build_router(self: &Arc<Self>) -> Router {
         let router = self.route(Router::new(), |node, request| async move { node.handle_get_report(request).await });
         let router = self.route(router, |node, ForwardGetReport(request)| async move {
-            request.send(&node.client, &node.addresses).await.context("the coordinator does not answer")
+            ensure!(request.slot.index < node.slot.count, "the coordinators' address lists differ");
+            let address = node.addresses.get_address(request.slot.index);
+            request.send(&node.client, &address).await.context("the coordinator does not answer")
         });
-        let router = self.route(router, |node, request: AppendEntries| async move {
-            node.get_recipient(request.recipient)?.handle_append(request).await
+        let router = self.route_to_member(router, |member, request: AppendEntries| async move {
+            member.handle_append(request).await
         });
-        let router = self.route(router, |node, Heartbeat(request, _)| async move {
-            node.get_recipient(request.recipient)?.handle_append(request).await
+        let router =
+            self.route_to_member(
+                router,
+                |member, Heartbeat(request, _)| async move { member.handle_append(request).await },
+            );
+        let router = self
+            .route_to_member(router, |member, request: RequestVote| async move { member.handle_vote(request).await });
+        let router = self.route_to_member(router, |member, request: TransferLeadership| async move {
+            member.handle_transfer(request).await
         });
-        let router = self.route(router, |node, request: RequestVote| async move {
-            node.get_recipient(request.recipient)?.handle_vote(request).await
-        });
-        let router = self.route(router, |node, request: TransferLeadership| async move {
-            node.get_recipient(request.recipient)?.handle_transfer(request).await
-        });
-        self.route(router, |node, request: SnapshotChunk| async move {
-            node.get_recipient(request.recipient)?.handle_snapshot_chunk(request).await
+        self.route_to_member(router, |member, request: SnapshotChunk| async move {
+            member.handle_snapshot_chunk(request).await
         })
     }
 
-    fn route<M, R>(self: &Arc<Self>, router: Router, handler: fn(Arc<Self>, M) -> R) -> Router
+    fn route_to_member<M, R>(self: &Arc<Self>, router: Router, handler: fn(Arc<Member>, M) -> R) -> Router
+    where
+        M: duet_transport::Method,
+        R: Future<Output = Result<M::Response>> + Send + 'static,
+    {
+        self.route(router, move |node, Envelope { recipient, addresses, request }| async move {
+            let member = node.get_recipient(recipient)?;
+            node.addresses.check_claims(&addresses)?;
+            let response = handler(member, request).await?;
+            // A report that has answered a claim in the meantime may lack the effect of this request.
+            node.addresses.check_claims(&addresses)?;
+            Ok(response)
+        })
+    }
+
+    fn route<M, R>(
+        self: &Arc<Self>,
+        router: Router,
+        handler: impl Fn(Arc<Self>, M) -> R + Send + Sync + 'static,
+    ) -> Router
     where
         M: duet_transport::Method,
         R: Future<Output = Result<M::Response>> + Send + 'static,
@@ -128,16 +154,19 @@ impl Node {
         Ok(member)
     }
 
-    async fn handle_get_report(self: Arc<Self>, request: GetReport) -> Result<Report> {
+    async fn handle_get_report(self: Arc<Self>, request: GetReport) -> Result<ReportReply> {
         if request.slot != self.slot {
             tracing::warn!(expected = ?request.slot, actual = ?self.slot, "a peer has other coordinator addresses");
             bail!("the coordinators' address lists differ");
         }
+        self.addresses.merge_claims(&request.addresses);
+        // The table is read before the store, so the report includes all that was accepted without its claims.
+        let (address, addresses) = (self.addresses.get_own_address().to_owned(), self.addresses.list_entries());
         if let Some((group, term)) = request.fence {
             // The task keeps the lock until the write is durable, even if the caller gives up.
             tokio::spawn(self.clone().raise_term(group, term)).await??;
         }
-        self.build_report().ok_or_else(|| anyhow::anyhow!("the coordinator has stopped"))
+        Ok(ReportReply { report: self.build_report().context("the coordinator has stopped")?, address, addresses })
     }
 
     async fn raise_term(self: Arc<Self>, group: GroupId, term: u64) -> Result<()> {

@@ -12,8 +12,8 @@ pub struct Options {
     pub directory: PathBuf,
     /// This replica's entry in `addresses`.
     pub address: String,
-    /// The `host:port` of all members, in the same order on each. An address may change between starts,
-    /// but a member's index and the number of members are fixed for the life of a group.
+    /// The `host:port` of all members, in the same order on each. A member's index and the number of members
+    /// are fixed for the life of a group. An address may change between starts: a peer's own `address` overrides its entry.
     pub addresses: Vec<String>,
 }
 

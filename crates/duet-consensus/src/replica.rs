@@ -14,6 +14,7 @@ use tokio::{sync::watch, time::sleep};
 
 use crate::{
     Options, ReplicaStatus, StateMachine,
+    addresses::AddressTable,
     application::Application,
     blocking::spawn_blocking,
     directory::DataDirectory,
@@ -85,7 +86,8 @@ impl<S: StateMachine> Replica<S> {
         initial: S,
         compaction_threshold_bytes: usize,
     ) -> anyhow::Result<(Self, Router)> {
-        let (slot, addresses) = (options.get_slot()?, options.addresses.as_slice().into());
+        let slot = options.get_slot()?;
+        let addresses = Arc::new(AddressTable::new(options.addresses.clone(), slot.index));
         let (directory, store, requests_recovery) = spawn_blocking(move || {
             let directory = DataDirectory::lock(&options)?;
             let (store, requests_recovery) = (directory.load()?, directory.has_recreate_request()?);
@@ -101,6 +103,7 @@ impl<S: StateMachine> Replica<S> {
             term_lock: tokio::sync::Mutex::default(),
             requests_recovery: requests_recovery.into(),
             reports: RwLock::new(Reports(vec![None; slot.count])),
+            duplicate_address: RwLock::default(),
             primary_term: watch::Sender::new(None),
         });
 
@@ -169,7 +172,7 @@ impl<S: StateMachine> Replica<S> {
     ///
     /// It returns when the term has ended here. If that voter does not win, any member may be elected, this one too.
     pub async fn transfer_leadership(&self, address: Option<&str>) -> anyhow::Result<()> {
-        let find_index = |address| self.node.addresses.iter().position(|other| other == address);
+        let find_index = |address| self.node.addresses.find_configured_index(address);
         let index = address.map(|address| find_index(address).context("the address is not a member's")).transpose()?;
         let term = self.get_primary_term()?;
         self.get_serving_member(term)?.transfer_leadership(term, index).await?;

@@ -8,6 +8,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
 
 use crate::{
+    addresses::{AddressEntry, AddressTable},
     network::define_method,
     options::{Slot, get_majority},
     types::{Encoded, GroupId, Identity, LogId, Membership, NodeId},
@@ -19,34 +20,50 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const FORWARD_DELAY: Duration = Duration::from_millis(300);
 
 /// Asks for a [`Report`].
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GetReport {
     /// The slot that the caller expects at this address.
     pub(crate) slot: Slot,
     /// Asks a member of this group to first raise its term to this one, unless it follows a live primary.
     pub(crate) fence: Option<(GroupId, u64)>,
+    pub(crate) addresses: Vec<AddressEntry>,
 }
 
-define_method!(GetReport, Report, is_bulk = false);
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReportReply {
+    pub(crate) report: Report,
+    /// The own address of the process that answers.
+    pub(crate) address: String,
+    /// Its table, after it has merged the request's.
+    pub(crate) addresses: Vec<AddressEntry>,
+}
+
+define_method!(GetReport, ReportReply, is_bulk = false);
 
 /// Asks a member to send this request to the address of its slot, and to return the answer.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForwardGetReport(pub(crate) GetReport);
 
-define_method!(ForwardGetReport, Report, is_bulk = false);
+define_method!(ForwardGetReport, ReportReply, is_bulk = false);
 
 impl GetReport {
-    /// Returns the report of the member in `slot`, or `None` if it does not answer.
-    pub(crate) async fn send(self, client: &Client, addresses: &[String]) -> Option<Report> {
-        let result = client.call(Side::Own, addresses.get(self.slot.index)?, self, REPORT_TIMEOUT).await;
+    pub(crate) fn new(table: &AddressTable, index: usize, fence: Option<(GroupId, u64)>) -> Self {
+        let addresses = table.list_entries();
+        Self { slot: Slot { index, count: addresses.len() }, fence, addresses }
+    }
+
+    /// Returns the reply of the process at `address`, or `None` if it does not answer for `slot`.
+    pub(crate) async fn send(self, client: &Client, address: &str) -> Option<ReportReply> {
+        let result = client.call(Side::Own, address, self, REPORT_TIMEOUT).await;
         result.inspect_err(|error| tracing::debug!(%error, "no report from a coordinator")).ok()
     }
 
     /// Like [`Self::send`], through the first of the other peers of `own_index` that reaches that member.
-    async fn forward(self, client: &Client, addresses: &[String], own_index: usize) -> Option<Report> {
-        let proxies = (0..addresses.len()).filter(|index| ![own_index, self.slot.index].contains(index));
+    async fn forward(&self, client: &Client, own_index: usize) -> Option<ReportReply> {
+        let proxies = (0..self.slot.count).filter(|index| ![own_index, self.slot.index].contains(index));
         let call = |index: usize| {
-            client.call(Side::Own, &addresses[index], ForwardGetReport(self), REPORT_TIMEOUT - FORWARD_DELAY)
+            let request = ForwardGetReport(self.clone());
+            client.call(Side::Own, &self.addresses[index].address, request, REPORT_TIMEOUT - FORWARD_DELAY)
         };
         let mut calls: FuturesUnordered<_> = proxies.map(call).collect();
         while let Some(result) = calls.next().await {
@@ -56,6 +73,35 @@ impl GetReport {
         }
         None
     }
+}
+
+/// Asks all peers at once, and merges their claims into `table`. The entry of `own_slot` stays `None`. With `uses_proxies`,
+/// a broken link hides no peer.
+pub(crate) async fn collect_replies(
+    client: &Client,
+    table: &AddressTable,
+    own_slot: Slot,
+    fence: Option<(GroupId, u64)>,
+    uses_proxies: bool,
+) -> Vec<Option<ReportReply>> {
+    let calls = (0..own_slot.count).map(|index| async move {
+        if index == own_slot.index {
+            return None;
+        }
+        let request = GetReport::new(table, index, fence);
+        let forward = async {
+            sleep(FORWARD_DELAY).await;
+            request.forward(client, own_slot.index).await
+        };
+        let reply = tokio::select! {
+            Some(reply) = request.clone().send(client, &request.addresses[index].address) => reply,
+            Some(reply) = forward, if uses_proxies => reply,
+            else => return None,
+        };
+        table.merge_claims(&reply.addresses);
+        Some(reply)
+    });
+    join_all(calls).await
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -69,7 +115,10 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoreReport {
     pub(crate) identity: Identity,
+    /// The durable term.
     pub(crate) term: u64,
+    /// The term of the latest vote, which the member may still be writing.
+    pub(crate) latest_term: u64,
     /// Whether the member won the election of `term`.
     pub(crate) was_elected: bool,
     /// Whether the member takes part in Raft.
@@ -91,30 +140,13 @@ impl StoreReport {
 pub(crate) struct Reports(pub(crate) Vec<Option<Report>>);
 
 impl Reports {
-    /// Asks all peers at once. The entry at `own_index` stays `None`. With `uses_proxies`, a broken link hides no peer.
-    pub(crate) async fn collect(
-        client: &Client,
-        addresses: &[String],
-        own_index: usize,
-        fence: Option<(GroupId, u64)>,
-        uses_proxies: bool,
-    ) -> Self {
-        let calls = (0..addresses.len()).map(|index| async move {
-            if index == own_index {
-                return None;
-            }
-            let request = GetReport { slot: Slot { index, count: addresses.len() }, fence };
-            let forward = async {
-                sleep(FORWARD_DELAY).await;
-                request.forward(client, addresses, own_index).await
-            };
-            tokio::select! {
-                Some(report) = request.send(client, addresses) => Some(report),
-                Some(report) = forward, if uses_proxies => Some(report),
-                else => None,
-            }
-        });
-        Self(join_all(calls).await)
+    /// Keeps the reports of the peers that hold their index, and know that this process holds its own.
+    pub(crate) fn from_replies(table: &AddressTable, replies: Vec<Option<ReportReply>>) -> Self {
+        let get_report = |(index, reply): (usize, Option<ReportReply>)| {
+            let ReportReply { report, address, addresses } = reply?;
+            (table.is_claim_in(&addresses) && address == table.get_address(index)).then_some(report)
+        };
+        Self(replies.into_iter().enumerate().map(get_report).collect())
     }
 
     pub(crate) fn iter_answers(&self) -> impl Iterator<Item = &Report> {

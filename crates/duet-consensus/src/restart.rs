@@ -25,7 +25,7 @@ pub(crate) enum Decision {
 /// Decides for the member `own`. `reports` includes its own report, and `fence_term` is its earlier `Fence` decision.
 pub(crate) fn decide_restart(own: &Identity, reports: &Reports, fence_term: Option<u64>) -> Decision {
     let stores = || reports.iter_group(own.group);
-    let term = stores().map(|store| store.term).max().unwrap_or(0);
+    let term = stores().map(|store| store.latest_term).max().unwrap_or(0);
     let newest_log_id = reports.get_newest_log_id(own.group);
     // With every address heard, no surviving disk can know more. This includes peers whose disks were lost.
     if reports.is_complete() {
@@ -60,6 +60,7 @@ mod tests {
         StoreReport {
             identity: Identity { group: GroupId::default(), node_id: index as u64 + 1, slot: Slot { index, count } },
             term,
+            latest_term: term,
             was_elected: false,
             is_running: true,
             last_log_id: Encoded(Some(LogId::new_term_index(1, last_index))),
@@ -110,6 +111,19 @@ mod tests {
         assert_eq!(decide_for_first(create_reports([1, 5, 5, 3]), Some(5)), Decision::Fence { term: 5 });
         let expected = Decision::Start { term: 6, log_floor: Some(LogId::new_term_index(1, 3)) };
         assert_eq!(decide_for_first(create_reports([1, 5, 6, 5]), Some(5)), expected);
+    }
+
+    /// The silent member 4 may hold a forgotten vote of term 5, and get the one that member 2 is writing.
+    #[test]
+    fn vote_that_is_not_durable_raises_the_term_but_is_no_fence() {
+        let mut stores = [0, 1, 2, 3].map(|index| create_report(index, 5, 4, 3));
+        (stores[1].was_elected, stores[2].latest_term) = (true, 5);
+        let create_reports = |stores: [StoreReport; 4]| {
+            stores.into_iter().map(|store| Some(create_answer(store))).chain([None]).collect()
+        };
+        assert_eq!(decide_for_first(create_reports(stores.clone()), None), Decision::Fence { term: 6 });
+        let stores = stores.map(|store| StoreReport { latest_term: 6, ..store });
+        assert_eq!(decide_for_first(create_reports(stores), Some(6)), Decision::Fence { term: 6 });
     }
 
     #[test]

@@ -87,6 +87,9 @@ pub enum Problem {
     /// All members answer, so this ends by itself.
     #[error("electing a primary")]
     Electing,
+    /// The process at this address has the same index in its list of addresses.
+    #[error("this coordinator also runs at {0}: stop one of the two")]
+    Duplicate(String),
 }
 
 pub(crate) fn build_status(node: &Node) -> ReplicaStatus {
@@ -106,15 +109,17 @@ pub(crate) fn build_status(node: &Node) -> ReplicaStatus {
     let membership = phase.get_store().map(|store| store.get_membership()).unwrap_or_default();
     let members = membership.nodes().map(|(&node_id, &index)| MemberStatus {
         node_id,
-        address: node.addresses[index].clone(),
+        address: node.addresses.get_address(index),
         is_voter: membership.voter_ids().any(|id| id == node_id),
         is_reachable: reports.iter_stores().any(|store| store.identity.node_id == node_id),
     });
     let problem = primary_address.is_none().then(|| {
         let silent_peers =
             reports.0.iter().enumerate().filter(|(index, report)| report.is_none() && *index != node.slot.index);
-        let silent_addresses: Vec<_> = silent_peers.map(|(index, _)| node.addresses[index].clone()).collect();
-        if reports.is_quorum_lost() {
+        let silent_addresses: Vec<_> = silent_peers.map(|(index, _)| node.addresses.get_address(index)).collect();
+        if let Some(address) = node.duplicate_address.read().clone() {
+            Problem::Duplicate(address)
+        } else if reports.is_quorum_lost() {
             Problem::QuorumLost
         } else if !silent_addresses.is_empty() {
             Problem::Unreachable(silent_addresses)
@@ -146,7 +151,7 @@ pub(crate) fn find_primary_address(node: &Node, metrics: &Metrics) -> Option<Str
             && !node.reports.read().is_quorum_lost()
     };
     let index = metrics.membership_config.get_node(&primary_id).filter(|_| is_live)?;
-    node.addresses.get(*index).cloned()
+    Some(node.addresses.get_address(*index))
 }
 
 #[cfg(test)]

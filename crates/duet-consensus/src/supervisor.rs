@@ -1,13 +1,14 @@
 //! Moves a replica through its phases, on the reports that it keeps collecting from its peers.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     mem,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use futures::future::join_all;
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -23,7 +24,7 @@ use crate::{
     network::{Network, VOTE_TIMEOUT},
     node::{Node, Phase},
     recovery::{self, decide_recovery},
-    report::Reports,
+    report::{GetReport, ReportReply, Reports, collect_replies},
     restart::{self, Decision},
     storage::Store,
     types::{GroupId, LogId, NodeId},
@@ -77,7 +78,7 @@ impl Supervisor {
             Phase::Empty => self.wait_for_group().await,
             Phase::Restarting(store) => self.wait_for_restart_rule(store).await,
             Phase::Running(member) => tokio::select! {
-                transition = self.maintain_group(&member) => transition,
+                transition = self.maintain_group(&member) => transition?,
                 failure = run_monitor(&member, &self.node.primary_term, self.compaction_threshold_bytes) => {
                     match failure? {}
                 }
@@ -114,13 +115,17 @@ impl Supervisor {
 
     async fn wait_for_restart_rule(&self, store: Store) -> Transition {
         let (identity, started_at) = (store.identity, Instant::now());
-        let mut fence_term = None;
+        let (mut fence_term, mut claim) = (None, self.node.addresses.get_own_entry());
         loop {
             // Before this, a silent peer may still be collecting votes in an election that the disk has forgotten.
             let has_outlasted_votes = started_at.elapsed() > VOTE_TIMEOUT;
             let reports = self.collect_reports(fence_term.map(|term| (identity.group, term))).await;
             if let Some(transition) = self.find_group_change(identity.group, &reports) {
                 return transition;
+            }
+            // Another process may have taken part with this index since the fence.
+            if mem::replace(&mut claim, self.node.addresses.get_own_entry()) != claim {
+                fence_term = None;
             }
             if reports.is_complete() || has_outlasted_votes {
                 match restart::decide_restart(&identity, &reports, fence_term) {
@@ -138,15 +143,16 @@ impl Supervisor {
         }
     }
 
-    async fn maintain_group(&self, member: &Member) -> Transition {
-        let group = member.store.identity.group;
+    async fn maintain_group(&self, member: &Member) -> Result<Transition> {
+        let (group, addresses) = (member.store.identity.group, &self.node.addresses);
         loop {
             let reports = self.collect_reports(None).await;
+            ensure!(addresses.has_claim(), "the coordinator at {} has replaced it", addresses.get_own_entry().address);
             if let Some(transition) = self.find_group_change(group, &reports) {
-                return transition;
+                return Ok(transition);
             }
             if member.has_diverged.load(Ordering::Relaxed) {
-                return Transition::Abandon;
+                return Ok(Transition::Abandon);
             }
             if reports.is_complete() {
                 member.lower_log_floor(reports.get_newest_log_id(group));
@@ -161,14 +167,45 @@ impl Supervisor {
     async fn collect_reports(&self, fence: Option<(GroupId, u64)>) -> Reports {
         let node = &self.node;
         // To start, a member may need the reports of all peers. Once it runs, it needs the links themselves.
-        let uses_proxies = node.get_member().is_none();
-        let mut reports = Reports::collect(&node.client, &node.addresses, node.slot.index, fence, uses_proxies).await;
+        let is_starting = node.get_member().is_none();
+        let replies = collect_replies(&node.client, &node.addresses, node.slot, fence, is_starting).await;
+        if is_starting {
+            self.claim_index(&replies).await;
+        }
+        let mut reports = Reports::from_replies(&node.addresses, replies);
         reports.0[node.slot.index] = node.build_report();
         let previous_reports = mem::replace(&mut *node.reports.write(), reports.clone());
         if reports.is_quorum_lost() && !previous_reports.is_quorum_lost() {
             tracing::error!("{}", crate::Problem::QuorumLost);
         }
         reports
+    }
+
+    /// Claims this process's index once a peer has answered, unless another process answers for it.
+    async fn claim_index(&self, replies: &[Option<ReportReply>]) {
+        let node = &self.node;
+        let needs_claim = !node.addresses.has_claim() && (node.slot.count == 1 || replies.iter().any(Option::is_some));
+        let duplicate_address = if needs_claim { self.find_duplicate(replies).await } else { None };
+        if needs_claim && duplicate_address.is_none() {
+            node.addresses.claim_index(get_unix_time().as_millis() as u64);
+        }
+        if mem::replace(&mut *node.duplicate_address.write(), duplicate_address.clone()).is_none()
+            && let Some(address) = duplicate_address
+        {
+            tracing::error!("{}", crate::Problem::Duplicate(address));
+        }
+    }
+
+    /// Returns the address of another process that answers where a peer expects this one.
+    async fn find_duplicate(&self, replies: &[Option<ReportReply>]) -> Option<String> {
+        let Node { addresses: table, slot, client, .. } = &*self.node;
+        let entries = replies.iter().flatten().filter_map(|reply| reply.addresses.get(slot.index));
+        let mut addresses: BTreeSet<_> = entries.map(|entry| entry.address.as_str()).collect();
+        addresses.remove(table.get_own_address());
+        let probes = addresses.into_iter().map(|address| GetReport::new(table, slot.index, None).send(client, address));
+        // An old address may be another name of this process's socket.
+        let mut responders = join_all(probes).await.into_iter().flatten().map(|reply| reply.address);
+        responders.find(|address| address != table.get_own_address())
     }
 
     /// A new ID has promised nothing, so the restart rule does not apply to it.

@@ -85,6 +85,11 @@ impl Log {
         self.get_vote().map_or(0, |vote| vote.leader_id.term)
     }
 
+    /// Returns the term of the latest vote, durable or not.
+    pub(crate) fn get_latest_term(&self) -> u64 {
+        self.state.lock().latest_term
+    }
+
     /// Whether the election of the latest vote may still be waiting for disks that are as slow as this one.
     pub(crate) fn is_election_syncing(&self) -> bool {
         self.state.lock().vote_write.is_some_and(|(started_at, ended_at)| {

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -59,8 +59,8 @@ pub struct Group {
     next_value: u64,
     processes: Vec<Option<Process>>,
     listen_addresses: Vec<watch::Sender<Option<SocketAddr>>>,
-    /// By source and then by destination.
-    proxies: Vec<Vec<Proxy>>,
+    /// By destination.
+    proxies: Vec<Proxy>,
     tls: Tls,
     root: TempDir,
 }
@@ -82,15 +82,15 @@ impl Group {
         let tls = Tls::load(&credential_path, &own.certificate_pem, &peer.certificate_pem, affiliation).unwrap();
 
         let listen_addresses: Vec<_> = (0..member_count).map(|_| watch::Sender::new(None)).collect();
-        let (mut proxies, mut options) = (Vec::new(), Vec::new());
-        for index in 0..member_count {
-            let starts = listen_addresses.iter().map(|address| Proxy::start(address.subscribe()));
-            let member_proxies = futures::future::join_all(starts).await;
-            let addresses: Vec<_> = member_proxies.iter().map(|proxy| proxy.address.clone()).collect();
-            let directory = root.path().join(format!("member-{index}"));
-            options.push(Options { directory, address: addresses[index].clone(), addresses });
-            proxies.push(member_proxies);
-        }
+        let starts = listen_addresses.iter().map(|address| Proxy::start(address.subscribe()));
+        let proxies = futures::future::join_all(starts).await;
+        let addresses: Vec<_> = proxies.iter().map(|proxy| proxy.address.clone()).collect();
+        let create_options = |index: usize| Options {
+            directory: root.path().join(format!("member-{index}")),
+            address: addresses[index].clone(),
+            addresses: addresses.clone(),
+        };
+        let options = (0..member_count).map(create_options).collect();
         let processes = (0..member_count).map(|_| None).collect();
         Self { options, committed: Vec::new(), next_value: 0, processes, listen_addresses, proxies, tls, root }
     }
@@ -107,8 +107,23 @@ impl Group {
         group
     }
 
+    /// Adds a stopped process with a new address and a copy of the disk of the stopped member `index`. Returns its index in
+    /// `options`. No other process has that address in its list.
+    pub async fn copy_to_new_address(&mut self, index: usize) -> usize {
+        let listen_address = watch::Sender::new(None);
+        let proxy = Proxy::start(listen_address.subscribe()).await;
+        let mut addresses = self.options[index].addresses.clone();
+        addresses[index].clone_from(&proxy.address);
+        self.options.push(Options { directory: self.back_up(index), address: proxy.address.clone(), addresses });
+        self.processes.push(None);
+        self.listen_addresses.push(listen_address);
+        self.proxies.push(proxy);
+        self.options.len() - 1
+    }
+
     pub async fn try_start(&mut self, index: usize) -> anyhow::Result<()> {
-        let (options, client) = (self.options[index].clone(), Client::new(self.tls.clone(), None));
+        let (options, client) =
+            (self.options[index].clone(), Client::new(self.tls.clone(), Some(get_source_address(index))));
         let (replica, router) =
             Replica::start_with_compaction_threshold(options, client, History::default(), COMPACTION_THRESHOLD_BYTES)
                 .await?;
@@ -165,10 +180,9 @@ impl Group {
 
     /// Blocks the connections for which `is_blocked(source, destination)` holds, and unblocks all others.
     pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool) {
-        for (source, proxies) in self.proxies.iter().enumerate() {
-            for (destination, proxy) in proxies.iter().enumerate() {
-                proxy.is_blocked.send_replace(is_blocked(source, destination));
-            }
+        for (destination, proxy) in self.proxies.iter().enumerate() {
+            let sources = (0..self.proxies.len()).filter(|source| is_blocked(*source, destination));
+            proxy.blocked_sources.send_replace(sources.map(get_source_address).collect());
         }
     }
 
@@ -232,7 +246,7 @@ impl Group {
         let agrees = |(_, replica): (usize, &Replica<History>)| {
             let status = replica.get_status();
             matches!(status.role, ReplicaRole::Primary | ReplicaRole::Follower)
-                && status.members.len() == self.options.len()
+                && status.members.len() == self.options[0].addresses.len()
                 && status.members.iter().all(|member| member.is_voter)
                 && replica.read(History::take_snapshot) == expected
         };
@@ -271,6 +285,10 @@ impl Group {
     fn describe(&self) -> String {
         self.iter_replicas().map(|(index, replica)| format!("\n{index}: {:?}", replica.get_status())).collect()
     }
+}
+
+fn get_source_address(index: usize) -> IpAddr {
+    IpAddr::from([127, 0, 0, index as u8 + 1])
 }
 
 fn copy_directory(source: &Path, destination: &Path) {

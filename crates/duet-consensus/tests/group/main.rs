@@ -1,5 +1,6 @@
 //! Groups of replicas in one process, over real loopback sockets and real files.
 
+mod addresses;
 mod disks;
 mod fixture;
 mod known_issues;

@@ -1,6 +1,9 @@
-//! A TCP proxy from one member to another, which can hold back all traffic as a partition does.
+//! A TCP proxy to one member, which can hold back all traffic from a source as a partition does.
 
-use std::{io, net::SocketAddr};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+};
 
 use tokio::{
     io::copy_bidirectional,
@@ -11,7 +14,7 @@ use tokio::{
 
 pub struct Proxy {
     pub address: String,
-    pub is_blocked: watch::Sender<bool>,
+    pub blocked_sources: watch::Sender<Vec<IpAddr>>,
     task: JoinHandle<()>,
 }
 
@@ -20,7 +23,7 @@ impl Proxy {
     pub async fn start(target: watch::Receiver<Option<SocketAddr>>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let (is_blocked, receiver) = watch::channel(false);
+        let (blocked_sources, receiver) = watch::channel(Vec::new());
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -30,7 +33,7 @@ impl Proxy {
                 }
             }
         });
-        Self { address, is_blocked, task }
+        Self { address, blocked_sources, task }
     }
 }
 
@@ -40,16 +43,21 @@ impl Drop for Proxy {
     }
 }
 
-async fn forward(mut client: TcpStream, target: SocketAddr, mut is_blocked: watch::Receiver<bool>) -> io::Result<()> {
+async fn forward(
+    mut client: TcpStream,
+    target: SocketAddr,
+    mut blocked_sources: watch::Receiver<Vec<IpAddr>>,
+) -> io::Result<()> {
+    let source = client.peer_addr()?.ip();
     let mut server = TcpStream::connect(target).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let mut copy = std::pin::pin!(copy_bidirectional(&mut client, &mut server));
     loop {
-        let is_forwarding = !*is_blocked.borrow_and_update();
+        let is_forwarding = !blocked_sources.borrow_and_update().contains(&source);
         tokio::select! {
             biased;
-            changed = is_blocked.changed() => changed.map_err(io::Error::other)?,
+            changed = blocked_sources.changed() => changed.map_err(io::Error::other)?,
             result = &mut copy, if is_forwarding => return result.map(drop),
         }
     }
