@@ -25,8 +25,8 @@ use tokio::time::sleep;
 use crate::{
     addresses::{AddressEntry, AddressTable},
     report::GetReport,
-    storage::Snapshot,
-    types::{Encoded, Entry, GroupId, Identity, LogId, NodeId, Types, Vote},
+    storage::{Snapshot, Store},
+    types::{Encoded, Entry, GroupId, LogId, NodeId, Types, Vote},
 };
 
 /// A vote is discarded unless the voter has reached its term this long after the request. That bounds how long a candidate
@@ -168,7 +168,7 @@ define_method!(SnapshotChunk, Encoded<Option<Vote>>, is_bulk = true);
 pub(crate) struct Network {
     pub(crate) client: Client,
     pub(crate) addresses: Arc<AddressTable>,
-    pub(crate) identity: Identity,
+    pub(crate) store: Store,
     /// openraft uses several [`Peer`]s for one member, which share its entry.
     pub(crate) append_times: HashMap<NodeId, AppendTime>,
 }
@@ -180,10 +180,11 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     async fn new_client(&mut self, node_id: NodeId, address_index: &usize) -> Peer {
-        let recipient = Recipient { group: self.identity.group, node_id };
+        let recipient = Recipient { group: self.store.identity.group, node_id };
         let append_time = self.append_times.entry(node_id).or_default().clone();
         Peer {
             client: self.client.clone(),
+            store: self.store.clone(),
             addresses: self.addresses.clone(),
             address_index: *address_index,
             recipient,
@@ -196,6 +197,8 @@ pub(crate) struct Peer {
     client: Client,
     addresses: Arc<AddressTable>,
     address_index: usize,
+    /// The sender's store.
+    store: Store,
     recipient: Recipient,
     append_time: AppendTime,
 }
@@ -224,7 +227,8 @@ impl Peer {
         let (vote, last_log_id) = (Encoded(request.vote), Encoded(request.last_log_id));
         let request =
             RequestVote { is_pre_vote, vote, last_log_id, transfer_from: Encoded(request.leadership_transfer_from) };
-        let (term, deadline) = (request.vote.0.leader_id.term, Instant::now() + VOTE_TIMEOUT);
+        let (term, started_at) = (request.vote.0.leader_id.term, Instant::now());
+        let deadline = started_at + VOTE_TIMEOUT;
         // A voter syncs its vote before it answers, which may take longer than `VOTE_TIMEOUT`.
         let mut call = pin!(self.call(request, if is_pre_vote { VOTE_TIMEOUT } else { BULK_TIMEOUT }));
         let reply = tokio::select! {
@@ -234,6 +238,9 @@ impl Peer {
             }
         };
         let reply = reply.ok_or_else(|| Unreachable::new(&RpcError::NoAnswer("the vote timed out".to_owned())))?;
+        if reply.is_granted && !is_pre_vote {
+            self.store.log.extend_election(term, started_at.elapsed());
+        }
         Ok(VoteResponse::new(reply.vote.0, reply.last_log_id.0, reply.is_granted))
     }
 

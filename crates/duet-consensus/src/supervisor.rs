@@ -241,7 +241,7 @@ impl Supervisor {
         let network = Network {
             client: node.client.clone(),
             addresses: node.addresses.clone(),
-            identity: store.identity,
+            store: store.clone(),
             append_times: HashMap::new(),
         };
         let member = Member::start(store, network, self.application.clone(), log_floor).await?;

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fmt::Debug,
     io, iter, mem,
-    ops::{Bound, RangeBounds},
+    ops::{Bound, Range, RangeBounds},
     sync::Arc,
     time::Duration,
 };
@@ -29,8 +29,11 @@ use crate::{
 /// A replication request ends with the entry that reaches this size: about 40 ms at 100 MB/s.
 const REPLICATION_BATCH_BYTES: usize = 4 << 20;
 
-/// The syncs in sequence from a candidate's vote to its first acknowledgement: each side writes the vote twice.
-const ELECTION_SYNC_COUNT: u32 = 4;
+/// The length of an election in syncs. Each side writes the vote twice before the first acknowledgement. The rest is random,
+/// so that the candidates of a split vote do not campaign together again.
+const ELECTION_SYNC_COUNT: Range<f64> = 4.0..8.0;
+/// A longer sync counts as this long, so that a disk that has hung once delays the next election by at most 2 minutes.
+const MAX_ELECTION_SYNC_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub(crate) struct Log {
@@ -50,8 +53,8 @@ struct State {
     contents: Contents,
     /// The membership entries of `contents`, by index.
     memberships: BTreeMap<u64, (LogId, Membership)>,
-    /// The start and end of the latest write of a vote. The end is `None` during the write.
-    vote_write: Option<(Instant, Option<Instant>)>,
+    /// When the election of the latest vote times out. It is `None` during the write of that vote.
+    election_deadline: Option<Instant>,
     /// The term of the latest vote, durable or not.
     latest_term: u64,
 }
@@ -72,7 +75,8 @@ impl Log {
         spawn_thread("raft-log", run_writer(database, receiver))?;
         let entries = mem::take(&mut contents.entries);
         let latest_term = contents.vote.map_or(0, |vote| vote.leader_id.term);
-        let mut state = State { contents, memberships: BTreeMap::new(), vote_write: None, latest_term };
+        let mut state =
+            State { contents, memberships: BTreeMap::new(), election_deadline: Some(Instant::now()), latest_term };
         state.insert_entries(entries.into_values());
         Ok(Self { state: Arc::new(Mutex::new(state)), syncs: Arc::default(), requests })
     }
@@ -90,11 +94,19 @@ impl Log {
         self.state.lock().latest_term
     }
 
-    /// Whether the election of the latest vote may still be waiting for disks that are as slow as this one.
+    /// Whether the election of the latest vote may still be waiting for disks. It ends with the first commit of its term.
     pub(crate) fn is_election_syncing(&self) -> bool {
-        self.state.lock().vote_write.is_some_and(|(started_at, ended_at)| {
-            ended_at.is_none_or(|ended_at| ended_at.elapsed() < (ended_at - started_at) * ELECTION_SYNC_COUNT)
-        })
+        let State { contents, election_deadline, latest_term, .. } = &*self.state.lock();
+        let has_commit = contents.committed.is_some_and(|log_id| log_id.leader_id.term == *latest_term);
+        election_deadline.is_none_or(|deadline| !has_commit && Instant::now() < deadline)
+    }
+
+    /// Gives the election of `term` time for a voter whose vote has taken `sync_duration`.
+    pub(crate) fn extend_election(&self, term: u64, sync_duration: Duration) {
+        let State { election_deadline, latest_term, .. } = &mut *self.state.lock();
+        if let Some(deadline) = election_deadline.as_mut().filter(|_| *latest_term == term) {
+            *deadline = draw_election_deadline(sync_duration).max(*deadline);
+        }
     }
 
     /// See [`Replica::get_write_latency`](crate::Replica::get_write_latency).
@@ -214,14 +226,14 @@ impl RaftLogStorage<Types> for Log {
         let started_at = Instant::now();
         {
             let mut state = self.state.lock();
-            (state.vote_write, state.latest_term) = (Some((started_at, None)), vote.leader_id.term);
+            (state.election_deadline, state.latest_term) = (None, vote.leader_id.term);
         }
         self.send(Request::Write(Write::Vote(*vote)))?;
         self.wait_for(Request::Sync).await?;
         // Only a durable vote is reported to peers.
         let mut state = self.state.lock();
         state.contents.vote = Some(*vote);
-        state.vote_write = Some((started_at, Some(Instant::now())));
+        state.election_deadline = Some(draw_election_deadline(started_at.elapsed()));
         Ok(())
     }
 
@@ -264,6 +276,10 @@ impl RaftLogStorage<Types> for Log {
         state.memberships = state.memberships.split_off(&(log_id.index + 1));
         self.send(Request::Write(Write::Purge(log_id)))
     }
+}
+
+fn draw_election_deadline(sync_duration: Duration) -> Instant {
+    Instant::now() + sync_duration.min(MAX_ELECTION_SYNC_DURATION).mul_f64(rand::random_range(ELECTION_SYNC_COUNT))
 }
 
 /// Commits all queued writes in one transaction whenever one of them is awaited. It stops at the first error.

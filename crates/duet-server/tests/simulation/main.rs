@@ -14,6 +14,7 @@ mod admin;
 mod changes;
 mod checkers;
 mod disk;
+mod elections;
 mod endpoint;
 mod faults;
 mod faulty_workers;

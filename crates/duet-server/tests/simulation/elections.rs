@@ -1,0 +1,77 @@
+//! Elections among coordinators with slow disks. Each control has syncs of 200 ms.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use duet_protocol::Party;
+use duet_transport::Role;
+use futures::FutureExt;
+
+use crate::disk::DiskMode;
+use crate::endpoint::Message;
+use crate::publication::set_down;
+use crate::scenario::{Options, Scenario, assert_within_limit};
+
+#[test]
+fn a_primary_is_elected_when_syncs_take_two_seconds() {
+    assert_within_limit("seconds without a primary", 90, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+        scenario.run_for(10);
+        let coordinators = scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator);
+        let primary = scenario.world.find_primary(Party::Leader).unwrap();
+        let sync_duration = Duration::from_millis(if has_trigger { 2000 } else { 200 });
+        scenario.set_disk_mode(&coordinators, DiskMode::FixedLatency(sync_duration));
+        scenario.world.stop_process(primary, false);
+        let has_no_primary = |_: &u64| {
+            scenario.run_for(1);
+            scenario.world.find_primary(Party::Leader).is_none()
+        };
+        (0..120).take_while(has_no_primary).count() as u64
+    });
+}
+
+/// The delay exceeds the spread of the election timeouts, so both followers campaign in the same term.
+#[test]
+fn a_split_vote_on_slow_disks_does_not_repeat() {
+    assert_within_limit("seconds without a primary", 90, |directory, has_trigger| {
+        let delays_votes = Arc::new(AtomicBool::new(false));
+        let (carrier_delays_votes, options) = (delays_votes.clone(), Options { phone_count: 0, ..Options::default() });
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            let is_delayed = call.method_name == "raft/RequestVote" && carrier_delays_votes.load(Ordering::Relaxed);
+            async move {
+                if is_delayed {
+                    tokio::time::sleep(Duration::from_millis(600)).await;
+                }
+                endpoint.send(Message::Rpc(call)).await
+            }
+            .boxed()
+        });
+        scenario.run_for(10);
+        delays_votes.store(has_trigger, Ordering::Relaxed);
+        count_seconds_without_primary(&mut scenario, 2, if has_trigger { 2000 } else { 200 })
+    });
+}
+
+#[test]
+fn a_primary_with_a_fast_disk_waits_for_its_only_follower() {
+    assert_within_limit("seconds without a primary", 60, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+        scenario.run_for(10);
+        count_seconds_without_primary(&mut scenario, 1, if has_trigger { 5000 } else { 200 })
+    });
+}
+
+/// Slows the disks of `slow_count` followers, and keeps the primary down for 120 s.
+fn count_seconds_without_primary(scenario: &mut Scenario, slow_count: usize, sync_duration_ms: u64) -> u64 {
+    let primary = scenario.world.find_primary(Party::Leader).unwrap();
+    let mut followers = scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator);
+    followers.retain(|id| *id != primary);
+    scenario.set_disk_mode(&followers[..slow_count], DiskMode::FixedLatency(Duration::from_millis(sync_duration_ms)));
+    set_down(scenario, &[primary], true);
+    let has_no_primary = |_: &u64| {
+        scenario.run_for(1);
+        scenario.world.find_primary(Party::Leader).is_none()
+    };
+    (0..120).filter(has_no_primary).count() as u64
+}
