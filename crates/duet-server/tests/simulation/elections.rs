@@ -11,7 +11,7 @@ use futures::FutureExt;
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
 use crate::publication::set_down;
-use crate::scenario::{Options, Scenario, assert_within_limit};
+use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
 
 #[test]
 fn a_primary_is_elected_when_syncs_take_two_seconds() {
@@ -36,8 +36,9 @@ fn a_primary_is_elected_when_syncs_take_two_seconds() {
 fn a_split_vote_on_slow_disks_does_not_repeat() {
     assert_within_limit("seconds without a primary", 90, |directory, has_trigger| {
         let delays_votes = Arc::new(AtomicBool::new(false));
-        let (carrier_delays_votes, options) = (delays_votes.clone(), Options { phone_count: 0, ..Options::default() });
-        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+        let carrier_delays_votes = delays_votes.clone();
+        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+        start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
             let is_delayed = call.method_name == "raft/RequestVote" && carrier_delays_votes.load(Ordering::Relaxed);
             async move {
                 if is_delayed {
