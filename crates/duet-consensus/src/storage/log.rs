@@ -55,6 +55,8 @@ struct State {
     memberships: BTreeMap<u64, (LogId, Membership)>,
     /// When the election of the latest vote times out. It is `None` during the write of that vote.
     election_deadline: Option<Instant>,
+    /// The latest term in which a peer has granted its vote, and the longest time that one took for it.
+    slowest_vote: (u64, Duration),
     /// The term of the latest vote, durable or not.
     latest_term: u64,
 }
@@ -75,8 +77,13 @@ impl Log {
         spawn_thread("raft-log", run_writer(database, receiver))?;
         let entries = mem::take(&mut contents.entries);
         let latest_term = contents.vote.map_or(0, |vote| vote.leader_id.term);
-        let mut state =
-            State { contents, memberships: BTreeMap::new(), election_deadline: Some(Instant::now()), latest_term };
+        let mut state = State {
+            contents,
+            memberships: BTreeMap::new(),
+            election_deadline: Some(Instant::now()),
+            slowest_vote: (0, Duration::ZERO),
+            latest_term,
+        };
         state.insert_entries(entries.into_values());
         Ok(Self { state: Arc::new(Mutex::new(state)), syncs: Arc::default(), requests })
     }
@@ -101,12 +108,10 @@ impl Log {
         election_deadline.is_none_or(|deadline| !has_commit && Instant::now() < deadline)
     }
 
-    /// Gives the election of `term` time for a voter whose vote has taken `sync_duration`.
+    /// Gives the election of `term`, once it is won, time for a voter whose vote has taken `sync_duration`.
     pub(crate) fn extend_election(&self, term: u64, sync_duration: Duration) {
-        let State { election_deadline, latest_term, .. } = &mut *self.state.lock();
-        if let Some(deadline) = election_deadline.as_mut().filter(|_| *latest_term == term) {
-            *deadline = draw_election_deadline(sync_duration).max(*deadline);
-        }
+        let mut state = self.state.lock();
+        state.slowest_vote = state.slowest_vote.max((term, sync_duration));
     }
 
     /// See [`Replica::get_write_latency`](crate::Replica::get_write_latency).
@@ -233,7 +238,9 @@ impl RaftLogStorage<Types> for Log {
         // Only a durable vote is reported to peers.
         let mut state = self.state.lock();
         state.contents.vote = Some(*vote);
-        state.election_deadline = Some(draw_election_deadline(started_at.elapsed()));
+        let (term, peer_duration) = state.slowest_vote;
+        let peer_duration = if term == vote.leader_id.term { peer_duration } else { Duration::ZERO };
+        state.election_deadline = Some(draw_election_deadline(started_at.elapsed().max(peer_duration)));
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use crate::disk::DiskMode;
 use crate::endpoint::Message;
 use crate::publication::set_down;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
+use crate::system::get_time;
 
 #[test]
 fn a_primary_is_elected_when_syncs_take_two_seconds() {
@@ -31,7 +32,7 @@ fn a_primary_is_elected_when_syncs_take_two_seconds() {
     });
 }
 
-/// The delay exceeds the spread of the election timeouts, so both followers campaign in the same term.
+/// Votes arrive only at whole seconds, so both followers campaign in the same term.
 #[test]
 fn a_split_vote_on_slow_disks_does_not_repeat() {
     assert_within_limit("seconds without a primary", 90, |directory, has_trigger| {
@@ -41,10 +42,11 @@ fn a_split_vote_on_slow_disks_does_not_repeat() {
         start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
             let is_delayed = call.method_name == "raft/RequestVote" && carrier_delays_votes.load(Ordering::Relaxed);
             async move {
+                let response = endpoint.send(Message::Rpc(call)).await;
                 if is_delayed {
-                    tokio::time::sleep(Duration::from_millis(600)).await;
+                    tokio::time::sleep(Duration::from_secs(get_time().as_secs() + 1) - get_time()).await;
                 }
-                endpoint.send(Message::Rpc(call)).await
+                response
             }
             .boxed()
         });
