@@ -18,6 +18,7 @@ Giving a moved disk a new ID was rejected: a group that stops and moves as a who
 **Cost.** Each Raft request and report carries the addresses, and a start of all members takes one more round of reports, 200 ms. Claims are not stored, so the Unix time orders them if no running peer remembers the last.
 
 **Not fixed.** If every address changes in one rolling restart, the first member to move knows no running peer. Stored addresses would help only a member that keeps its disk, and were not tried.
+Workers and administrators learn no claims, so with the new list they miss a primary that is still at its old address.
 
 **Test.** `members_restart_with_the_future_address_of_another` and the others in `tests/group/addresses.rs`. The fixture gave each member its own list of proxies, which claims would bypass. It now has one list, and blocks links
-by source address. `all_addresses_change_in_one_rolling_restart` is expected to fail.
+by source address. `all_addresses_change_in_one_rolling_restart` and `a_caller_finds_a_primary_at_an_address_that_it_does_not_list` are expected to fail.

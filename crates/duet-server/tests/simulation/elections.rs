@@ -78,3 +78,31 @@ fn count_seconds_without_primary(scenario: &mut Scenario, slow_count: usize, syn
     };
     (0..120).filter(has_no_primary).count() as u64
 }
+
+mod known_issues {
+    use duet_server::PrimaryClient;
+    use duet_server::api::GetLedgerStatus;
+    use duet_transport::Side;
+
+    use super::*;
+
+    /// The caller's list is that of a change of addresses, in which the primary has not moved yet.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "calls that find no primary")]
+    fn a_caller_finds_a_primary_at_an_address_that_it_does_not_list() {
+        assert_within_limit("calls that find no primary", 0, |directory, has_trigger| {
+            let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+            scenario.run_for(10);
+            let (world, admin) = (&scenario.world, crate::topology::NodeId::new(Party::Leader, Role::Admin, 0));
+            let mut coordinators = world.topology.list_nodes(Party::Leader, Role::Coordinator);
+            coordinators.retain(|id| !has_trigger || Some(*id) != world.find_primary(Party::Leader));
+            let addresses = coordinators.iter().map(|id| id.get_address()).collect();
+            let client = PrimaryClient::new(world.network.create_endpoint(admin).create_client(), Side::Own, addresses);
+            let call = async move { client.call_with_retry(GetLedgerStatus {}, Duration::from_secs(20)).await.is_ok() };
+            let call = world.nodes[&admin].process.as_ref().unwrap().runtime.spawn(call);
+            scenario.run_for(25);
+            u64::from(!call.now_or_never().unwrap().unwrap())
+        });
+    }
+}
