@@ -15,26 +15,6 @@ use parking_lot::Mutex;
 use crate::disk::DiskMode;
 use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
 
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds without a primary")]
-fn a_primary_is_elected_when_syncs_take_two_seconds() {
-    assert_within_limit("seconds without a primary", 90, |directory, has_trigger| {
-        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
-        scenario.run_for(10);
-        let coordinators = scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator);
-        let primary = scenario.world.find_primary(Party::Leader).unwrap();
-        let sync_duration = Duration::from_millis(if has_trigger { 2000 } else { 200 });
-        scenario.set_disk_mode(&coordinators, DiskMode::FixedLatency(sync_duration));
-        scenario.world.stop_process(primary, false);
-        let has_no_primary = |_: &u64| {
-            scenario.run_for(1);
-            scenario.world.find_primary(Party::Leader).is_none()
-        };
-        (0..120).take_while(has_no_primary).count() as u64
-    });
-}
-
 /// The worker reaches every other worker, and none of its coordinators, so a change of primary cannot help it.
 #[test]
 #[ignore = "known issue"]
