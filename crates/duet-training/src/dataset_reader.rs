@@ -7,11 +7,8 @@ use std::path::Path;
 use duet_model::Rating;
 use indexmap::IndexSet;
 
-use crate::rating_file::{FileSummary, ReadError, ReadOptions, read_ratings};
+use crate::rating_file::{FileSummary, ReadError, ReadOptions, UnusedColumns, read_ratings};
 use crate::{Dataset, TestRating};
-
-/// With fewer lines than this, a different user on every line is no sign of row numbers.
-const MIN_ROW_NUMBER_COUNT: usize = 4;
 
 /// The columns, counts and ranges of the files behind a [`Dataset`]. It displays as several lines.
 #[derive(Clone, Debug)]
@@ -50,21 +47,19 @@ impl Dataset {
     ) -> Result<(Self, ReadSummary), ReadError> {
         let (mut users, mut tracks) = (IndexSet::new(), IndexSet::new());
         let mut values_by_user: Vec<BTreeMap<u32, f32>> = Vec::new();
-        let training = read_ratings(training_path, options, |rating| {
-            let user = intern_id(&mut users, rating.user);
+        let mut unused_columns = UnusedColumns::default();
+        let training = read_ratings(training_path, options, None, |rating| {
+            let (user, track) = (intern_id(&mut users, rating.user), intern_id(&mut tracks, rating.track) as u32);
             values_by_user.resize_with(users.len(), BTreeMap::new);
-            values_by_user[user].insert(intern_id(&mut tracks, rating.track) as u32, rating.value);
+            values_by_user[user].insert(track, rating.value);
+            unused_columns.add_line(&rating, user as u32, track);
         })?;
-        if training.has_assumed_columns && are_row_numbers(&users, training.rating_count) {
-            let reason = "has a different small integer on every line of the user column, like row numbers; \
-                          select the user, track and rating with --columns";
-            return Err(ReadError::InvalidFile { path: training_path.into(), reason: reason.into() });
-        }
+        unused_columns.check_result(&training, users.len(), values_by_user.iter().map(BTreeMap::len).sum())?;
 
         let mut test_ratings = BTreeMap::<_, Vec<_>>::new();
         let read_test_file = |path| {
             let (mut user_matcher, mut track_matcher) = (IdMatcher::new(&users), IdMatcher::new(&tracks));
-            let summary = read_ratings(path, options, |rating| {
+            let summary = read_ratings(path, options, Some(&training), |rating| {
                 let user = user_matcher.find_index(rating.user, rating.line);
                 let row = track_matcher.find_index(rating.track, rating.line);
                 let unseen_track_id = track_matcher.unseen_lines.get(rating.track).map(|&line| line as u32);
@@ -123,13 +118,6 @@ impl<'a> IdMatcher<'a> {
             _ => Ok(overlap),
         }
     }
-}
-
-/// Returns whether `ids` can be the row numbers of a table, of which a split or a filter has kept at least half.
-fn are_row_numbers(ids: &IndexSet<String>, line_count: usize) -> bool {
-    line_count >= MIN_ROW_NUMBER_COUNT
-        && ids.len() == line_count
-        && ids.iter().all(|id| id.parse::<usize>().is_ok_and(|number| number < 2 * line_count))
 }
 
 /// Removes what a conversion to a number and back changes: leading zeros and a fraction of zero.

@@ -169,7 +169,7 @@ impl ColumnNames {
         ]
     }
 
-    fn is_row_number_or_time(&self, column: usize) -> bool {
+    pub fn is_row_number_or_time(&self, column: usize) -> bool {
         let words = &self.0[column];
         ROW_NUMBER_NAMES.contains(&&*words.concat()) || is_time_name(words)
     }

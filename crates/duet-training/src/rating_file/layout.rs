@@ -14,7 +14,7 @@ const MISSING_IDS: [&str; 3] = ["\\N", "<NA>", "#N/A"];
 /// With fewer lines than this, including the header, distinct values in the first column are no sign of a matrix.
 const MIN_MATRIX_LINE_COUNT: usize = 3;
 /// The end of the usual rating scales. A larger value in a narrow table can be a track ID or a time.
-const MAX_MATRIX_RATING: f32 = 10.0;
+pub(super) const MAX_MATRIX_RATING: f32 = 10.0;
 /// A line with this many numbers and no column names is more likely a row of a matrix than one rating.
 const MIN_MATRIX_NUMBER_COUNT: usize = 10;
 /// The same if the header seems to name all three columns, as tracks with the titles `Song` and `Stars` do.
@@ -25,7 +25,7 @@ pub(super) struct Layout {
     pub first_data_line: usize,
     /// The columns that must have one value for each track, because the track column may hold titles.
     pub track_attributes: Vec<usize>,
-    header: Option<Record>,
+    pub header: Option<Record>,
     pub columns: Columns,
     /// The record whose number of fields every data line must have. `None` if the caller chose the columns.
     reference: Option<Record>,
@@ -36,7 +36,8 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    pub fn detect(table: &Table, options: ReadOptions) -> Result<Self, ParseError> {
+    /// If the header equals `training_header`, the training file has shown that the rating is no track's mean.
+    pub fn detect(table: &Table, options: ReadOptions, training_header: Option<&Record>) -> Result<Self, ParseError> {
         let sample: Vec<Record> = table.split_records().take(SAMPLE_RECORD_COUNT).collect::<Result<_, _>>()?;
         let (header, declared_count, preamble_end) = if table.is_matrix_market() {
             let (line, entry_count) = parse_matrix_preamble(&sample)?;
@@ -63,6 +64,7 @@ impl Layout {
                     ParseError::Line(header.line, format!("{reason}; select the user, track and rating with --columns"))
                 })?;
                 if let Some((other, is_preference)) = names.find_possible_rating(columns)
+                    && training_header.is_none_or(|training_header| training_header.fields != header.fields)
                     && is_track_mean(list_rows(), columns, is_preference)
                 {
                     let reason = format!(
@@ -158,8 +160,13 @@ impl Layout {
         }
     }
 
-    pub fn get_header_line(&self) -> Option<usize> {
-        self.header.as_ref().map(|header| header.line)
+    /// Returns the columns that are neither read nor named as row numbers or times, unless the caller chose the columns.
+    pub fn list_unused_columns(&self) -> Vec<usize> {
+        let names = self.header.as_ref().map(|header| ColumnNames::new(&header.fields));
+        let is_unused = |column: &usize| {
+            !self.columns.0.contains(column) && names.as_ref().is_none_or(|names| !names.is_row_number_or_time(*column))
+        };
+        (0..self.reference.as_ref().map_or(0, |record| record.fields.len())).filter(is_unused).collect()
     }
 
     pub fn has_assumed_columns(&self) -> bool {

@@ -10,10 +10,13 @@ mod records;
 mod separator;
 mod text;
 mod track_values;
+mod unused_columns;
 
 use std::collections::HashMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
+
+use csv::StringRecord;
 
 pub use self::columns::Columns;
 use self::layout::Layout;
@@ -21,6 +24,7 @@ pub use self::number::DecimalSeparator;
 use self::number::NumberParser;
 use self::records::{Record, Table};
 pub use self::separator::Separator;
+pub(crate) use self::unused_columns::UnusedColumns;
 
 /// Dates such as 20240105 and Unix times are above this value. No file has only ratings or play counts that are.
 const MIN_TIMESTAMP: f32 = 1e7;
@@ -52,7 +56,7 @@ pub struct FileSummary {
     /// The description of the user, track and rating columns.
     column_labels: [String; 3],
     columns: Columns,
-    header_line: Option<usize>,
+    header: Option<Record>,
     /// See [`Table::inferred_quoting`].
     inferred_quoting: Option<bool>,
     /// The smallest and the largest value, before the log transform.
@@ -106,17 +110,22 @@ pub(crate) struct RatingLine<'a> {
     pub user: &'a str,
     pub track: &'a str,
     pub value: f32,
+    fields: &'a StringRecord,
+    /// See [`Layout::list_unused_columns`].
+    unused_columns: &'a [usize],
 }
 
 /// Calls `visit` for each data line of the file. The lines are valid only if the result is `Ok`.
+/// `training` describes the training file if `path` is its test file.
 pub(crate) fn read_ratings(
     path: &Path,
     options: ReadOptions,
+    training: Option<&FileSummary>,
     visit: impl FnMut(RatingLine),
 ) -> Result<FileSummary, ReadError> {
     let bytes = std::fs::read(path).map_err(|source| ReadError::Io { path: path.into(), source })?;
-    let result =
-        text::decode_text(bytes).and_then(|text| parse_table(path, &Table::new(text, options)?, options, visit));
+    let result = text::decode_text(bytes)
+        .and_then(|text| parse_table(path, &Table::new(text, options)?, options, training, visit));
     result.map_err(|error| match error {
         ParseError::File(reason) => ReadError::InvalidFile { path: path.into(), reason },
         ParseError::Line(line, reason) => ReadError::InvalidLine { path: path.into(), line, reason },
@@ -127,9 +136,11 @@ fn parse_table(
     path: &Path,
     table: &Table,
     options: ReadOptions,
+    training: Option<&FileSummary>,
     mut visit: impl FnMut(RatingLine),
 ) -> Result<FileSummary, ParseError> {
-    let layout = Layout::detect(table, options)?;
+    let layout = Layout::detect(table, options, training.and_then(|file| file.header.as_ref()))?;
+    let unused_columns = layout.list_unused_columns();
     let mut numbers = NumberParser::new(options.decimal_separator);
     let mut attributes_by_track = HashMap::new();
     let (mut rating_count, mut range) = (0, [f32::INFINITY, f32::NEG_INFINITY]);
@@ -148,7 +159,14 @@ fn parse_table(
             }
             range = [range[0].min(value), range[1].max(value)];
             let value = if options.log_transform { value.ln() } else { value };
-            Ok(RatingLine { line: record.line, user, track, value })
+            Ok(RatingLine {
+                line: record.line,
+                user,
+                track,
+                value,
+                fields: &record.fields,
+                unused_columns: &unused_columns,
+            })
         };
         visit(parse_record().map_err(|reason| ParseError::Line(record.line, reason))?);
         rating_count += 1;
@@ -163,16 +181,15 @@ fn parse_table(
         );
         return Err(ParseError::Line(layout.first_data_line, reason));
     }
-    let (header_line, has_assumed_columns) = (layout.get_header_line(), layout.has_assumed_columns());
     Ok(FileSummary {
         path: path.into(),
         column_labels,
         columns: layout.columns,
-        header_line,
         inferred_quoting: table.inferred_quoting,
         range,
         rating_count,
-        has_assumed_columns,
+        has_assumed_columns: layout.has_assumed_columns(),
+        header: layout.header,
     })
 }
 
@@ -214,9 +231,9 @@ impl FileSummary {
     /// happens when one table is split in two.
     pub(crate) fn check_columns(&self, other: &Self, options: ReadOptions) -> Result<(), ReadError> {
         let other_options = ReadOptions { columns: Some(other.columns), ..options };
-        if self.header_line.is_some()
+        if self.header.is_some()
             || self.columns == other.columns
-            || read_ratings(&self.path, other_options, |_| {}).is_err()
+            || read_ratings(&self.path, other_options, None, |_| {}).is_err()
         {
             return Ok(());
         }
@@ -233,7 +250,8 @@ impl FileSummary {
 impl fmt::Display for FileSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { path, column_labels: [user, track, rating], range: [min, max], rating_count, .. } = self;
-        let header = self.header_line.map_or("no header".into(), |line| format!("header on line {line}"));
+        let header =
+            self.header.as_ref().map_or("no header".into(), |header| format!("header on line {}", header.line));
         writeln!(formatter, "{}: {rating_count} ratings from {min} to {max}; {header}", path.display())?;
         writeln!(formatter, "  user in {user}, track in {track}, rating in {rating}")
     }

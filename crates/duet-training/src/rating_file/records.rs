@@ -34,7 +34,7 @@ pub(super) struct Dialect {
 }
 
 /// A record that has a non-empty field.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(super) struct Record {
     /// The one-based number of its first line.
     pub line: usize,

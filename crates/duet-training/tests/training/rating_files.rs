@@ -1,4 +1,5 @@
 use duet_training::{Dataset, DecimalSeparator, ReadError, ReadOptions, ReadSummary};
+use rand::prelude::*;
 
 pub fn read_dataset(
     training: &[u8],
@@ -732,8 +733,117 @@ fn a_label_of_two_words_shifts_no_column() {
     assert_all_refused(&["# Row format: user item rating\n1 7 4 20 30\n"]);
 }
 
+/// Returns 900 lines in which 30 users draw from 150 tracks, with repeats. `create_line` takes the index of the line,
+/// the user and the track.
+fn create_log(header: &str, create_line: impl Fn(u32, u32, u32) -> String) -> String {
+    let mut rng = StdRng::seed_from_u64(1);
+    let lines = (0..900).map(|index| create_line(index, rng.random_range(0..30), rng.random_range(0..150)) + "\n");
+    format!("{header}\n{}", String::from_iter(lines))
+}
+
+#[test]
+fn an_attribute_of_an_unused_column_is_not_read_as_the_track() {
+    for names in ["Track Name,Track #", "Title,Track", "track_name,track_index", "song,song_key", "sku,product"] {
+        let header = format!("user,{names},rating");
+        // Ten of the titles belong to two tracks.
+        let text =
+            create_log(&header, |index, user, track| format!("{user},T{},{},{}", track % 140, track % 12, index % 5));
+        assert_columns_required(&text, "but column 2 distinguishes", "1,2,4");
+        assert_columns_required(&text, "instead of column 3", "1,3,4");
+    }
+}
+
+#[test]
+fn an_attribute_of_the_user_is_not_read_as_the_track() {
+    let text = create_log("user_id,isrc,product,streams", |index, user, track| {
+        let subscription = if user == 0 { index / 450 } else { user % 3 };
+        format!("{user},US{track},plan{subscription},{}", index % 5)
+    });
+    assert_columns_required(&text, "but column 2 distinguishes", "1,2,4");
+}
+
+#[test]
+fn row_ids_of_any_form_are_not_read_as_users() {
+    for text in [
+        create_log("", |index, user, track| format!("{},{user},{track},1", 100_001 + index)),
+        create_log("", |index, user, track| format!("id-{index:x},{user},{track},{}", index % 5)),
+        create_log("", |index, user, track| format!("{},{user},{},1700000000,4", 3 * index, track % 9)),
+        create_log("", |index, user, track| format!("{index},{user},{track},1700000000")),
+    ] {
+        assert_columns_required(&text, "line 2: the user in column 1 is different on every line", "2,3,4");
+    }
+}
+
+#[test]
+fn the_last_repeat_counts_if_the_unused_columns_describe_the_play() {
+    let assert_accepted = |text: String| {
+        let options = ReadOptions { columns: "1,2,3".parse().ok(), ..ReadOptions::default() };
+        assert_eq!(describe_ratings(&text, ReadOptions::default()), describe_ratings(&text, options));
+    };
+    for header in ["user_id,track_id,rating,event,when,session,device,progress,title", ""] {
+        assert_accepted(create_log(header, |index, user, track| {
+            let (rating, day, device) = (index % 5, index / 20, index % 13);
+            let progress = if index % 4 == 0 { index / 8 } else { 1000 + track };
+            format!("{user},{track},{rating},{index},{day},{user}-{day},{device},{progress},T{track}")
+        }));
+    }
+    // In a broadcast, the time determines the track.
+    assert_accepted(create_log("user,track,rating,time", |index, user, time| {
+        format!("{user},{},{},{time}", time % 12, index % 5)
+    }));
+    // Each user repeats one track.
+    assert_accepted(create_log("user,track,rating,event,device", |index, user, _| {
+        format!("{user},{},{},{index},{}", user % 7, index % 5, index % 3)
+    }));
+    // Each user has one line.
+    assert_accepted(create_log("", |index, _, track| format!("u{index},{track},{},1700000{index:03}", index % 5)));
+    assert_accepted(create_log("user,track,rating,age", |index, age, track| {
+        format!("{index},{track},{},{age}", index % 5)
+    }));
+}
+
+#[test]
+fn the_training_file_confirms_the_rating_column_of_a_test_file_with_its_header() {
+    let test = Some("user,track,rating,liked\na,8,3.7,1\n");
+    read_dataset(b"user,track,rating,liked\na,7,4.2,1\nb,7,1.3,0\n", test, ReadOptions::default()).unwrap();
+    assert!(read_dataset(b"user,track,rating\na,7,4.2\nb,7,1.3\n", test, ReadOptions::default()).is_err());
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "2 of 2 files are refused")]
+    fn a_column_that_follows_the_schedule_of_tracks_causes_no_refusal() {
+        let texts = [
+            create_log("user,song,rating,date", |index, user, track| {
+                let day = track / 12 + 1 + u32::from(index % 100 == 0);
+                format!("{user},Song {track},{},2024-{:02}-{day:02}", index % 5, track % 12 + 1)
+            }),
+            create_log("user_id,track_id,rating,broadcast_id", |index, user, broadcast| {
+                format!("{user},{},{},{broadcast}", broadcast % 12, index % 5)
+            }),
+        ];
+        let is_refused = |text: &&String| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_err();
+        let count = texts.iter().filter(is_refused).count();
+        assert!(count == 0, "{count} of {} files are refused", texts.len());
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "5 of 5 files are misread")]
+    fn a_wrong_reading_with_a_plausible_result_is_refused() {
+        assert_all_refused(&[
+            "User,Title,Track #,Rating\na,Home,1,4\na,Low,1,2\n",
+            &create_log("User,Album,Track #,Rating", |index, user, track| {
+                format!("{user},A{},{},{}", track / 10, track % 10, index % 5)
+            }),
+            &create_log("", |index, user, track| format!("{},{user},{track},{}", index % 500, index % 5)),
+            "user_id,track_id,user_score,liked\na,7,101,1\na,8,101,0\nb,7,102,0\n",
+            "user,track,rating\na,7,4\nb,8,2\nAll,All,6\n",
+        ]);
+    }
 
     #[test]
     #[ignore = "known issue"]
