@@ -13,7 +13,9 @@ const MIN_EVIDENCE_COUNT: usize = 10;
 /// Replaced ratings are exceptions if more than this many ratings are kept for each of them.
 const MAX_KEPT_RATING_RATIO: usize = 100;
 /// The track column describes the user if it is constant for this many users per user for whom it varies.
-const MIN_CONSTANT_USER_RATIO: usize = 4;
+const MIN_CONSTANT_USER_RATIO: usize = 20;
+/// With fewer such users per track, the file can be a short log in which each user repeats a track.
+const MIN_USERS_PER_ATTRIBUTE: usize = 5;
 
 /// The fields of a training file that were not read, with the user and the track of each line.
 #[derive(Default)]
@@ -98,11 +100,13 @@ impl UnusedColumns {
         Ok(())
     }
 
-    /// Returns whether nearly all users with several lines have one track, as if it were their subscription.
+    /// Returns whether nearly all users with several lines have one track, and share it like a subscription.
     fn is_track_a_user_attribute(&self) -> bool {
         let users = self.group_rows(self.rows.iter().map(|row| row.user.into()));
         let constant_count = users.values().filter(|group| group.row_count > 1 && group.track.is_some()).count();
-        constant_count > MIN_CONSTANT_USER_RATIO * users.values().filter(|group| group.track.is_none()).count()
+        let tracks: HashSet<u32> = self.rows.iter().map(|row| row.track).collect();
+        constant_count >= MIN_USERS_PER_ATTRIBUTE * tracks.len()
+            && constant_count > MIN_CONSTANT_USER_RATIO * users.values().filter(|group| group.track.is_none()).count()
     }
 
     /// Returns the pairs of lines that have an equal user and track, and two possible track IDs in `column`. A possible

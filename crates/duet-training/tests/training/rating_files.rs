@@ -795,6 +795,9 @@ fn the_last_repeat_counts_if_the_unused_columns_describe_the_play() {
     assert_accepted(create_log("user,track,rating,event,device", |index, user, _| {
         format!("{user},{},{},{index},{}", user % 7, index % 5, index % 3)
     }));
+    assert_accepted(create_log("user,track,rating,day", |index, user, _| {
+        format!("{user},{},{},{}", user % 20, index % 5, index / 20)
+    }));
     // Each user has one line.
     assert_accepted(create_log("", |index, _, track| format!("u{index},{track},{},1700000{index:03}", index % 5)));
     assert_accepted(create_log("user,track,rating,age", |index, age, track| {
@@ -814,12 +817,15 @@ mod known_issues {
 
     #[test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "2 of 2 files are refused")]
-    fn a_column_that_follows_the_schedule_of_tracks_causes_no_refusal() {
+    #[should_panic(expected = "3 of 3 files are refused")]
+    fn a_column_that_only_resembles_track_ids_causes_no_refusal() {
         let texts = [
             create_log("user,song,rating,date", |index, user, track| {
                 let day = track / 12 + 1 + u32::from(index % 100 == 0);
                 format!("{user},Song {track},{},2024-{:02}-{day:02}", index % 5, track % 12 + 1)
+            }),
+            create_log("user,track,rating,day", |index, user, _| {
+                format!("{user},{},{},{}", user % 3, index % 5, index / 20)
             }),
             create_log("user_id,track_id,rating,broadcast_id", |index, user, broadcast| {
                 format!("{user},{},{},{broadcast}", broadcast % 12, index % 5)
