@@ -27,17 +27,17 @@ impl EvictionTimer {
 
     /// Returns a new value for [`Chain::get_eviction_end`], if one is due. An eviction takes the older half of the versions.
     /// It ends as soon as the disks have space and `worker_count`, the number of active workers, has grown.
+    /// A sealed round defers an eviction, unless a worker `is_out_of_space`, which can prevent that round's publication.
     pub fn poll_eviction_end(
         &mut self,
         now: Duration,
         chain: &Chain,
         are_disks_full: bool,
+        is_out_of_space: bool,
         worker_count: usize,
     ) -> Option<Version> {
         let next_version = chain.get_next_version();
-        let is_publishing = next_version != self.next_version
-            || next_version.get_source_round().is_some_and(|round| chain.get_sealed_round(round).is_some());
-        if are_disks_full != self.are_disks_full || are_disks_full && is_publishing {
+        if are_disks_full != self.are_disks_full || are_disks_full && next_version != self.next_version {
             *self = Self { are_disks_full, next_version, start_time: now, ..*self };
         }
         if !are_disks_full {
@@ -45,7 +45,8 @@ impl EvictionTimer {
             let is_retry_due = has_more_workers || now >= self.start_time + RETRY_INTERVAL;
             return (is_retry_due && chain.get_eviction_end() > Version(0)).then_some(Version(0));
         }
-        if now < self.start_time + STALL_TIMEOUT {
+        let is_sealed = next_version.get_source_round().is_some_and(|round| chain.get_sealed_round(round).is_some());
+        if now < self.start_time + STALL_TIMEOUT || is_sealed && !is_out_of_space {
             return None;
         }
         self.start_time = now;

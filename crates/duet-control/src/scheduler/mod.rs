@@ -19,6 +19,7 @@ mod placement;
 mod progress;
 mod releases;
 mod repair;
+mod reserve;
 mod roles;
 mod states;
 mod storage;
@@ -188,6 +189,9 @@ impl Scheduler {
         let is_active = worker.state == WorkerState::Active;
         self.membership.workers.insert(id, worker);
         self.health.record_load(now, id, &registration.load);
+        if !registration.load.has_space {
+            self.storage.reserve_copies.record_registration(&registration.blobs, id, chain.get_next_version());
+        }
         registration.blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
         let discarded = (registration.accumulators.iter()).filter(|report| {
             !(is_active && self.aggregation.evaluation.adopt_accumulator(id, report, &mut self.membership))
@@ -209,7 +213,12 @@ impl Scheduler {
         self.health.record_load(now, id, &load);
         for event in events {
             match event {
-                Event::Stored(blob) => self.storage.add_copy(blob, id),
+                Event::Stored(blob) => {
+                    self.storage.add_copy(blob, id);
+                    if !load.has_space {
+                        self.storage.reserve_copies.record_write(blob, id, self.aggregation.build.get_version());
+                    }
+                }
                 Event::Lost(blob) => self.storage.remove_copy(blob, id),
                 Event::Damaged(blob) => self.storage.add_damaged_copy(blob, id),
                 Event::Aggregation(event) => {

@@ -12,6 +12,8 @@ pub(super) enum Defect {
     SharedZone,
     /// Active workers hold more than `copy_count`, or a damaged one besides.
     SurplusCopies,
+    /// This worker's copy is in its reserve, and would be surplus if a worker with space had another.
+    CopyInReserve(WorkerId),
 }
 
 /// The active workers during one scan.
@@ -32,8 +34,13 @@ impl<'a> Placement<'a> {
         Self { membership, copy_count, workers_with_space, zones_with_space }
     }
 
-    /// Returns the most harmful defect of a blob with these `holders`.
-    pub(super) fn find_defect(&self, holders: &[WorkerId], damaged_holders: &[WorkerId]) -> Option<Defect> {
+    /// Returns the most harmful defect of a blob with these `holders`, of which `reserve_holders` should be replaced.
+    pub(super) fn find_defect(
+        &self,
+        holders: &[WorkerId],
+        damaged_holders: &[WorkerId],
+        mut reserve_holders: impl Iterator<Item = WorkerId>,
+    ) -> Option<Defect> {
         let holders = self.list_active(holders);
         if holders.len() < self.copy_count {
             return Some(Defect::MissingCopies);
@@ -42,14 +49,17 @@ impl<'a> Placement<'a> {
         if self.zones_with_space.iter().any(|zone| zone.adds_zone(&infos, self.copy_count)) {
             return Some(Defect::SharedZone);
         }
-        (holders.len() + self.list_active(damaged_holders).len() > self.copy_count).then_some(Defect::SurplusCopies)
+        if holders.len() + self.list_active(damaged_holders).len() > self.copy_count {
+            return Some(Defect::SurplusCopies);
+        }
+        reserve_holders.find(|id| self.has_replacement(*id, &holders)).map(Defect::CopyInReserve)
     }
 
     /// Returns the number of tasks in one repair of `defect`, for a blob with these `holders`.
     pub(super) fn count_tasks(&self, defect: Defect, holders: &[WorkerId]) -> usize {
         match defect {
             Defect::MissingCopies => self.copy_count.saturating_sub(self.list_active(holders).len()),
-            Defect::SharedZone | Defect::SurplusCopies => 1,
+            Defect::SharedZone | Defect::SurplusCopies | Defect::CopyInReserve(_) => 1,
         }
     }
 
@@ -96,6 +106,16 @@ impl<'a> Placement<'a> {
                 ((failed_workers.iter().position(|failed| *failed == id), worker.load.has_space), id)
             }),
         )
+    }
+
+    /// Returns whether a worker with space can replace `id` among `holders` without the loss of a zone.
+    fn has_replacement(&self, id: WorkerId, holders: &[(WorkerId, &Worker)]) -> bool {
+        let Some((_, replaced)) = holders.iter().find(|(holder, _)| *holder == id) else { return false };
+        let others = holders.iter().filter(|(holder, _)| *holder != id).map(|(_, holder)| &holder.info);
+        self.workers_with_space.iter().any(|(target, worker)| {
+            holders.iter().all(|(holder, _)| holder != target)
+                && !replaced.info.adds_zone(&Vec::from_iter(others.clone().chain([&worker.info])), self.copy_count)
+        })
     }
 
     fn list_active(&self, ids: &[WorkerId]) -> Vec<(WorkerId, &'a Worker)> {

@@ -129,7 +129,9 @@ impl RepairPlanner<'_> {
 
     /// Returns the best workers for the next task of `repair`, of which `chosen_workers` already have one.
     fn list_candidates(&self, blob: &BlobId, repair: &Repair, chosen_workers: &[WorkerId]) -> Vec<WorkerId> {
-        let holders = [self.storage.get_holders(blob), chosen_workers].concat();
+        let mut holders = [self.storage.get_holders(blob), chosen_workers].concat();
+        // The zone of a copy that is being moved is as suitable as an unused one.
+        holders.retain(|holder| repair.defect != Defect::CopyInReserve(*holder));
         let damaged_holders = Vec::from_iter(self.storage.list_damaged_holders(blob));
         if repair.defect == Defect::SurplusCopies {
             return self.placement.list_surplus_holders((&holders, &damaged_holders), &repair.failed_workers);

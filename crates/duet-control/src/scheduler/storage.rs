@@ -12,13 +12,15 @@ use super::archive::{ArchiveSweep, RepairProgress};
 use super::membership::Membership;
 use super::placement::{Defect, Placement};
 use super::repair::{Repair, RepairPlanner};
-use crate::{TIMING, WorkerId};
+use super::reserve::ReserveCopies;
+use crate::{TIMING, WorkerId, may_use_reserve};
 
 #[derive(Default)]
 pub(super) struct Storage {
     holders: BTreeMap<BlobId, Vec<WorkerId>>,
     /// The copies that failed verification. None of them is in `holders`.
     damaged_copies: BTreeSet<(BlobId, WorkerId)>,
+    pub(super) reserve_copies: ReserveCopies,
     /// The blobs that had a defect at the last scan.
     repairs: BTreeMap<BlobId, Repair>,
     /// Whether a copy was lost since the last scan, or that scan found a blob that is not merely new.
@@ -237,13 +239,19 @@ impl Storage {
         }
         let older_versions = self.sweep.select_versions(chain, self.find_oldest_version());
         let mut previous = std::mem::take(&mut self.repairs);
+        self.reserve_copies
+            .remove_freed_copies(membership, |blob, id| self.holders.get(blob).is_some_and(|ids| ids.contains(id)));
+        let next_version = chain.get_next_version();
         let placement = Placement::new(membership, copy_count);
         let delay = TIMING.repair_delay + 2 * membership.get_batch_interval();
         let (mut is_repair_expected, mut examined) = (false, BTreeSet::new());
         let mut find_repair = |blob: BlobId, is_active: bool| {
             let damaged_holders = Vec::from_iter(self.list_damaged_holders(&blob));
-            let defect =
-                placement.find_defect(self.get_holders(&blob), &damaged_holders).filter(|_| examined.insert(blob))?;
+            let reserve_holders =
+                self.reserve_copies.list_holders(&blob).filter(|_| !may_use_reserve(&blob, next_version));
+            let defect = placement
+                .find_defect(self.get_holders(&blob), &damaged_holders, reserve_holders)
+                .filter(|_| examined.insert(blob))?;
             let repair = previous.remove(&blob).filter(|repair| repair.defect == defect);
             // Under load, every scan finds new segments whose reports are still on their way.
             is_repair_expected |= repair.is_some() || !matches!(blob, BlobId::Segment(_));
@@ -261,7 +269,6 @@ impl Storage {
         let recent_count = repairs.len();
         repairs.extend(self.list_archived_blobs(chain, older_versions).filter_map(|blob| find_repair(blob, false)));
 
-        let next_version = chain.get_next_version();
         let planner =
             RepairPlanner { storage: self, membership, placement: &placement, next_version, retry_delay: delay };
         for (id, task) in planner.plan_tasks(now, &mut repairs) {

@@ -57,7 +57,7 @@ fn poll_evictions(
     are_disks_full: bool,
 ) -> Vec<u64> {
     let poll_timer = |second| {
-        let end = timer.poll_eviction_end(Duration::from_secs(second), pair.get_chain(), are_disks_full, 2)?;
+        let end = timer.poll_eviction_end(Duration::from_secs(second), pair.get_chain(), are_disks_full, false, 2)?;
         pair.leader.apply(Command::SetEvictionEnd(end)).unwrap();
         Some(end.0)
     };
@@ -107,11 +107,22 @@ fn create_evicting_harness() -> (Harness, EvictionTimer) {
 }
 
 #[test]
+fn a_sealed_round_defers_no_eviction_while_a_worker_is_out_of_space() {
+    let (mut harness, mut timer) = create_evicting_harness();
+    harness.pair.fill_round();
+    for (second, is_out_of_space) in [(20, false), (25, true)] {
+        let end =
+            timer.poll_eviction_end(Duration::from_secs(second), harness.pair.get_chain(), true, is_out_of_space, 2);
+        assert_eq!(end.is_some(), is_out_of_space);
+    }
+}
+
+#[test]
 fn an_eviction_ends_when_a_worker_returns() {
     let (harness, mut timer) = create_evicting_harness();
     for (worker_count, expected) in [(1, None), (2, None), (3, Some(Version(0)))] {
         assert_eq!(
-            timer.poll_eviction_end(Duration::from_secs(15), harness.pair.get_chain(), false, worker_count),
+            timer.poll_eviction_end(Duration::from_secs(15), harness.pair.get_chain(), false, false, worker_count),
             expected
         );
     }
@@ -181,7 +192,8 @@ mod known_issues {
     #[should_panic(expected = "the eviction outlasts the worker's absence")]
     fn a_new_primary_ends_an_eviction_when_a_worker_returns() {
         let ((harness, _), mut timer) = (create_evicting_harness(), EvictionTimer::new(Duration::ZERO));
-        let ends = [2, 3].map(|count| timer.poll_eviction_end(Duration::ZERO, harness.pair.get_chain(), false, count));
+        let ends =
+            [2, 3].map(|count| timer.poll_eviction_end(Duration::ZERO, harness.pair.get_chain(), false, false, count));
         assert_eq!(ends, [None, Some(Version(0))], "the eviction outlasts the worker's absence");
     }
 

@@ -179,6 +179,38 @@ fn a_full_worker_restores_only_what_the_publication_writes_and_its_damaged_copie
     assert_eq!(run_restores(&mut harness, 3 * SETTLING_MS, |_, _| true), [(1, list), (1, shard)]);
 }
 
+/// Registers three workers in `zones`. Workers 0 and 1 store 10 versions, and worker 0 is full.
+fn create_harness_with_full_worker(zones: [&str; 3]) -> Harness {
+    let (mut harness, blobs) = create_history(10);
+    let mut registration = Registration { blobs: blobs.clone(), ..create_registration(0) };
+    (registration.info.zone, registration.load.has_space) = (zones[0].into(), false);
+    harness.add_worker(0, registration);
+    add_worker(&mut harness, 1, zones[1], &blobs);
+    add_worker(&mut harness, 2, zones[2], &[]);
+    harness
+}
+
+#[test]
+fn a_new_primary_moves_the_latest_versions_from_a_full_worker_and_never_back() {
+    for zones in [["", "", ""], ["a", "b", "a"], ["a", "b", "c"]] {
+        let mut harness = create_harness_with_full_worker(zones);
+        let restored = run_restores(&mut harness, 2 * SETTLING_MS, |_, _| true);
+        let get_version = |&(number, blob): &(u64, BlobId)| match blob {
+            BlobId::Shard { version, .. } => Some((number, version.0)),
+            BlobId::List { round, .. } => Some((number, round.get_output_version().0)),
+            _ => None,
+        };
+        assert_eq!(BTreeSet::from_iter(restored.iter().filter_map(get_version)), [(2, 7), (2, 8), (2, 9)].into());
+        let list_events = |&(_, blob): &(u64, BlobId)| [Event::Lost(blob), Event::TaskEnded(Task::DeleteSurplus(blob))];
+        harness.report_events(0, restored.iter().flat_map(list_events).collect());
+        for (number, has_space) in [(0, true), (2, false)] {
+            harness.workers.get_mut(&number).unwrap().load.has_space = has_space;
+        }
+        harness.report_events(2, restored.iter().map(|(_, blob)| Event::Stored(*blob)).collect());
+        assert_eq!(run_restores(&mut harness, 2 * SETTLING_MS, |_, _| true), []);
+    }
+}
+
 #[test]
 fn a_release_record_is_copied_to_every_worker_and_a_drain_waits_for_it() {
     let mut harness = Harness::new(0);
@@ -252,5 +284,17 @@ fn the_other_operator_judges_its_disks_by_its_own_copy_count() {
         harness.conditions.peer_shortage = shortage;
         harness.run_for(SETTLING_MS);
         assert_eq!(harness.scheduler.are_disks_full(), shortage == Some(WorkerShortage::DisksFull));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the copies stay in the reserve")]
+    fn the_reserve_of_a_worker_is_freed_if_its_whole_zone_is_full() {
+        let mut harness = create_harness_with_full_worker(["a", "b", "b"]);
+        assert!(!run_restores(&mut harness, 2 * SETTLING_MS, |_, _| true).is_empty(), "the copies stay in the reserve");
     }
 }

@@ -102,9 +102,12 @@ impl PrimaryState {
         let workers = self.scheduler.lock().list_workers();
         let shortage = WorkerShortage::find(&workers, self.coordinator.policy.copy_count);
         let (now, are_disks_full) = (self.get_time(), shortage == Some(WorkerShortage::DisksFull));
-        let worker_count = workers.iter().filter(|worker| worker.state == WorkerState::Active).count();
-        let end =
-            self.coordinator.read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full, worker_count));
+        let active_workers = workers.iter().filter(|worker| worker.state == WorkerState::Active);
+        let is_out_of_space = active_workers.clone().any(|worker| worker.load.is_out_of_space);
+        let worker_count = active_workers.count();
+        let end = self
+            .coordinator
+            .read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full, is_out_of_space, worker_count));
         if let Some(end) = end {
             if are_disks_full {
                 tracing::warn!(

@@ -43,6 +43,48 @@ fn a_drain_is_refused_if_too_few_workers_with_space_would_stay() {
 }
 
 #[test]
+fn a_full_worker_stores_no_new_shard_while_others_have_space() {
+    assert_within_limit("shards in the reserve", 0, |directory, has_trigger| {
+        let (mut scenario, workers) = start_three_workers(directory);
+        scenario.set_disk_mode(&workers[..1], DiskMode::Full);
+        scenario.run_for(2);
+        let first_version = get_next_version(&scenario) + 1;
+        if has_trigger {
+            run_until_version(&mut scenario, first_version + 5);
+        }
+        count_shards(&scenario, workers[0], first_version)
+    });
+}
+
+/// The trigger stops each of the other workers in turn, so that publications need the full worker's reserve.
+#[test]
+fn the_reserve_of_a_full_worker_is_freed_after_each_outage_of_another() {
+    assert_within_limit("shards in the reserve", 0, |directory, has_trigger| {
+        let (mut scenario, workers) = start_three_workers(directory);
+        scenario.set_disk_mode(&workers[..1], DiskMode::Full);
+        scenario.run_for(2);
+        let (first_version, mut has_used_reserve, mut shard_count) = (get_next_version(&scenario) + 1, false, 0);
+        run_until_version(&mut scenario, first_version);
+        for worker in workers[1..].repeat(2) {
+            set_down(&mut scenario, &[worker], has_trigger);
+            scenario.run_for(20);
+            has_used_reserve |= count_shards(&scenario, workers[0], first_version) > 0;
+            // Without new versions, retention deletes no shard.
+            scenario.world.settings[Party::Leader as usize].lock().is_paused = true;
+            scenario.run_for(5);
+            set_down(&mut scenario, &[worker], false);
+            scenario.run_for(20);
+            shard_count += count_shards(&scenario, workers[0], first_version);
+            scenario.world.settings[Party::Leader as usize].lock().is_paused = false;
+            let version = get_next_version(&scenario) + 2;
+            run_until_version(&mut scenario, version);
+        }
+        assert!(has_used_reserve || !has_trigger, "no publication has used the reserve");
+        shard_count
+    });
+}
+
+#[test]
 fn a_restore_is_approved_while_any_one_worker_is_full() {
     assert_within_limit("failed restores", 0, |directory, has_trigger| {
         count_failed_restores(directory, |scenario, worker, is_faulty| {
@@ -178,6 +220,19 @@ fn models_are_exact_while_copy_count_needs_a_worker_that_is_still_wrong() {
 }
 
 /// Returns a running scenario and the leader's workers.
+fn run_until_version(scenario: &mut Scenario, version: u64) {
+    let elapsed_seconds = run_until_condition(scenario, 120, |scenario| get_next_version(scenario) > version);
+    assert!(elapsed_seconds < 120, "version {version} is not published");
+}
+
+/// Returns the number of shards of published versions from `first_version` on that `worker` stores.
+fn count_shards(scenario: &Scenario, worker: NodeId, first_version: u64) -> u64 {
+    let prefixes =
+        Vec::from_iter((first_version..get_next_version(scenario)).map(|version| format!("shard-{version}-")));
+    let files = scenario.world.nodes[&worker].files.lock();
+    files.contents.keys().filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))).count() as u64
+}
+
 fn start_three_workers(directory: &std::path::Path) -> (Scenario, Vec<NodeId>) {
     let mut scenario =
         Scenario::start(directory, Options { worker_count: 3, catalog_rows: 3072, ..Options::default() });

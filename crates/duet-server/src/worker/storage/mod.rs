@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Fault, TIMING, WorkerId, WorkerInfo, may_use_reserve};
+use duet_control::{Fault, Member, TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
@@ -81,8 +81,17 @@ impl Storage {
             .merge(route(self, Self::handle_verify_copy))
     }
 
-    /// Returns once this worker and `copy_count - 1` others have stored the blob durably.
+    /// Returns once `copy_count` workers have stored the blob durably. This worker is one of them, unless its copy would use
+    /// the reserve while `copy_count` others have space.
     pub(crate) async fn store_copies(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
+        let status = self.view.get_status()?;
+        let copy_count = status.copy_count as usize;
+        if may_use_reserve(&id, status.next_version)
+            && !self.store.has_space()
+            && self.network.list_neighbors(Side::Own, |member| member.has_space).len() >= copy_count
+        {
+            return self.store_remotely(id, bytes, copy_count).await;
+        }
         tokio::try_join!(self.store_replicas(id, bytes.clone(), &[]), self.store_locally(id, bytes)).map(|_| ())
     }
 
@@ -107,6 +116,32 @@ impl Storage {
             holders.push(
                 self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?.0,
             );
+        }
+        Ok(())
+    }
+
+    /// Stores `copy_count` copies on other workers that have space. Full workers, this one first, replace late or failed ones.
+    async fn store_remotely(&self, id: BlobId, bytes: Payload, copy_count: usize) -> Result<(), Failure> {
+        let mut holders: Vec<WorkerInfo> = Vec::new();
+        for _ in 0..copy_count {
+            let list_candidates = |has_space, shares_zone| {
+                self.network.list_neighbors(Side::Own, |member| {
+                    member.has_space == has_space
+                        && holders.iter().any(|holder| holder.shares_zone(&member.info)) == shares_zone
+                })
+            };
+            let mut candidates = [
+                list_candidates(true, false),
+                list_candidates(true, true),
+                vec![self.identity.info.clone()],
+                list_candidates(false, false),
+                list_candidates(false, true),
+            ]
+            .concat();
+            candidates.retain(|candidate| holders.iter().all(|holder| holder.address != candidate.address));
+            let (holder, ()) =
+                self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?;
+            holders.extend(candidates.into_iter().find(|candidate| candidate.get_id() == holder));
         }
         Ok(())
     }
