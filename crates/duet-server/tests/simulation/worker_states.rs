@@ -56,6 +56,27 @@ fn a_full_worker_stores_no_new_shard_while_others_have_space() {
     });
 }
 
+#[test]
+fn a_full_worker_replaces_a_faulty_disk_in_a_publication() {
+    assert_within_limit("seconds until a publication", 30, |directory, has_trigger| {
+        let (mut scenario, workers) = start_three_workers(directory);
+        scenario.set_disk_mode(&workers[..1], if has_trigger { DiskMode::Full } else { DiskMode::Healthy });
+        let measure_publication = |mode| {
+            scenario.set_disk_mode(&workers[1..2], DiskMode::Healthy);
+            scenario.run_for(90);
+            // The pause keeps acked uploads unpublished until the fault.
+            scenario.world.settings[Party::Leader as usize].lock().is_paused = true;
+            scenario.run_for(10);
+            let version = get_next_version(&scenario);
+            scenario.set_disk_mode(&workers[1..2], mode);
+            scenario.world.settings[Party::Leader as usize].lock().is_paused = false;
+            run_until_condition(&mut scenario, 120, |scenario| get_next_version(scenario) > version)
+        };
+        let modes = [DiskMode::Hung, DiskMode::Failing, DiskMode::FixedLatency(Duration::from_secs(3))];
+        modes.into_iter().map(measure_publication).max().unwrap()
+    });
+}
+
 /// The trigger stops each of the other workers in turn, so that publications need the full worker's reserve.
 #[test]
 fn the_reserve_of_a_full_worker_is_freed_after_each_outage_of_another() {

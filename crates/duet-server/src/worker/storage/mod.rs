@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Fault, Member, TIMING, WorkerId, WorkerInfo, may_use_reserve};
+use duet_control::{Fault, TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
@@ -221,7 +221,9 @@ impl Storage {
 
     pub(crate) async fn store_locally(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
         self.check_space_for(&id)?;
-        self.store.write(id, bytes).await.map_err(|error| match is_out_of_space(&error) {
+        // The disk can become full while a segment waits for earlier ones.
+        let is_allowed = || self.check_space_for(&id).is_ok();
+        self.store.write_conditionally(id, bytes, is_allowed).await.map_err(|error| match is_out_of_space(&error) {
             true => create_disk_full_failure(),
             false => Failure::from_outage("a worker cannot write to its disk", error),
         })

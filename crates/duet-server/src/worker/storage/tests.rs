@@ -98,3 +98,21 @@ async fn a_burst_of_segments_on_a_capped_disk_delays_neither_a_list_nor_later_se
     let durations = [list_duration, write_segment(500).await];
     assert!(durations.iter().all(|duration| duration.as_secs() < 5), "a list and a later segment took {durations:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_wait_for_a_slow_disk_do_not_fill_its_reserve() {
+    const MAX_BYTES: u64 = 32 << 20;
+    let client = Client::with_carrier(Arc::new(|_: EncodedCall| std::future::pending().boxed()));
+    let identity = Identity::new(Party::Leader, create_directory(1).members[0].info.clone(), create_deployment());
+    let meters = (StallMonitor::start_task(), Arc::new(|| 0_u8) as _);
+    let shared = Shared::new(identity, client, Compute::create_inline(|| Duration::ZERO), meters, Monitor::default());
+    let store = shared.open_store(Box::<CappedDisk>::default(), Some(MAX_BYTES)).unwrap();
+    let (storage, bytes) = (Storage::new(&shared, shared.network.clone(), store), Payload::from(vec![0; 2 << 20]));
+    let hash = hash_bytes(&bytes);
+    let store_segment = |epoch| storage.store_locally(BlobId::Segment(SegmentId { epoch, hash }), bytes.clone());
+    let stored_count = join_all((0..100).map(store_segment)).await.iter().flatten().count();
+    let stored_bytes = storage.store.get_stored_bytes();
+    assert_eq!(stored_bytes, (stored_count * bytes.len()) as u64);
+    assert!((MAX_BYTES..=MAX_BYTES + (16 << 20)).contains(&stored_bytes), "stored_bytes={stored_bytes}");
+    assert!(!storage.store.is_out_of_space());
+}

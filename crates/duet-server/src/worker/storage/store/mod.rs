@@ -200,9 +200,22 @@ impl BlobStore {
 
     /// Returns once `bytes`, which must have the hash in `id`, would survive a loss of power.
     pub(crate) async fn write(self: &Arc<Self>, id: BlobId, bytes: Payload) -> io::Result<()> {
+        self.write_conditionally(id, bytes, || true).await
+    }
+
+    /// Like [`Self::write`], but fails with `StorageFull` unless `is_allowed` holds when the write leaves the queue.
+    pub(super) async fn write_conditionally(
+        self: &Arc<Self>,
+        id: BlobId,
+        bytes: Payload,
+        is_allowed: impl FnOnce() -> bool,
+    ) -> io::Result<()> {
         // A segment waits here, where its caller can cancel it, so that a saturated disk builds no queue of abandoned writes.
         let permit_count = if matches!(id, BlobId::Segment(_)) { bytes.len().min(MAX_SEGMENT_WRITE_BYTES) } else { 0 };
         let permit = self.segment_writes.clone().acquire_many_owned(permit_count as u32).await;
+        if !is_allowed() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let store = self.clone();
         // A write cannot be cancelled, so it is timed and reported even if its caller gives up.
         let task = async move {
