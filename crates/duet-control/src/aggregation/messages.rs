@@ -29,13 +29,21 @@ pub enum AggregationEvent {
     Built(Box<ShardBuild>),
     /// A sum of all accumulators of the round has this hash, which is not the plan's.
     SumMismatched(Round, MultisetHash),
+    /// Answers [`AggregationCommand::VerifyAccumulator`]: the accumulator needs a subtraction before it can be read.
+    SubtractionPending(Round),
+    /// The wait that [`Self::SubtractionPending`] announced has ended.
+    SubtractionEnded(Round),
 }
 
 impl AggregationEvent {
     /// Returns the round whose first-pass accumulator the event is about.
     pub fn get_accumulator_round(&self) -> Option<Round> {
         match self {
-            Self::Evaluated(round, _) | Self::EvaluationFailed(round, _) | Self::AccumulatorLost(round) => Some(*round),
+            Self::Evaluated(round, _)
+            | Self::EvaluationFailed(round, _)
+            | Self::AccumulatorLost(round)
+            | Self::SubtractionPending(round)
+            | Self::SubtractionEnded(round) => Some(*round),
             Self::Claimed(..)
             | Self::TotalRequested(_)
             | Self::PartEnded(..)

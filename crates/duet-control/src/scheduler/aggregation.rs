@@ -91,6 +91,8 @@ impl Aggregation {
             AggregationEvent::AccumulatorLost(round) => {
                 self.evaluation.remove_accumulators(now, worker, round..=round, membership);
             }
+            AggregationEvent::SubtractionPending(round) => self.evaluation.start_subtraction(worker, round),
+            AggregationEvent::SubtractionEnded(round) => self.evaluation.end_subtraction(now, worker, round),
             AggregationEvent::TotalRequested(query) => self.passes.handle_request(now, query),
             AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
             AggregationEvent::SumMismatched(round, hash) => {

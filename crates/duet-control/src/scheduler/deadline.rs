@@ -8,11 +8,24 @@ const MEDIAN_FACTOR: u32 = 3;
 const SLACK: Duration = Duration::from_secs(2);
 
 /// A task also starts on an idle worker after this long, because it may have too few finished peers for a median.
-pub(super) const IDLE_WORKER_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_WORKER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the time limit of a task whose peers take `median`.
 pub(super) fn compute_time_limit(median: Duration) -> Duration {
     MEDIAN_FACTOR * median + SLACK
+}
+
+/// Returns the time after which one of `task_count` tasks without a median also starts on an idle worker.
+///
+/// A single task never gets a median, so its first repetition follows from its `expected_duration`. If that is slow too,
+/// the task is probably long on every worker, and the next repetition waits for two timeouts.
+pub(super) fn compute_idle_timeout(task_count: usize, expected_duration: Duration, is_repeated: bool) -> Duration {
+    let time_limit = compute_time_limit(expected_duration);
+    match task_count {
+        1 if is_repeated => time_limit.max(2 * IDLE_WORKER_TIMEOUT),
+        1 => time_limit.min(IDLE_WORKER_TIMEOUT),
+        _ => IDLE_WORKER_TIMEOUT,
+    }
 }
 
 /// The durations of the finished tasks of one kind, in ascending order.

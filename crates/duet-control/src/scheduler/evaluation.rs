@@ -12,6 +12,7 @@ use duet_ledger::{BlobId, Chain};
 use duet_protocol::{BlockHeader, Round, Secret};
 
 use super::claims::Claims;
+use super::deadline::compute_time_limit;
 use super::evaluation_deadline::EvaluationDeadline;
 use super::membership::Membership;
 use super::storage::Storage;
@@ -26,12 +27,16 @@ const CLAIM_DELAY: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A worker that has failed a batch this often gets it again only after all others have too.
 const MAX_FAILURE_COUNT: u32 = 2;
+/// Replaces the median wait for a batch while other workers evaluate, and none of them has been awaited.
+const DEFAULT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Evaluation {
     rounds: BTreeMap<Round, RoundWork>,
     /// That of the first of `rounds`.
     deadline: EvaluationDeadline,
+    /// That of its subtractions.
+    subtraction_deadline: EvaluationDeadline,
     /// The chain's last header when `rounds` was last compared with its batches.
     compared_header: Option<BlockHeader>,
 }
@@ -43,6 +48,8 @@ struct RoundWork {
     evaluated_count: usize,
     /// The number of batches that are assigned to each worker and not evaluated. No entry is zero.
     pending_counts: BTreeMap<WorkerId, u32>,
+    /// The workers whose accumulators cannot be read before a subtraction has ended.
+    subtracting_workers: BTreeSet<WorkerId>,
     /// The workers that have missed the deadline, and get no more batches of the round.
     late_workers: BTreeSet<WorkerId>,
     /// How often the deadline has passed. The limit doubles each time, so work that is slow everywhere still ends.
@@ -84,7 +91,9 @@ impl Evaluation {
         }
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
             work.free_batches(now, membership, |_| true);
-            self.deadline.start_round(|worker| membership.is_active(worker));
+            for deadline in [&mut self.deadline, &mut self.subtraction_deadline] {
+                deadline.start_round(|worker| membership.is_active(worker));
+            }
         }
         let state = BatchState::Unassigned(now + CLAIM_DELAY + 2 * membership.get_batch_interval());
         for (&round, batches) in chain.get_batches().iter().filter(|(round, _)| !chain.holds_legacy_uploads(**round)) {
@@ -140,6 +149,22 @@ impl Evaluation {
         }
     }
 
+    /// Records that the accumulator of `worker` for `round` awaits a subtraction, unless it has lost its batches.
+    pub(super) fn start_subtraction(&mut self, worker: WorkerId, round: Round) {
+        if let Some(work) = self.rounds.get_mut(&round)
+            && work.batches.iter().any(|batch| batch.get_worker() == Some(worker))
+        {
+            work.subtracting_workers.insert(worker);
+        }
+    }
+
+    /// Records that the accumulator of `worker` for `round` awaits no subtraction.
+    pub(super) fn end_subtraction(&mut self, now: Duration, worker: WorkerId, round: Round) {
+        if self.rounds.get_mut(&round).is_some_and(|work| work.subtracting_workers.remove(&worker)) {
+            self.subtraction_deadline.record_progress(now, worker);
+        }
+    }
+
     /// Frees the batches of the workers that are late with the next version's sealed round, and returns those workers.
     pub(super) fn enforce_deadline(
         &mut self,
@@ -152,7 +177,11 @@ impl Evaluation {
             return Vec::new();
         };
         self.deadline.set_awaited_workers(now, &work.pending_counts.keys().copied().collect());
+        let mut awaited_workers = work.subtracting_workers.clone();
+        awaited_workers.retain(|id| !work.pending_counts.contains_key(id));
+        self.subtraction_deadline.set_awaited_workers(now, &awaited_workers);
         let mut idle_workers = membership.list_active_ids();
+        idle_workers.retain(|id| !work.subtracting_workers.contains(id));
         idle_workers.retain(|id| !work.pending_counts.contains_key(id) && !work.late_workers.contains(id));
         if idle_workers.is_empty() {
             // Those that were late are the only ones left to take over.
@@ -161,20 +190,37 @@ impl Evaluation {
             }
             return Vec::new();
         }
-        let rate = membership.get_median_rate();
-        let estimate_duration =
-            |upload_count: usize| rate.map_or(Duration::ZERO, |rate| Duration::from_secs(upload_count as u64) / rate);
+        let estimate_duration = membership.create_duration_estimator();
+        let pass_duration = estimate_duration(UPDATE_BATCH_SIZE);
+        let only_evaluator = membership.find_only_evaluator();
+        let get_peer_wait = |worker: WorkerId| {
+            let batch_wait = self.deadline.get_median_wait(now, worker);
+            if awaited_workers.contains(&worker) {
+                return batch_wait.max(self.subtraction_deadline.get_median_wait(now, worker)).unwrap_or_default();
+            }
+            batch_wait.unwrap_or(if only_evaluator == Some(worker) { Duration::ZERO } else { DEFAULT_WAIT })
+        };
         // A worker also gets the time that the others would need to repeat its work.
-        let is_late = |(worker, wait, limit): &(WorkerId, Duration, Duration)| {
+        let is_late = |(worker, wait): &(WorkerId, Duration)| {
             let batches = work.batches.iter().filter(|batch| batch.state == BatchState::Evaluated(*worker));
             let upload_count: usize = batches.map(|batch| batch.assignment.uploads.count_uploads()).sum();
+            let limit = compute_time_limit(get_peer_wait(*worker).max(pass_duration));
             wait.saturating_sub(estimate_duration(upload_count / idle_workers.len()))
                 >= limit.saturating_mul(2_u32.saturating_pow(work.timeout_count))
         };
-        let waits = self.deadline.list_late_workers(now, estimate_duration(UPDATE_BATCH_SIZE));
-        let late_workers = Vec::from_iter(waits.filter(is_late).map(|(worker, ..)| worker));
+        let waits = self.deadline.list_waits(now).chain(self.subtraction_deadline.list_waits(now));
+        let waits = waits.filter(|(_, wait)| *wait >= compute_time_limit(pass_duration));
+        let late_workers = Vec::from_iter(waits.filter(is_late).map(|(worker, _)| worker));
         work.timeout_count += u32::from(!late_workers.is_empty());
         for &worker in &late_workers {
+            // These limits can rest on old waits or on none. The repetition measures current ones for the next round.
+            if awaited_workers.contains(&worker) || only_evaluator == Some(worker) {
+                self.deadline.clear_earlier_waits();
+            }
+            // Subtractions can take several passes, so they are never the second delay that cordons a worker.
+            if let Some(worker) = membership.workers.get_mut(&worker).filter(|_| awaited_workers.contains(&worker)) {
+                worker.delayed_version = None;
+            }
             work.late_workers.insert(worker);
             work.free_batches(now, membership, |other| other == worker);
             membership.send_now(worker, WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(round)));
@@ -321,6 +367,7 @@ impl RoundWork {
 
     /// Frees the batches whose worker satisfies `predicate`.
     fn free_batches(&mut self, now: Duration, membership: &mut Membership, predicate: impl Fn(WorkerId) -> bool) {
+        self.subtracting_workers.retain(|worker| !predicate(*worker));
         for index in 0..self.batches.len() {
             if self.batches[index].get_worker().is_some_and(&predicate) {
                 self.set_state(index as u32, BatchState::Unassigned(now), membership);

@@ -1,15 +1,13 @@
-//! The time after which a worker is late with the first pass of the round that is being published.
+//! The waits that decide whether a worker is late with the first pass of the round that is being published.
 //!
 //! The limit applies to each wait for a worker's next evaluated batch, so a long queue alone makes no worker late.
+//! A second instance times the subtractions that follow the last batch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::deadline::compute_time_limit;
 use crate::WorkerId;
 
-/// Replaces the median while no other worker has been awaited.
-const DEFAULT_WAIT: Duration = Duration::from_secs(2);
 /// An unfinished wait counts as at most this or the longest finished one, so a limit exists even if most workers never finish.
 const MAX_UNFINISHED_WAIT: Duration = Duration::from_secs(10);
 
@@ -31,7 +29,7 @@ impl EvaluationDeadline {
         self.earlier_waits.retain(|worker, _| is_active(*worker));
     }
 
-    /// Records that exactly `workers` have batches of the round that are not evaluated.
+    /// Records that exactly `workers` have unfinished work in the round.
     pub(super) fn set_awaited_workers(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
         self.start_times.retain(|worker, _| workers.contains(worker));
         for &worker in workers {
@@ -39,7 +37,7 @@ impl EvaluationDeadline {
         }
     }
 
-    /// Records that `worker` has evaluated a batch of the round.
+    /// Records that `worker` has evaluated a batch of the round, or ended its subtractions.
     pub(super) fn record_progress(&mut self, now: Duration, worker: WorkerId) {
         if let Some(start_time) = self.start_times.remove(&worker) {
             let wait = self.waits.entry(worker).or_default();
@@ -47,21 +45,18 @@ impl EvaluationDeadline {
         }
     }
 
-    /// Returns each late worker with its current wait and the limit of that wait, if a usual pass takes `pass_duration`.
-    pub(super) fn list_late_workers(
-        &self,
-        now: Duration,
-        pass_duration: Duration,
-    ) -> impl Iterator<Item = (WorkerId, Duration, Duration)> {
-        let waits = self.start_times.iter().map(move |(&worker, start_time)| (worker, now.saturating_sub(*start_time)));
-        waits
-            .filter(move |(_, wait)| *wait >= compute_time_limit(pass_duration))
-            .map(move |(id, wait)| (id, wait, compute_time_limit(self.get_median_wait(now, id).max(pass_duration))))
-            .filter(|(_, wait, limit)| wait >= limit)
+    /// Forgets the waits of earlier rounds.
+    pub(super) fn clear_earlier_waits(&mut self) {
+        self.earlier_waits.clear();
     }
 
-    /// Returns the median of the longest waits for the workers other than `excluded`.
-    fn get_median_wait(&self, now: Duration, excluded: WorkerId) -> Duration {
+    /// Returns each awaited worker with its current wait.
+    pub(super) fn list_waits(&self, now: Duration) -> impl Iterator<Item = (WorkerId, Duration)> {
+        self.start_times.iter().map(move |(&worker, start_time)| (worker, now.saturating_sub(*start_time)))
+    }
+
+    /// Returns the median of the longest waits for the workers other than `excluded`, if any has been awaited.
+    pub(super) fn get_median_wait(&self, now: Duration, excluded: WorkerId) -> Option<Duration> {
         let mut waits = self.earlier_waits.clone();
         let max_wait = self.waits.values().copied().fold(MAX_UNFINISHED_WAIT, Duration::max);
         let unfinished =
@@ -73,6 +68,6 @@ impl EvaluationDeadline {
         waits.remove(&excluded);
         let mut waits = Vec::from_iter(waits.into_values());
         waits.sort_unstable();
-        waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or(DEFAULT_WAIT)
+        waits.get(waits.len().saturating_sub(1) / 2).copied()
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Worker {
     pub(super) role: WorkerRole,
     /// Its weight in the serving role, in which it has no rate of evaluation.
     pub(super) serving_weight: u32,
+    /// The highest rate of evaluation that it has reported since it last had none.
+    peak_rate: u32,
     /// The fault for which the worker would be cordoned if its operator could spare it.
     pub(super) deferred_fault: Option<Fault>,
     /// The latest version for which it has missed the deadline of the first pass.
@@ -67,6 +69,7 @@ impl Worker {
             state: WorkerState::Active,
             role: registration.role,
             serving_weight: MEDIAN_WEIGHT,
+            peak_rate: 0,
             deferred_fault: None,
             delayed_version: None,
             report_time: now,
@@ -190,6 +193,22 @@ impl Membership {
         rates.get(rates.len() / 2).copied()
     }
 
+    /// Returns a function from an upload count to its expected evaluation time, which is zero while no rate is measured.
+    /// A single rate falls with its worker's speed, so its peak is used instead.
+    pub(super) fn create_duration_estimator(&self) -> impl Fn(usize) -> Duration + use<> {
+        let mut measured = self.list_active().filter(|worker| worker.load.uploads_per_second > 0);
+        let peak_rate = measured.next().filter(|_| measured.next().is_none()).map(|worker| worker.peak_rate);
+        let rate = self.get_median_rate().max(peak_rate);
+        move |upload_count| rate.map_or(Duration::ZERO, |rate| Duration::from_secs(upload_count as u64) / rate)
+    }
+
+    /// Returns the active worker whose role evaluates uploads, if there is exactly one.
+    pub(super) fn find_only_evaluator(&self) -> Option<WorkerId> {
+        let mut evaluators =
+            self.workers.iter().filter(|(_, worker)| worker.is_active() && worker.role.evaluates_uploads());
+        evaluators.next().filter(|_| evaluators.next().is_none()).map(|(id, _)| *id)
+    }
+
     pub(super) fn is_refresh_due(&self, now: Duration) -> bool {
         now >= self.directory_time + 4 * self.get_batch_interval()
     }
@@ -201,6 +220,10 @@ impl Membership {
             >= self.weight_time + WEIGHT_INTERVAL.max(BATCH_INTERVALS_PER_WEIGHT_CHANGE * self.get_batch_interval());
         if is_weight_due {
             self.weight_time = now;
+        }
+        for worker in self.workers.values_mut() {
+            let rate = worker.load.uploads_per_second;
+            worker.peak_rate = if rate == 0 { 0 } else { rate.max(worker.peak_rate) };
         }
         let median_rate = self.get_median_rate().unwrap_or(1);
         let get_member = |(&id, worker): (&WorkerId, &Worker)| {

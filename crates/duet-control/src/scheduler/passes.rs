@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use duet_protocol::{Digest, Round, Secret};
 
-use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
+use super::deadline::{PeerDeadline, compute_idle_timeout};
 use super::membership::Membership;
 use crate::aggregation::{
     AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, TotalQuery, UploadSet, Vote,
@@ -44,6 +44,7 @@ struct PassWork {
 struct PartWork {
     multiset_hash: MultisetHash,
     batches: Arc<Vec<UploadSet>>,
+    upload_count: usize,
     /// The first attempt goes to this worker, and each further one to the next in the order of the IDs.
     first_worker: WorkerId,
     attempt_count: usize,
@@ -146,6 +147,7 @@ impl Passes {
                 |(first_worker, multiset_hash, batches): &(WorkerId, MultisetHash, Arc<Vec<_>>)| PartWork {
                     multiset_hash: *multiset_hash,
                     batches: batches.clone(),
+                    upload_count: batches.iter().map(|batch| batch.count_uploads()).sum(),
                     first_worker: *first_worker,
                     attempt_count: 0,
                     next_attempt_time: Duration::ZERO,
@@ -166,25 +168,28 @@ impl Passes {
         let workers = membership.list_active_ids();
         let parts = self.passes.iter().flat_map(|work| &work.parts);
         let mut busy_workers = BTreeSet::from_iter(parts.flat_map(|part| part.start_times.keys().copied()));
+        let estimate_duration = membership.create_duration_estimator();
+        let has_one_evaluator = membership.find_only_evaluator().is_some();
         for work in self.passes.iter_mut().filter(|_| !workers.is_empty()) {
             // An operator that has lost all workers but one must wait for another, as it must for a second copy.
             let voter_count = if work.pass.kind == PassKind::Replicated { workers.len().max(copy_count) } else { 1 };
-            let time_limit = work.deadline.get_time_limit(work.parts.len());
+            let part_count = work.parts.len();
+            let time_limit = work.deadline.get_time_limit(part_count);
             for part in &mut work.parts {
                 part.vote.set_worker_count(voter_count);
-                let timely_count = part
-                    .start_times
-                    .values()
-                    .filter(|time| now - **time < time_limit.unwrap_or(IDLE_WORKER_TIMEOUT))
-                    .count();
+                let timeout = time_limit.unwrap_or_else(|| {
+                    let is_repeated = part.start_times.len() > part.vote.count_missing_results();
+                    compute_idle_timeout(part_count, estimate_duration(part.upload_count), is_repeated)
+                });
+                let timely_count = part.start_times.values().filter(|time| now - **time < timeout).count();
                 for _ in (timely_count..part.vote.count_missing_results()).filter(|_| now >= part.next_attempt_time) {
                     let first_index = workers.partition_point(|worker| *worker < part.first_worker);
                     let worker = workers[(first_index + part.attempt_count) % workers.len()];
                     part.attempt_count += 1;
                     let needs_idle_worker =
                         time_limit.is_none() && part.start_times.len() >= part.vote.count_missing_results();
-                    let is_idle =
-                        !busy_workers.contains(&worker) && membership.workers[&worker].role.evaluates_uploads();
+                    let is_idle = !busy_workers.contains(&worker)
+                        && (has_one_evaluator || membership.workers[&worker].role.evaluates_uploads());
                     if part.start_times.contains_key(&worker) || needs_idle_worker && !is_idle {
                         continue;
                     }

@@ -9,9 +9,11 @@ use duet_transport::Role;
 use futures::FutureExt;
 
 use crate::disk::DiskMode;
+use crate::hung_disks::get_worker_status;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
+use crate::trace::create_report;
 
 /// Every worker owns one of the four shards, and so samples noise. In the control only the leader's worker is wrong.
 #[test]
@@ -82,26 +84,49 @@ fn an_administrators_download_does_not_wait_for_a_cordoned_worker() {
     });
 }
 
-mod known_issues {
-    use super::*;
-    use crate::hung_disks::get_worker_status;
+/// Each pass of the leader's only evaluating worker takes 4 s. In the control that worker is not slow.
+#[test]
+fn a_slow_worker_that_is_the_only_evaluating_one_delays_no_round() {
+    assert_within_limit("milliseconds from a seal to its publication", 10_000, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { min_workers_for_roles: 4, ..Options::default() });
+        scenario.run_for(8);
+        let mut workers = scenario.list_workers(Party::Leader);
+        workers.retain(|id| get_worker_status(&scenario, *id).role.evaluates_uploads());
+        assert_eq!(workers.len(), 1);
+        if has_trigger {
+            scenario.world.nodes.get_mut(&workers[0]).unwrap().conditions.slowdown = 100;
+        }
+        scenario.run_for(40);
+        scenario.max_publication_delay.as_millis() as u64
+    });
+}
 
-    /// Each pass of the leader's only evaluating worker takes 4 s. In the control that worker is not slow.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "milliseconds from a seal to its publication")]
-    fn a_slow_worker_that_is_the_only_evaluating_one_delays_no_round() {
-        assert_within_limit("milliseconds from a seal to its publication", 10_000, |directory, has_trigger| {
-            let mut scenario = Scenario::start(directory, Options { min_workers_for_roles: 4, ..Options::default() });
-            scenario.run_for(8);
-            let mut workers = scenario.list_workers(Party::Leader);
-            workers.retain(|id| get_worker_status(&scenario, *id).role.evaluates_uploads());
-            assert_eq!(workers.len(), 1);
-            if has_trigger {
-                scenario.world.nodes.get_mut(&workers[0]).unwrap().conditions.slowdown = 100;
-            }
-            scenario.run_for(40);
-            scenario.max_publication_delay.as_millis() as u64
-        });
+/// Each pass of every worker of the leader takes 4 s. In the control none is slow.
+#[test]
+fn a_uniformly_slow_operator_with_one_evaluating_worker_cordons_nobody() {
+    assert_within_limit("cordons", 0, |directory, has_trigger| {
+        let scenario = Scenario::start(directory, Options { min_workers_for_roles: 4, ..Options::default() });
+        count_cordons_after_slowdown(scenario, if has_trigger { 100 } else { 0 })
+    });
+}
+
+/// Additions, subtractions and further passes take up to 3 s on every worker. The control has no roles.
+#[test]
+fn long_passes_of_the_only_evaluating_worker_cordon_nobody() {
+    assert_within_limit("cordons", 0, |directory, has_trigger| {
+        let min_workers_for_roles = if has_trigger { 4 } else { 16 };
+        let options = Options { min_workers_for_roles, pass_duration: Duration::from_secs(3), ..Options::default() };
+        count_cordons_after_slowdown(Scenario::start(directory, options), 0)
+    });
+}
+
+/// Applies `slowdown` to all workers of the leader for 90 s, and returns how many workers were cordoned as slow.
+fn count_cordons_after_slowdown(mut scenario: Scenario, slowdown: u32) -> u64 {
+    scenario.run_for(8);
+    for id in scenario.list_workers(Party::Leader) {
+        scenario.world.nodes.get_mut(&id).unwrap().conditions.slowdown = slowdown;
     }
+    scenario.run_for(90);
+    let occurrences = create_report(Default::default()).occurrences;
+    occurrences.get(&format!("{:?} cordon", Fault::SlowEvaluation)).copied().unwrap_or(0)
 }

@@ -209,7 +209,14 @@ impl FirstPass {
         let count_batches = move |state: &State| state.rounds.get(&round).map(RoundAccumulator::count_batches);
         let (this, batch_count) = (self.clone(), count_batches(&self.state.lock()));
         async move {
+            let is_pending = this.state.lock().rounds.get(&round).is_some_and(|accumulator| !accumulator.is_readable());
+            if is_pending {
+                this.push_event(AggregationEvent::SubtractionPending(round), true);
+            }
             let sum = this.wait_for_sum(round).await.ok();
+            if is_pending {
+                this.push_event(AggregationEvent::SubtractionEnded(round), true);
+            }
             let actual = sum.and_then(|sum| sum.try_read()?.as_ref().map(|sum| sum.multiset_hash));
             // After a further assignment the primary sends another hash, and after a publication it needs none.
             let is_current = count_batches(&this.state.lock()) == batch_count;
@@ -231,7 +238,7 @@ impl FirstPass {
                     .rounds
                     .get(&round)
                     .with_context(|| format!("this worker has no accumulator for round {round}"))?;
-                if accumulator.state.is_complete() && !accumulator.is_in_pass {
+                if accumulator.is_readable() {
                     return Ok(accumulator.sum.clone());
                 }
             }
@@ -284,6 +291,10 @@ impl State {
 }
 
 impl RoundAccumulator {
+    fn is_readable(&self) -> bool {
+        self.state.is_complete() && !self.is_in_pass
+    }
+
     fn count_batches(&self) -> usize {
         self.state.get_evaluated().len() + self.state.get_pending().len()
     }
