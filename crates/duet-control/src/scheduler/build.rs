@@ -13,7 +13,7 @@ use duet_ledger::{BlobId, Chain, Manifest};
 use duet_model::Rule;
 use duet_protocol::{UpdateOrigin, Version};
 
-use super::deadline::{PeerDeadline, compute_idle_timeout};
+use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
 use super::membership::Membership;
 use super::storage::Storage;
 use crate::{BaseShard, ShardBuild, Task, WorkerId};
@@ -135,8 +135,10 @@ impl Build {
             let task = Task::Build { version: self.version, index, base };
             let (attempt, previous_time) =
                 self.attempts.get(&index).map_or((0, None), |&(count, time)| (count, Some(time)));
-            let timeout = time_limit.unwrap_or(compute_idle_timeout(shard_count as usize, Duration::ZERO, attempt > 1));
-            let is_late = self.start_times.get(&index).is_some_and(|time| now - *time >= timeout);
+            let is_late = self
+                .start_times
+                .get(&index)
+                .is_some_and(|time| now - *time >= time_limit.unwrap_or(IDLE_WORKER_TIMEOUT));
             if in_progress.contains(&task) && !is_late || previous_time.is_some_and(|time| now < time + retry_delay) {
                 continue;
             }

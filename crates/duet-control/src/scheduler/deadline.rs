@@ -8,7 +8,7 @@ const MEDIAN_FACTOR: u32 = 3;
 const SLACK: Duration = Duration::from_secs(2);
 
 /// A task also starts on an idle worker after this long, because it may have too few finished peers for a median.
-const IDLE_WORKER_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const IDLE_WORKER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the time limit of a task whose peers take `median`.
 pub(super) fn compute_time_limit(median: Duration) -> Duration {

@@ -165,8 +165,64 @@ fn a_round_is_evaluated_again_once_its_sums_have_been_wrong_for_long() {
     assert_eq!(report_mismatches(wrong_hash, 5), (false, vec![0, 1], 2));
 }
 
+#[test]
+fn a_worker_loses_its_accumulator_only_if_its_subtraction_does_not_end() {
+    for (has_ended, expected) in [(true, (vec![], vec![])), (false, (vec![0], vec![(1, 0)]))] {
+        let mut harness = Harness::new(1);
+        harness.add_holder(0, &[0]);
+        harness.add_holder(1, &[]);
+        harness.run_for(SETTLING_MS);
+        harness.report_event(0, AggregationEvent::SubtractionPending(Round(0)));
+        assert_eq!(list_assignments(&harness.run_for(1000)), []);
+        if has_ended {
+            harness.report_event(0, AggregationEvent::SubtractionEnded(Round(0)));
+        }
+        let commands = harness.run_for(SETTLING_MS);
+        assert_eq!((list_discards(&commands), list_assignments(&commands)), expected);
+    }
+}
+
+/// Returns the number of workers that get the only part of a pass in `duration_ms`, if none of them ends it.
+fn count_attempts_at_single_part(duration_ms: u64) -> usize {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[0]);
+    (1..4).for_each(|number| _ = harness.add_holder(number, &[]));
+    harness.run_for(SETTLING_MS);
+    for shard_index in 0..2 {
+        let widths = RowWidths::new(&[Some(duet_dpf::Width::Bits32)]);
+        let query = TotalQuery { round: Round(0), shard_index, kind: PassKind::Widened, widths };
+        harness.report_event(0, AggregationEvent::TotalRequested(query));
+    }
+    let mut commands = harness.run_for(duration_ms);
+    commands.retain(|(_, command)| matches!(command, WorkerCommand::Aggregate(AggregationCommand::EvaluatePart(..))));
+    commands.len()
+}
+
+#[test]
+fn the_only_part_of_a_pass_is_repeated_early() {
+    assert_eq!(count_attempts_at_single_part(SETTLING_MS), 2);
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no third worker has got the part")]
+    fn a_part_that_two_workers_do_not_end_starts_on_a_third_in_time() {
+        assert!(count_attempts_at_single_part(PUBLICATION_TIMEOUT_MS) >= 3, "no third worker has got the part");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no build has been repeated")]
+    fn a_build_without_a_finished_peer_is_repeated_in_time() {
+        let mut harness = Harness::new(1);
+        harness.add_holder(0, &[0]);
+        (1..4).for_each(|number| _ = harness.add_holder(number, &[]));
+        assert_eq!(list_builds(&harness.run_for(SETTLING_MS)).len(), 2);
+        assert!(!list_builds(&harness.run_for(PUBLICATION_TIMEOUT_MS)).is_empty(), "no build has been repeated");
+    }
 
     #[test]
     #[ignore = "known issue"]
