@@ -4,7 +4,6 @@ mod links;
 mod outages;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use duet_protocol::Party;
 use duet_server::api::RelaySegment;
@@ -12,7 +11,6 @@ use duet_transport::{Method, Role, Side};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use crate::disk::DiskMode;
 use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
 
 /// The worker reaches every other worker, and none of its coordinators, so a change of primary cannot help it.
