@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::{Decision, list_block_blobs};
+use duet_control::{Decision, list_block_blobs, may_be_acked};
 use duet_ledger::{BlockBody, Command, Proposal};
 use duet_protocol::Party;
 use tokio::time::{Instant, sleep};
@@ -52,11 +52,12 @@ impl PrimaryState {
             })
         };
         let blobs = duet_consensus::spawn_blocking(list_blobs).await??;
+        let may_have_acks = self.coordinator.read_chain(|chain| may_be_acked(chain, &proposal.body));
         let (header, deadline) = (&proposal.header.value, Instant::now() + DECISION_TIMEOUT);
         loop {
             let decision = {
                 let scheduler = self.scheduler.lock();
-                self.cosigner.lock().review_blobs(self.get_time(), header, &blobs, &scheduler)
+                self.cosigner.lock().review_blobs(self.get_time(), header, &blobs, may_have_acks, &scheduler)
             };
             match decision {
                 Decision::Refuse(objection) if self.has_releases() => return Err(objection.into()),
