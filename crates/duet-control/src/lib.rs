@@ -21,6 +21,7 @@ mod pacing;
 mod release;
 mod scheduler;
 mod timing;
+mod upload_outcomes;
 
 pub use clock::ClockEstimate;
 pub use cosigning::{
@@ -43,3 +44,4 @@ pub use scheduler::{
     AbsentVersions, AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus,
 };
 pub use timing::{TIMING, Timing};
+pub use upload_outcomes::{UploadOutcomes, UploadReport, are_uploads_failing};

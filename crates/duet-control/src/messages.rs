@@ -89,6 +89,9 @@ pub struct WorkerLoad {
     /// The receipt of the last approving command that has named the worker as a witness and reached it.
     #[serde(skip)]
     pub witness_receipt: Option<duet_ledger::WitnessSetId>,
+    /// Leader: when uploads were last acked, and since when they fail.
+    #[serde(skip)]
+    pub upload_report: crate::UploadReport,
 }
 
 /// A change in a worker's state.

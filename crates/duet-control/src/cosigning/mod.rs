@@ -220,6 +220,7 @@ impl Cosigner {
             scheduler.is_version_disputed() || self.get_attestations(now).is_some_and(|[own, peer]| own != peer);
         let approval = self.summarize_approval(now, ledger, scheduler);
         let approval_hash = approval.as_ref().map(|approval| approval.hash);
+        let workers = scheduler.list_workers();
         PeerStatus {
             is_synchronized: self.is_synchronized,
             acked_block: None,
@@ -230,9 +231,10 @@ impl Cosigner {
             is_cut_off: scheduler.is_cut_off(),
             is_term_new: now < EPOCH_DURATION,
             is_ledger_stalled: self.is_ledger_stalled(now),
+            are_uploads_failing: crate::are_uploads_failing(&workers),
             round_size: self.round_size,
             worker_count: scheduler.count_workers() as u32,
-            worker_shortage: WorkerShortage::find(&scheduler.list_workers(), self.copy_count),
+            worker_shortage: WorkerShortage::find(&workers, self.copy_count),
             loaded_version: scheduler.get_loaded_version(),
             sealing_key,
             attestation: self.stored_version.as_ref().map(|stored| stored.attestation.clone()),

@@ -203,6 +203,8 @@ impl PrimaryState {
             missing_acks: missing_acks.map(|missing| missing.to_string()),
             peer_outage: cosigner.find_outage(now),
             scheduler_refusal: scheduler.get_status().and_then(|status| Some(status.refusal.as_ref()?.1.as_str())),
+            are_peer_uploads_failing: cosigner.get_peer_status(now).is_some_and(|status| status.are_uploads_failing),
+            has_loaded_model: scheduler.get_loaded_version().is_some(),
             primary_address: &self.coordinator.leadership.address,
             copy_count: self.coordinator.policy.copy_count,
         };

@@ -2,7 +2,7 @@
 //!
 //! What the scheduler has last broadcast is no substitute: it lags behind the workers' reports.
 
-use duet_control::WorkerShortage;
+use duet_control::{WorkerShortage, are_uploads_failing};
 
 use crate::api::LedgerStatus;
 
@@ -12,6 +12,8 @@ pub(super) struct HiddenState<'a> {
     pub(super) missing_acks: Option<String>,
     pub(super) peer_outage: Option<&'a str>,
     pub(super) scheduler_refusal: Option<&'a str>,
+    pub(super) are_peer_uploads_failing: bool,
+    pub(super) has_loaded_model: bool,
     pub(super) primary_address: &'a str,
     pub(super) copy_count: usize,
 }
@@ -35,6 +37,12 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
             .then_some("the other operator has fewer workers than its copy_count"),
         status.published_version.is_none().then_some("version 0 is not yet published"),
         own_shortage.or(peer_shortage).map(|_| "an operator's disks are full"),
+        (!hidden.has_loaded_model)
+            .then_some("sessions fail, because this operator's workers have not loaded the model"),
+        (status.peer.as_ref().is_some_and(|peer| peer.loaded_version.is_none()))
+            .then_some("sessions fail, because the other operator's workers have not loaded the model"),
+        (are_uploads_failing(&status.workers) || hidden.are_peer_uploads_failing)
+            .then_some("all recent uploads have failed or stalled; see the logs of the leader's workers"),
     ];
     causes.into_iter().flatten().next().map(String::from)
 }

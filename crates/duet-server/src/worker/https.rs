@@ -134,6 +134,9 @@ impl PhoneApi {
         if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::Overloaded) {
             permit.record_refusal();
         }
+        if let (RequestKind::Upload, Err(failure)) = (kind, &result) {
+            self.admission.upload_monitor.record_refusal(failure);
+        }
         result
     }
 
@@ -233,7 +236,11 @@ async fn post_request(
         let _waiting_upload = count_upload();
         let start_time = Instant::now();
         let request = Request::decode(deployment, kind, bytes)?;
-        let result = api.hold_request(kind, request.clone(), token).await;
+        let response = api.hold_request(kind, request.clone(), token);
+        let result = match kind {
+            RequestKind::Fetch => response.await,
+            RequestKind::Upload => api.admission.upload_monitor.observe_upload(response).await,
+        };
         if result.as_ref().is_err_and(|failure| api.is_capacity_failure(&request, failure)) {
             permit.record_refusal();
         }

@@ -303,6 +303,7 @@ impl PrimarySession {
             lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
             is_disk_id_volatile: self.recorder.is_disk_id_volatile(),
             witness_receipt: self.recorder.get_witness_receipt(),
+            upload_report: self.admission.upload_monitor.create_report(&self.view),
         };
         self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
         self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);

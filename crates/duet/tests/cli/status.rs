@@ -58,3 +58,27 @@ async fn uploads_are_reported_as_refused_while_the_disks_are_full() {
     cluster.start_all().unwrap();
     wait_for_leader_state(&directory, "Refusing uploads: an operator's disks are full").await;
 }
+
+#[tokio::test]
+async fn uploads_are_reported_as_refused_while_the_holders_of_the_model_are_stopped() {
+    let directory = TempDir::new().unwrap();
+    let cluster = create_cluster(&directory, |options| options.workers_per_operator = 4);
+    let start_nodes = |role, indices: std::ops::Range<usize>| {
+        for index in indices {
+            for party in [Party::Leader, Party::Helper] {
+                cluster.start(NodeId { party, role, index }).unwrap();
+            }
+        }
+    };
+    for (indices, expected) in [
+        (0..2, "Accepting uploads"),
+        (2..4, "Refusing uploads: sessions fail, because this operator's workers have not loaded the model"),
+    ] {
+        cluster.stop_all().unwrap();
+        start_nodes(NodeRole::Coordinator, 0..1);
+        start_nodes(NodeRole::Worker, indices);
+        wait_for_leader_state(&directory, expected).await;
+    }
+    start_nodes(NodeRole::Worker, 0..2);
+    wait_for_leader_state(&directory, "Accepting uploads").await;
+}
