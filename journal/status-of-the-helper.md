@@ -12,7 +12,21 @@ is true: uploads are acked until two rounds are sealed.
 
 **Cost.** The text of a pause's `refusal` has changed.
 
-**Still open.** The headline follows from causes that the primary knows, and not from the outcome of uploads. While the helper's workers fail every relay, it says
-"Accepting uploads" for all 60 s of `the_status_shows_a_refusal_while_every_upload_fails_at_the_workers`.
-
 **Tests.** `the_helper_reports_the_leaders_stall_and_round_size`, `either_operator_can_pause_the_rounds` and `a_late_worker_stops_a_fork_that_has_passed_the_height_of_its_ack`.
+
+## The status ignored the outcome of uploads
+
+**Found by** reading the code, and by a tester, which is a language model.
+
+**How it showed.** The status said "Accepting uploads" for all 60 s in which the helper's workers failed every relay, and while the only holders of some shards were
+stopped, so that every session failed.
+
+**Cause.** The headline followed only from a list of causes that the primary knows.
+
+**Fix.** Each leader worker reports the ages of its last ack and of its failures since then. Only `unavailable`, `no_verdict`, `disk_full` and 8 s without an answer
+to a complete body count as failures. Both operators show a refusal once failures span 5 s with no ack at any worker. It ends with the next ack, or 10 s after the last
+failure. They also show one while an operator has no model in memory. Workers are told neither, so neither refuses an upload.
+
+**Cost.** Workers' reports and the primaries' statuses have one more field each. A fault of unknown cause shows only while uploads fail at least every 10 s.
+
+**Tests.** Those in the simulation's `status.rs` and in `upload_outcomes.rs`, and `uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_model`.

@@ -19,6 +19,8 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a drain may stop all uploads. It outlasts the restart of another worker, and a publication that frees its disk.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A disk operation that lasts this long is named as the cause of a wait.
+const HUNG_DISK_TIME_MS: u32 = 5000;
 
 /// Move all work and files off a worker, and wait until it can be stopped at no cost
 ///
@@ -93,6 +95,8 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
             Ok((WorkerStatus { remaining_blob_count: count, is_drained, state, .. }, status)) => {
                 seen_at = Instant::now();
                 let LedgerStatus { mut workers, copy_count, .. } = status;
+                let disk_cause =
+                    describe_hung_disks(workers.iter().map(|worker| (&*worker.info.address, worker.load.disk_time_ms)));
                 // The drain itself defers the cordon of a worker that has failed.
                 workers.retain(|worker| worker.deferred_fault.is_none());
                 let shortage = WorkerShortage::find(&workers, copy_count).map(|shortage| match shortage {
@@ -118,7 +122,7 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
                     time.elapsed() >= if shown_count == count { REMINDER_INTERVAL } else { PROGRESS_INTERVAL }
                 };
                 if count > 0 && shown.is_none_or(is_due) {
-                    eprintln!("Waiting for other workers to copy {count} files of {address}{cause}.");
+                    eprintln!("Waiting for other workers to copy {count} files of {address}{cause}.{disk_cause}");
                     shown = Some((count, seen_at));
                 }
             }
@@ -129,9 +133,28 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
     }
 }
 
+/// Returns a sentence for each address in `disk_times_ms` whose disk hangs. If most disks do, no worker is cordoned.
+fn describe_hung_disks<'a>(disk_times_ms: impl Iterator<Item = (&'a str, u32)>) -> String {
+    disk_times_ms
+        .filter(|&(_, time_ms)| time_ms >= HUNG_DISK_TIME_MS)
+        .map(|(address, time_ms)| format!(" A disk operation of {address} has lasted {} s.", time_ms / 1000))
+        .collect()
+}
+
 /// Returns the worker at `address`, and the status that lists it.
 async fn find_draining_worker(admin: &Admin, address: &str) -> Result<(WorkerStatus, LedgerStatus)> {
     let status = admin.get_synchronized_status().await?;
     let worker = status.workers.iter().find(|worker| worker.info.address == address && worker.is_draining).cloned();
     Ok((worker.with_context(|| format!("{address} has stopped, or its drain was cancelled"))?, status))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_hung_disks_are_named() {
+        let text = describe_hung_disks([("slow:7400", 4999), ("hung:7400", 45_000)].into_iter());
+        assert_eq!(text, " A disk operation of hung:7400 has lasted 45 s.");
+    }
 }

@@ -1,5 +1,8 @@
 //! What `duet status` says about uploads.
 
+use std::fs;
+use std::path::PathBuf;
+
 use duet_local::{LocalCluster, LocalOptions, NodeId, NodeRole};
 use duet_protocol::{Digest, Parameters, Party};
 use tempfile::TempDir;
@@ -60,25 +63,26 @@ async fn uploads_are_reported_as_refused_while_the_disks_are_full() {
 }
 
 #[tokio::test]
-async fn uploads_are_reported_as_refused_while_the_holders_of_the_model_are_stopped() {
+async fn uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_model() {
     let directory = TempDir::new().unwrap();
-    let cluster = create_cluster(&directory, |options| options.workers_per_operator = 4);
-    let start_nodes = |role, indices: std::ops::Range<usize>| {
-        for index in indices {
-            for party in [Party::Leader, Party::Helper] {
-                cluster.start(NodeId { party, role, index }).unwrap();
-            }
-        }
-    };
-    for (indices, expected) in [
-        (0..2, "Accepting uploads"),
-        (2..4, "Refusing uploads: sessions fail, because this operator's workers have not loaded the model"),
-    ] {
-        cluster.stop_all().unwrap();
-        start_nodes(NodeRole::Coordinator, 0..1);
-        start_nodes(NodeRole::Worker, indices);
-        wait_for_leader_state(&directory, expected).await;
-    }
-    start_nodes(NodeRole::Worker, 0..2);
+    let cluster = create_cluster(&directory, |_| ());
+    cluster.start_all().unwrap();
+    wait_for_leader_state(&directory, "Accepting uploads").await;
+    let list_entries = |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let shards: Vec<_> = (cluster.list_nodes().iter())
+        .flat_map(|node| list_entries(node.data_directory.clone()).flat_map(list_entries))
+        .filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("shard-0-0-"))
+        .map(|path| (fs::read(&path).unwrap(), path))
+        .collect();
+
+    cluster.stop_all().unwrap();
+    shards.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    cluster.start_all().unwrap();
+    let expected = "Refusing uploads: sessions fail, because this operator's workers have not loaded the model";
+    wait_for_leader_state(&directory, expected).await;
+
+    cluster.stop_all().unwrap();
+    shards.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    cluster.start_all().unwrap();
     wait_for_leader_state(&directory, "Accepting uploads").await;
 }
