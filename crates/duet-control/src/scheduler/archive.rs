@@ -207,6 +207,17 @@ impl ArchiveSweep {
         self.verified_windows.clear();
     }
 
+    /// Records that `blob` has lost a copy. Under load that happens between any two scans, so other windows stay verified.
+    pub(super) fn invalidate_blob(&mut self, blob: &BlobId) {
+        let version = match *blob {
+            BlobId::Segment(_) => return,
+            BlobId::UpdatePart { .. } => return self.invalidate_windows(),
+            BlobId::Shard { version, .. } | BlobId::ServingShard { version, .. } => version,
+            BlobId::List { round, .. } => round.get_output_version(),
+        };
+        self.verified_windows.remove(&(version.0 / WINDOW_VERSION_COUNT));
+    }
+
     /// Returns the number of older windows in which a stored blob may lack copies.
     pub(super) fn count_unverified_windows(&self) -> usize {
         self.windows.clone().count() - self.verified_windows.len()

@@ -58,7 +58,7 @@ impl Storage {
 
     pub(super) fn remove_copy(&mut self, blob: BlobId, worker: WorkerId) {
         self.is_repair_expected = true;
-        self.sweep.invalidate_windows();
+        self.sweep.invalidate_blob(&blob);
         self.damaged_copies.remove(&(blob, worker));
         if let Some(holders) = self.holders.get_mut(&blob) {
             holders.retain(|holder| *holder != worker);

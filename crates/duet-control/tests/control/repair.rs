@@ -107,6 +107,20 @@ fn a_drain_waits_for_the_worker_in_the_unused_zone() {
     assert!(is_drained(&harness));
 }
 
+#[test]
+fn a_drain_ends_while_surplus_copies_of_segments_are_deleted() {
+    let (mut harness, blobs) = create_history(6200);
+    (0..3).for_each(|number| add_worker(&mut harness, number, "", &blobs));
+    harness.conditions.draining_addresses.insert("worker-2".into());
+    let segment = *blobs.iter().find(|blob| matches!(blob, BlobId::Segment(_))).unwrap();
+    let has_ended = |_| {
+        harness.report_events(2, vec![Event::Stored(segment), Event::Lost(segment)]);
+        harness.run_for(STEP_MS);
+        is_drained(&harness)
+    };
+    assert!((0..60_000 / STEP_MS).any(has_ended), "the drain has not ended");
+}
+
 /// Drains a returning worker that has the only copies of `returned`, and asserts that the drain ends once all have moved.
 fn assert_drain_moves_blobs(mut harness: Harness, returned: &[BlobId], duration_ms: u64) {
     let required = Vec::from_iter(harness.pair.get_chain().list_required_blobs());
