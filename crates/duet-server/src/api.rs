@@ -81,6 +81,9 @@ define_methods! {
     Coordinator CheckInWithHelper { is_primary: bool, was_answered: bool } -> bool, callers: [PEER_COORDINATOR];
     /// Returns this coordinator's fitness, and its own clock's Unix time in milliseconds.
     Coordinator GetFitness {} -> (Fitness, u64), callers: [COORDINATOR];
+    /// Sends `call` to this operator's worker at `address`, for a caller that has neither a link to it nor a worker as a proxy.
+    Coordinator CoordinatorProxyCall { address: String, call: ProxiedCall, timeout_ms: u64 }
+        -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
 
     /// Starts a worker's session. It is bulk because a worker can store hundreds of thousands of lists.
     Primary Register { registration: Registration, record: Box<LedgerRecord> }
@@ -162,6 +165,8 @@ define_methods! {
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
         -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
+    /// Executes the encoded request of a [`CoordinatorProxyCall`] with the rights of a worker of this operator.
+    Worker ProxiedCall { method_name: String, request: Payload } -> Result<Payload, RpcError>, callers: [COORDINATOR], bulk: true;
     /// Returns the number of requests of phones that this worker is processing for other workers, or has yet to evaluate.
     Worker GetBacklog {} -> u32, callers: [WORKER, PEER_WORKER];
     /// Leader: durably stores a segment for a serving worker, evaluates it into `round` and starts each upload's check.

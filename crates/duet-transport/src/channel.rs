@@ -1,6 +1,13 @@
 //! The client's end of one RPC connection.
 
-use std::{collections::HashMap, convert::Infallible, sync::Arc};
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    RpcError,
+    MemoryBudget, RpcError,
     framing::{Body, FrameReader, Header, KeepAlive, Kind, SendQueue},
     method::MAX_CONCURRENT_CALLS,
 };
@@ -28,12 +35,13 @@ pub(crate) struct Channel {
 struct State {
     queue: SendQueue,
     calls: Mutex<Calls>,
+    has_late_ping: AtomicBool,
 }
 
 #[derive(Default)]
 struct Calls {
     last_id: u64,
-    responders: HashMap<u64, oneshot::Sender<Result<Bytes, RpcError>>>,
+    responders: HashMap<u64, (oneshot::Sender<Result<Bytes, RpcError>>, MemoryBudget)>,
     /// Why the connection has ended.
     error: Option<String>,
     has_failed_call: bool,
@@ -58,22 +66,32 @@ impl Channel {
         self.state.calls.lock().error.is_some()
     }
 
+    /// Returns whether the answer to a ping is overdue, so that the connection is either lost or congested.
+    pub(crate) fn has_late_ping(&self) -> bool {
+        self.state.has_late_ping.load(Ordering::Relaxed)
+    }
+
     /// Returns whether the server has refused or failed a call since this was last asked.
     pub(crate) fn take_failure(&self) -> bool {
         std::mem::take(&mut self.state.calls.lock().has_failed_call)
     }
 
-    /// Returns the encoded response. Dropping the future cancels the call.
-    pub(crate) async fn call(&self, method_name: &str, request: Body) -> Result<Bytes, RpcError> {
+    /// Returns the encoded response, which counts against `budget`. Dropping the future cancels the call.
+    pub(crate) async fn call(
+        &self,
+        method_name: &str,
+        request: Body,
+        budget: &MemoryBudget,
+    ) -> Result<Bytes, RpcError> {
         let _permit = self.permits.acquire().await;
-        let (State { queue, calls }, (responder, response)) = (&*self.state, oneshot::channel());
+        let (State { queue, calls, .. }, (responder, response)) = (&*self.state, oneshot::channel());
         let call_id = {
             let calls = &mut *calls.lock();
             if let Some(error) = &calls.error {
                 return Err(RpcError::NotSent(error.clone()));
             }
             calls.last_id += 1;
-            calls.responders.insert(calls.last_id, responder);
+            calls.responders.insert(calls.last_id, (responder, budget.clone()));
             queue.push_message(calls.last_id, Kind::Request { method_name: method_name.into() }, request);
             calls.last_id
         };
@@ -106,7 +124,7 @@ impl State {
         // Reading comes first, so that no request is written to a connection that the server has already closed.
         let Err(error) = tokio::try_join!(biased; self.read_responses(reader, limit_bytes), self.queue.write_messages(output), revocation);
         let (cause, mut calls) = (format!("{error:#}"), self.calls.lock());
-        for (call_id, responder) in calls.responders.drain() {
+        for (call_id, (responder, _)) in calls.responders.drain() {
             let create_error = if self.queue.remove_message(call_id) { RpcError::NotSent } else { RpcError::NoAnswer };
             let _ = responder.send(Err(create_error(cause.clone())));
         }
@@ -119,20 +137,17 @@ impl State {
         limit_bytes: usize,
     ) -> Result<Infallible> {
         let accept = |&Header { call_id, size_bytes, .. }: &Header| {
-            if size_bytes > limit_bytes {
-                let cause = format!("the response has {size_bytes} bytes, the limit is {limit_bytes}");
-                self.finish_call(call_id, Err(RpcError::NoAnswer(cause)));
-            }
-            self.calls.lock().responders.contains_key(&call_id)
+            let buffer = if size_bytes > limit_bytes {
+                Err(format!("the response has {size_bytes} bytes, the limit is {limit_bytes}"))
+            } else {
+                self.calls.lock().responders.get(&call_id).map(|(_, budget)| budget.reserve_buffer(size_bytes))?
+            };
+            buffer.map_err(|cause| self.finish_call(call_id, Err(RpcError::NoAnswer(cause)))).ok()
         };
         loop {
-            // A call that has timed out during the silence counts too, or short calls would never replace a dead connection.
-            let (last_id, has_calls) = {
-                let calls = self.calls.lock();
-                (calls.last_id, !calls.responders.is_empty())
-            };
-            let needs_ping = || has_calls || self.calls.lock().last_id > last_id;
-            let Some((header, body)) = reader.read_frame(accept, needs_ping).await? else { continue };
+            let message = reader.read_frame(accept, || self.has_late_ping.store(true, Ordering::Relaxed)).await?;
+            self.has_late_ping.store(false, Ordering::Relaxed);
+            let Some((header, body)) = message else { continue };
             let get_text = || String::from_utf8_lossy(&body).into_owned();
             let result = match header.kind {
                 Kind::Response => Ok(body),
@@ -148,7 +163,7 @@ impl State {
     }
 
     fn finish_call(&self, call_id: u64, result: Result<Bytes, RpcError>) {
-        if let Some(responder) = self.calls.lock().responders.remove(&call_id) {
+        if let Some((responder, _)) = self.calls.lock().responders.remove(&call_id) {
             let _ = responder.send(result);
         }
     }

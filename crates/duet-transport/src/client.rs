@@ -7,7 +7,7 @@ use duet_io::{decode_shared, encode_shared};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Carrier, EncodedCall, Method, Role, Side, Tls,
+    Carrier, EncodedCall, MemoryBudget, Method, Role, Side, Tls,
     dialer::{Dialer, Resolver},
     framing::{Body, count_bytes},
     method::{MAX_NAME_BYTES, check_request_size},
@@ -37,6 +37,7 @@ pub enum RpcError {
 #[derive(Clone)]
 pub struct Client {
     transport: Transport,
+    budget: MemoryBudget,
 }
 
 #[derive(Clone)]
@@ -53,12 +54,21 @@ impl Client {
 
     /// Like [`Self::new`], with `resolver` in place of the system's.
     pub fn with_resolver(tls: Tls, source_address: Option<IpAddr>, resolver: Resolver) -> Self {
-        Self { transport: Transport::Sockets(Arc::new(Pool::new(tls, Dialer { source_address, resolver }))) }
+        Self {
+            transport: Transport::Sockets(Arc::new(Pool::new(tls, Dialer { source_address, resolver }))),
+            budget: MemoryBudget::default(),
+        }
     }
 
     /// Creates a client that opens no socket, and gives each call to `carrier`.
     pub fn with_carrier(carrier: Carrier) -> Self {
-        Self { transport: Transport::Memory(carrier) }
+        Self { transport: Transport::Memory(carrier), budget: MemoryBudget::default() }
+    }
+
+    /// Fails a call, without buffering its response, if that does not fit in `budget`. Earlier clones are not affected.
+    #[must_use]
+    pub fn limit_response_memory(self, budget: &MemoryBudget) -> Self {
+        Self { budget: budget.clone(), ..self }
     }
 
     /// Describes the certificates whose validity period has made a handshake of this node fail in the last seconds. That
@@ -137,7 +147,7 @@ impl Client {
         let connection = pool.get_connection(&destination, deadline).await.map_err(not_sent)?;
         let counters = ByteCounters::for_method(pool.tls.get_traffic(), destination.side, traffic_label);
         counters.sent.inc_by(request_bytes as u64);
-        match timeout_at(deadline, connection.call(method_name, request)).await.map_err(timed_out)? {
+        match timeout_at(deadline, connection.call(method_name, request, &self.budget)).await.map_err(timed_out)? {
             Ok(response) => {
                 counters.received.inc_by(response.len() as u64);
                 Ok(response)

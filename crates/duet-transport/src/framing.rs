@@ -23,6 +23,8 @@ use tokio::{
     time::timeout,
 };
 
+use crate::budget::BodyBuffer;
+
 /// Every frame but a message's last has this much of its body. It fits in the L2 cache, and takes 2 ms at 1 Gbit/s.
 const FRAME_BYTES: usize = 256 << 10;
 /// The limit of the TLS send buffer, with which the frames of one write take one system call.
@@ -165,7 +167,7 @@ struct PartialMessage {
     header: Header,
     received_bytes: usize,
     /// `None` if the message is being discarded.
-    body: Option<Vec<u8>>,
+    body: Option<BodyBuffer>,
 }
 
 impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
@@ -177,27 +179,31 @@ impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
         self.messages.len()
     }
 
-    /// Reads one frame, and returns the message that it completes. A message is discarded unless `accept` returns true for
-    /// its first frame. Pings are sent only while `needs_ping` returns true.
+    /// Reads one frame, and returns the message that it completes. A message is discarded unless `accept` returns a buffer
+    /// for its first frame. `report_late_ping` is called if a ping stays unanswered for another `ping_interval`.
     pub(crate) async fn read_frame(
         &mut self,
-        accept: impl FnOnce(&Header) -> bool,
-        needs_ping: impl Fn() -> bool,
+        accept: impl FnOnce(&Header) -> Option<BodyBuffer>,
+        report_late_ping: impl FnOnce(),
     ) -> Result<Option<(Header, Bytes)>> {
         let (queue, &KeepAlive { ping_interval, ping_timeout }) = (self.queue, &self.keep_alive);
         let mut read = pin!(self.read_without_timeout(accept));
-        loop {
-            match timeout(ping_interval, &mut read).await {
-                Ok(result) => return result,
-                Err(_) if needs_ping() => break,
-                Err(_) => {}
-            }
+        if let Ok(result) = timeout(ping_interval, &mut read).await {
+            return result;
         }
         queue.push_message(0, Kind::Ping, Body::new());
-        timeout(ping_timeout, read).await.ok().with_context(|| format!("a ping timed out after {ping_timeout:?}"))?
+        if let Ok(result) = timeout(ping_interval, &mut read).await {
+            return result;
+        }
+        report_late_ping();
+        let result = timeout(ping_timeout.saturating_sub(ping_interval), read).await;
+        result.ok().with_context(|| format!("a ping timed out after {ping_timeout:?}"))?
     }
 
-    async fn read_without_timeout(&mut self, accept: impl FnOnce(&Header) -> bool) -> Result<Option<(Header, Bytes)>> {
+    async fn read_without_timeout(
+        &mut self,
+        accept: impl FnOnce(&Header) -> Option<BodyBuffer>,
+    ) -> Result<Option<(Header, Bytes)>> {
         let header =
             &mut [0; u8::MAX as usize][..self.stream.read_u8().await.context("the connection is closed")?.into()];
         self.stream.read_exact(header).await?;
@@ -207,8 +213,10 @@ impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
                 if header.kind == Kind::Ping {
                     self.queue.push_message(0, Kind::Pong, Body::new());
                 }
-                let is_accepted = !matches!(header.kind, Kind::Ping | Kind::Pong) && accept(&header);
-                let body = is_accepted.then(|| Vec::with_capacity(header.size_bytes.min(MAX_PREALLOCATION_BYTES)));
+                let mut body = if matches!(header.kind, Kind::Ping | Kind::Pong) { None } else { accept(&header) };
+                if let Some(body) = &mut body {
+                    body.bytes.reserve_exact(header.size_bytes.min(MAX_PREALLOCATION_BYTES));
+                }
                 PartialMessage { header, received_bytes: 0, body }
             }
             (Some(message), _) => {
@@ -219,7 +227,7 @@ impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
         let mut missing_bytes = FRAME_BYTES.min(message.header.size_bytes - message.received_bytes);
         message.received_bytes += missing_bytes;
         let mut discarded = Vec::new();
-        let body = message.body.as_mut().unwrap_or(&mut discarded);
+        let body = message.body.as_mut().map_or(&mut discarded, |body| &mut body.bytes);
         body.reserve(missing_bytes);
         while missing_bytes > 0 {
             let length = self.stream.read_buf(&mut body.limit(missing_bytes)).await?;
@@ -254,7 +262,8 @@ mod tests {
     async fn read_stream(stream: &[u8]) -> (Vec<(u64, Bytes)>, usize) {
         let (queue, mut messages) = (SendQueue::default(), Vec::new());
         let mut reader = FrameReader::new(stream, &queue, KEEP_ALIVE);
-        while let Ok(message) = reader.read_frame(|header| header.call_id != 3, || false).await {
+        while let Ok(message) = reader.read_frame(|header| (header.call_id != 3).then(BodyBuffer::default), || ()).await
+        {
             messages.extend(message.map(|(header, body)| (header.call_id, body)));
         }
         (messages, reader.count_partial_messages())
@@ -284,7 +293,9 @@ mod tests {
         queue.push_message(1, Kind::Response, Body::new());
         queue.push_message(0, Kind::Ping, Body::new());
         let stream = take_stream(&queue);
-        let message = FrameReader::new(&stream[..], &answers, KEEP_ALIVE).read_frame(|_| true, || false).await;
+        let message = FrameReader::new(&stream[..], &answers, KEEP_ALIVE)
+            .read_frame(|_| Some(BodyBuffer::default()), || ())
+            .await;
         assert_eq!(message.unwrap(), None);
         assert_eq!(Header::try_from_slice(&take_stream(&answers)[1..]).unwrap().kind, Kind::Pong);
     }

@@ -8,6 +8,7 @@
 
 mod affiliation;
 mod allowance;
+mod budget;
 mod channel;
 mod client;
 mod connections;
@@ -33,6 +34,7 @@ mod traffic;
 mod validity;
 
 pub use affiliation::Affiliation;
+pub use budget::MemoryBudget;
 pub use client::{Client, RpcError};
 pub use connections::{ConnectionHandle, ProtectionGuard, Source};
 pub use dialer::Resolver;

@@ -32,7 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 /// While calls wait, a parallel attempt starts this often, so that an attempt whose packets were dropped does not
 /// delay recovery.
 const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
-/// With calls in progress, the client sends a ping after this long without a frame from the server.
+/// The client sends a ping after this long without a frame from the server. It does so on idle connections too, so that
+/// the timeouts of connections that are lost together run concurrently. After twice this, new calls open a new connection.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 /// An unanswered ping closes the connection, so a dead server is detected in 7 s.
 const CONTROL_PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -74,6 +75,10 @@ impl Slot {
     fn get_open_connection(&self) -> Option<&Connection> {
         self.connection.as_ref().map(|(connection, _)| connection).filter(|connection| !connection.is_closed())
     }
+
+    fn get_responsive_connection(&self) -> Option<&Connection> {
+        self.get_open_connection().filter(|connection| !connection.has_late_ping())
+    }
 }
 
 impl Pool {
@@ -85,7 +90,8 @@ impl Pool {
         self.slots.lock().values().filter_map(Slot::get_open_connection).count()
     }
 
-    /// Returns the open connection to `destination`, or waits for a new one.
+    /// Returns the connection to `destination` if it is responsive, or waits for a new one. A replaced connection may only be
+    /// congested, so it keeps its calls in progress.
     pub(crate) async fn get_connection(
         self: &Arc<Self>,
         destination: &Destination,
@@ -110,7 +116,7 @@ impl Pool {
                     }
                 });
                 slot.used_at = now;
-                if let Some(connection) = slot.get_open_connection() {
+                if let Some(connection) = slot.get_responsive_connection() {
                     return Ok(connection.clone());
                 }
                 if now >= deadline {
@@ -123,7 +129,8 @@ impl Pool {
                 slot.results.subscribe()
             };
             if timeout_at(deadline.min(Instant::now() + CONNECT_INTERVAL), results.changed()).await.is_ok() {
-                results.borrow().clone()?;
+                let Err(error) = results.borrow().clone() else { continue };
+                return self.slots.lock().get(destination).and_then(Slot::get_open_connection).cloned().ok_or(error);
             }
         }
     }
@@ -133,8 +140,8 @@ impl Pool {
         let mut slots = self.slots.lock();
         let Some(slot) = slots.get_mut(&destination) else { return };
         let is_newest = slot.attempt_started_at.take_if(|newest| *newest == started_at).is_some();
-        if slot.get_open_connection().is_some() {
-            return;
+        if slot.get_responsive_connection().is_some() {
+            return slot.results.send_modify(|result| *result = Ok(()));
         }
         match result {
             Ok(Ok((connection, target))) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use duet_io::{decode_shared, encode_shared};
 use futures::future::BoxFuture;
 
-use crate::{EncodedCall, Method, Role, RpcError, Side, framing::Body, method::check_request_size};
+use crate::{EncodedCall, MemoryBudget, Method, Role, RpcError, Side, framing::Body, method::check_request_size};
 
 type Handler = dyn Fn(Bytes) -> BoxFuture<'static, Result<Body, RpcError>> + Send + Sync;
 
@@ -23,6 +23,7 @@ pub(crate) struct Route {
     pub(crate) name: &'static str,
     callers: &'static [(Side, Role)],
     is_bulk: bool,
+    pub(crate) budget: MemoryBudget,
     pub(crate) handler: Arc<Handler>,
 }
 
@@ -54,7 +55,20 @@ impl Router {
                 encoded.map_err(|error| RpcError::Failed(format!("{error:#}")))
             })
         });
-        self.insert_route(Route { name: M::NAME, callers: M::CALLERS, is_bulk: M::IS_BULK, handler });
+        self.insert_route(Route {
+            name: M::NAME,
+            callers: M::CALLERS,
+            is_bulk: M::IS_BULK,
+            budget: MemoryBudget::default(),
+            handler,
+        });
+        self
+    }
+
+    /// Refuses a request of the methods added so far, without buffering it, if it does not fit in `budget`.
+    #[must_use]
+    pub fn limit_request_memory(mut self, budget: &MemoryBudget) -> Self {
+        self.routes.values_mut().for_each(|route| route.budget = budget.clone());
         self
     }
 
@@ -93,8 +107,18 @@ impl Router {
 
     /// Runs the handler of a call that a [`Carrier`](crate::Carrier) has brought from a node with `caller_role`.
     pub async fn dispatch_encoded(&self, caller_role: Role, call: EncodedCall) -> Result<Bytes, RpcError> {
-        let route = self.find_route((call.side, caller_role), &call.method_name, call.request.len());
-        let response = (route.map_err(RpcError::NotSent)?.handler)(call.request).await?;
+        self.dispatch_request((call.side, caller_role), &call.method_name, call.request).await
+    }
+
+    /// Runs the handler of `method_name` on the encoded `request`, if `caller` may call it.
+    pub async fn dispatch_request(
+        &self,
+        caller: (Side, Role),
+        method_name: &str,
+        request: Bytes,
+    ) -> Result<Bytes, RpcError> {
+        let route = self.find_route(caller, method_name, request.len());
+        let response = (route.map_err(RpcError::NotSent)?.handler)(request).await?;
         Ok(Vec::from(response).concat().into())
     }
 

@@ -15,6 +15,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::{
     Affiliation, Role, Router, RpcError, Side, Tls,
+    budget::BodyBuffer,
     connections::GRACE_PERIOD,
     framing::{Body, FrameReader, Header, KeepAlive, Kind, SEND_BUFFER_BYTES, SendQueue, count_bytes},
     listener::{HANDSHAKE_TIMEOUT, accept_connections},
@@ -109,7 +110,7 @@ struct Connection {
 impl Connection {
     async fn read_requests(&mut self, mut reader: FrameReader<'_, impl AsyncRead + Unpin>) -> Result<Infallible> {
         loop {
-            if let Some((header, body)) = reader.read_frame(|header| self.accept_message(header), || true).await? {
+            if let Some((header, body)) = reader.read_frame(|header| self.accept_message(header), || ()).await? {
                 self.handle_message(header, body)?;
             }
             while let Some(result) = self.handlers.try_join_next() {
@@ -127,10 +128,13 @@ impl Connection {
     }
 
     /// The body of a request that the caller may not make is never buffered.
-    fn accept_message(&self, header: &Header) -> bool {
-        let Kind::Request { method_name } = &header.kind else { return header.size_bytes <= MAX_HELLO_BYTES };
+    fn accept_message(&self, header: &Header) -> Option<BodyBuffer> {
+        let Kind::Request { method_name } = &header.kind else {
+            return (header.size_bytes <= MAX_HELLO_BYTES).then(BodyBuffer::default);
+        };
         let refuse = |cause| send_result(&self.queue, header.call_id, Err(RpcError::NotSent(cause)));
-        self.find_route(method_name, header.size_bytes).map_err(refuse).is_ok()
+        let route = self.find_route(method_name, header.size_bytes);
+        route.and_then(|route| route.budget.reserve_buffer(header.size_bytes)).map_err(refuse).ok()
     }
 
     fn find_route(&self, method_name: &str, size_bytes: usize) -> Result<&Route, String> {

@@ -24,6 +24,8 @@ pub enum Route {
     Socket,
     /// Through this worker of the caller's operator.
     Proxy(WorkerId),
+    /// Through the coordinator with this index in the profile of the operator that runs both the caller and the target.
+    Coordinator(usize),
 }
 
 /// What is known of the link to one worker. A check passes through these states in order, and ends in the first.
@@ -186,7 +188,7 @@ impl RouteSelector {
         let link = self.get_link(id);
         let state_rank = match link.state {
             LinkState::Working | LinkState::Checking | LinkState::Rerouted(Route::Direct | Route::Socket) => 0,
-            LinkState::Rerouted(Route::Proxy(_)) => 1,
+            LinkState::Rerouted(Route::Proxy(_) | Route::Coordinator(_)) => 1,
             LinkState::Late | LinkState::Broken => 2,
         };
         (state_rank, link.suspicion_time.is_some_and(|time| now < time + TIMING.suspicion_duration))

@@ -13,6 +13,7 @@ mod leadership;
 mod monitoring;
 mod ownership;
 mod peer;
+mod proxy;
 mod queries;
 mod quorum;
 mod record_pages;
@@ -133,6 +134,7 @@ impl Coordinator {
                 }
             })
             .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
+            .merge(proxy::create_router(&self.client))
             .merge(self.route_ungated(PrimaryState::handle_register))
             .merge(self.route_ungated(PrimaryState::handle_report))
             .merge(self.route_ungated(PrimaryState::handle_poll_commands))

@@ -307,8 +307,8 @@ impl Worker {
                 .merge(aggregator.create_router())
                 .merge(ingest.create_router())
                 .merge(fetcher.create_router())
-                .merge(resolver.create_router())
-                .require_address(&shared.identity.info.address);
+                .merge(resolver.create_router());
+        let rpc_router = network::accept_proxied_calls(rpc_router).require_address(&shared.identity.info.address);
         let rpc_router = shared
             .identity
             .info

@@ -205,3 +205,22 @@ pub fn set_down(scenario: &mut Scenario, nodes: &[NodeId], is_down: bool) {
         scenario.world.stop_process(*id, false);
     }
 }
+
+/// The link is cut in one direction. The control has a third worker, which is the proxy.
+#[test]
+fn rounds_are_published_with_a_broken_link_between_an_operators_only_two_workers() {
+    assert_within_limit("seconds without a new version", 15, |directory, has_trigger| {
+        let options = Options { worker_count: if has_trigger { 2 } else { 3 }, phone_count: 20, ..Options::default() };
+        let mut scenario = Scenario::start(directory, options);
+        scenario.run_for(10);
+        let workers = scenario.list_workers(Party::Helper);
+        scenario.world.network.links.cuts.insert((workers[0], workers[1]));
+        scenario.run_for(5);
+        let version = scenario.world.checkers.lock().models.get_next_version();
+        let has_no_new_version = |_: &u64| {
+            scenario.run_for(1);
+            scenario.world.checkers.lock().models.get_next_version() == version
+        };
+        (0..60).take_while(has_no_new_version).count() as u64
+    });
+}

@@ -1,7 +1,10 @@
 //! Results, limits and cancellation of calls.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_transport::{Client, MAX_CONTROL_MESSAGE_BYTES, Method, Role, Router, RpcError, Side, serve_rpc};
+use duet_io::Payload;
+use duet_transport::{
+    Client, MAX_CONTROL_MESSAGE_BYTES, MemoryBudget, Method, Role, Router, RpcError, Side, serve_rpc,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::fixture::{BulkEcho, Echo, Operators, TIMEOUT, bind_loopback, build_echo_router};
@@ -109,4 +112,47 @@ async fn server_exit_gives_no_answer_and_then_not_sent() {
     assert!(matches!(result, Err(RpcError::NoAnswer(_))), "{result:?}");
     let result = call().await;
     assert!(matches!(result, Err(RpcError::NotSent(_))), "{result:?}");
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PayloadEcho(Payload);
+
+impl Method for PayloadEcho {
+    const NAME: &'static str = BulkEcho::NAME;
+    const SERVER: Role = Role::Worker;
+    const CALLERS: &'static [(Side, Role)] = Echo::CALLERS;
+    type Response = Payload;
+}
+
+#[tokio::test]
+async fn requests_count_against_a_memory_budget_until_they_are_dropped() {
+    let (operators, (sender, mut requests)) = (Operators::generate(), mpsc::unbounded_channel());
+    let router = Router::new().route(move |PayloadEcho(payload)| {
+        sender.send(payload).unwrap();
+        async { Ok(Payload::default()) }
+    });
+    let (address, _server) = operators.start_server(router.limit_request_memory(&MemoryBudget::new(1_000_000)));
+    let client = operators.create_client(Side::Own, Role::Worker);
+    let send_call = || client.call(Side::Own, &address, PayloadEcho(vec![0; 600_000].into()), TIMEOUT);
+    send_call().await.unwrap();
+    assert!(matches!(send_call().await, Err(RpcError::NotSent(cause)) if cause.contains("memory budget")));
+    drop(requests.recv().await);
+    send_call().await.unwrap();
+}
+
+#[tokio::test]
+async fn responses_count_against_a_memory_budget_until_they_are_dropped() {
+    let operators = Operators::generate();
+    let (address, _server) = operators.start_server(build_echo_router());
+    let client = operators.create_client(Side::Own, Role::Worker);
+    let limited_client = client.clone().limit_response_memory(&MemoryBudget::new(1_000_000));
+    let send_call =
+        async |client: &Client| client.call(Side::Own, &address, PayloadEcho(vec![0; 600_000].into()), TIMEOUT).await;
+    let response = send_call(&limited_client).await.unwrap();
+    assert!(
+        matches!(send_call(&limited_client).await, Err(RpcError::NoAnswer(cause)) if cause.contains("memory budget"))
+    );
+    send_call(&client).await.unwrap();
+    drop(response);
+    send_call(&limited_client).await.unwrap();
 }

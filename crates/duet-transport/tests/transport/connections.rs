@@ -146,26 +146,48 @@ async fn stalled_handshakes_give_way_to_a_node_and_established_connections_do_no
     assert_eq!(earlier.count_connections(), 1);
 }
 
-mod known_issues {
-    use super::*;
+/// Both connections lose all packets from the same moment, as after a firewall's restart. New ones work.
+#[tokio::test]
+async fn connections_that_are_lost_together_are_replaced_together() {
+    let proxy = Proxy::start(None);
+    let connect_bulk = async || {
+        let call = proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
+        let (result, link) = tokio::join!(call, proxy.forward_next());
+        assert_eq!(result, Ok(vec![1]));
+        link
+    };
+    let _sockets = [proxy.connect().await.stall().await, connect_bulk().await.stall().await];
+    assert!(matches!(proxy.call().await, Err(RpcError::NoAnswer(_))));
+    let _control_link = proxy.connect().await;
+    // The control connection has taken 7 s of the 10 s in which a round must be published.
+    let result = tokio::time::timeout(Duration::from_secs(3), connect_bulk()).await;
+    assert!(result.is_ok(), "the bulk call waits on its lost connection");
+}
 
-    /// Both connections lose all packets from the same moment, as after a firewall's restart. New ones work.
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the bulk call waits on its lost connection")]
-    async fn connections_that_are_lost_together_are_replaced_together() {
-        let proxy = Proxy::start(None);
-        let connect_bulk = async || {
-            let call = proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
-            let (result, link) = tokio::join!(call, proxy.forward_next());
-            assert_eq!(result, Ok(vec![1]));
-            link
-        };
-        let _sockets = [proxy.connect().await.stall().await, connect_bulk().await.stall().await];
-        assert!(matches!(proxy.call().await, Err(RpcError::NoAnswer(_))));
-        let _control_link = proxy.connect().await;
-        // The control connection has taken 7 s of the 10 s in which a round must be published.
-        let result = tokio::time::timeout(Duration::from_secs(3), connect_bulk()).await;
-        assert!(result.is_ok(), "the bulk call waits on its lost connection");
-    }
+#[tokio::test]
+async fn congested_connection_keeps_its_calls_when_it_is_replaced() {
+    let proxy = Proxy::start(None);
+    let call_bulk = || proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
+    let [mut client, mut server] = tokio::join!(call_bulk(), proxy.forward_next()).1.stall().await;
+    let resume_after_replacement = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(tokio::join!(call_bulk(), proxy.forward_next()).0, Ok(vec![1]));
+        // The replaced connection closes after its last call.
+        let _ = tokio::time::timeout(TIMEOUT, copy_bidirectional(&mut client, &mut server)).await.unwrap();
+    };
+    tokio::join!(async { assert_eq!(call_bulk().await, Ok(vec![1])) }, resume_after_replacement);
+}
+
+#[tokio::test]
+async fn congested_connection_takes_new_calls_if_its_replacement_is_refused() {
+    let proxy = Proxy::start(None);
+    let call_bulk = || proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
+    let [mut client, mut server] = tokio::join!(call_bulk(), proxy.forward_next()).1.stall().await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let resume_after_refusal = async {
+        drop(tokio::time::timeout(TIMEOUT, proxy.listener.accept()).await.unwrap());
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+    };
+    assert_eq!(tokio::join!(call_bulk(), resume_after_refusal).0, Ok(vec![1]));
 }

@@ -98,6 +98,21 @@ async fn uploads_are_refused_while_the_helper_cannot_open_connections_to_the_lea
     cluster.complete_round(0, &[&upload]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinators_carry_the_calls_between_two_workers_without_a_link() {
+    let (cluster, blocked_links) = start_proxied_cluster(2).await;
+    let upload = cluster.create_upload(&cluster.create_device(), 0).await;
+    let workers = || cluster.nodes.list_nodes().iter().filter(|node| node.id.role == NodeRole::Worker);
+    let list_links = |caller: &Node| {
+        let callees = workers().filter(|callee| callee.id.party == caller.id.party && callee.id != caller.id);
+        Vec::from_iter(callees.map(|callee| (caller.source_address.unwrap(), callee.rpc.listen)))
+    };
+    blocked_links.send_replace(workers().flat_map(list_links).collect());
+
+    assert_eq!(cluster.send_upload(&upload).await, Round(0));
+    cluster.complete_round(0, &[&upload]).await;
+}
+
 async fn start_proxied_cluster(worker_count: usize) -> (TestCluster, watch::Sender<BlockedLinks>) {
     let cluster =
         TestCluster::create(2, |options| (options.workers_per_operator, options.is_proxied) = (worker_count, true));

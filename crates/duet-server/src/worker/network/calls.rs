@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Link, Network};
 use crate::Failure;
-use crate::api::ProxyCall;
+use crate::api::{CoordinatorProxyCall, ProxiedCall, ProxyCall};
 use crate::worker::view::wait_for_value;
 
 /// The most workers that one hedged call tries.
@@ -140,37 +140,49 @@ impl Network {
     /// Sends `request` once by `route`.
     pub(super) async fn send<M: Method>(
         &self,
-        link @ (side, _): Link,
+        link: Link,
         route: Route,
         request: M,
         timeout: Duration,
     ) -> Result<M::Response, RpcError> {
-        let Route::Proxy(proxy) = route else {
-            return self.client.call(side, &self.find_address(link, route == Route::Socket)?, request, timeout).await;
-        };
-        borsh::from_slice(&self.send_to_proxy(link, proxy, &request, timeout).await??)
-            .map_err(|error| RpcError::NoAnswer(format!("cannot decode a proxied response: {error}")))
+        self.send_by_route(link, route, request, timeout).await?
     }
 
-    /// The outer error is that of the call to `proxy`, and the inner one that of its call to the target.
-    pub(super) async fn send_to_proxy<M: Method>(
+    /// The outer error is that of this worker's call, and the inner one that of a proxy's call to the target.
+    pub(super) async fn send_by_route<M: Method>(
         &self,
-        (side, target): Link,
-        proxy: WorkerId,
-        request: &M,
+        link @ (side, target): Link,
+        route: Route,
+        request: M,
         timeout: Duration,
-    ) -> Result<Result<Payload, RpcError>, RpcError> {
-        let call = ProxyCall {
-            is_peer: side == Side::Peer,
-            target,
-            method_name: M::NAME.into(),
-            request: borsh::to_vec(request).expect("writing to a vector succeeds").into(),
-            // The proxy gives up first, so that its answer tells its own failure from the target's.
-            timeout_ms: (timeout.as_millis() * 2 / 3) as u64,
+    ) -> Result<Result<M::Response, RpcError>, RpcError> {
+        let encode_request = || borsh::to_vec(&request).expect("writing to a vector succeeds").into();
+        // The proxy gives up first, so that its answer tells its own failure from the target's.
+        let timeout_ms = (timeout.as_millis() * 2 / 3) as u64;
+        let response = match route {
+            Route::Direct | Route::Socket => {
+                let address = self.find_address(link, route == Route::Socket)?;
+                return self.client.call(side, &address, request, timeout).await.map(Ok);
+            }
+            Route::Proxy(proxy) => {
+                let (proxy, is_peer) = ((Side::Own, proxy), side == Side::Peer);
+                let call =
+                    ProxyCall { is_peer, target, method_name: M::NAME.into(), request: encode_request(), timeout_ms };
+                let address = self.find_address(proxy, self.get_state(proxy).get_route() == Some(Route::Socket))?;
+                self.client.call(Side::Own, &address, call, timeout).await?
+            }
+            Route::Coordinator(index) => {
+                let call = ProxiedCall { method_name: M::NAME.into(), request: encode_request() };
+                let call = CoordinatorProxyCall { address: self.find_address(link, false)?, call, timeout_ms };
+                self.client.call(Side::Own, &self.get_coordinators()[index], call, timeout).await?
+            }
         };
-        let proxy = (Side::Own, proxy);
-        let address = self.find_address(proxy, self.get_state(proxy).get_route() == Some(Route::Socket))?;
-        self.client.call(Side::Own, &address, call, timeout).await
+        let create_error = |error| RpcError::NoAnswer(format!("cannot decode a proxied response: {error}"));
+        Ok(response.and_then(|response| borsh::from_slice(&response).map_err(create_error)))
+    }
+
+    pub(super) fn get_coordinators(&self) -> &[String] {
+        &self.identity.deployment.get_profile(self.identity.party).coordinators
     }
 
     /// Calls the target of `link` for as long as it is a member that satisfies `is_callable`.

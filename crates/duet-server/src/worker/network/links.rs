@@ -1,7 +1,8 @@
 //! Checks a link, and finds another route while it is broken.
 //!
 //! A check pings the target until it answers. While that ping is late it tries the other routes in turn: the control
-//! connection, in case the bulk one is only congested; the target's socket address; and a few neighbors as proxies.
+//! connection, in case the bulk one is only congested; the target's socket address; and a few neighbors as proxies,
+//! or the coordinators if there is no third worker.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -25,10 +26,10 @@ const PADDED_PING_FACTOR: u32 = 5;
 /// What the neighbors say about a worker.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ProxySearch {
-    Found(WorkerId),
-    /// At least one has answered that it cannot reach the worker either.
+    Found(Route),
+    /// At least one worker has answered that it cannot reach the worker either.
     TargetUnreachable,
-    /// None has answered, so the fault may be this worker's.
+    /// No worker has answered, so the fault may be this worker's.
     NoAnswer,
 }
 
@@ -71,10 +72,10 @@ impl Network {
     }
 
     /// Asks `proxies` at once to ping the target of `link`.
-    pub(super) async fn search_proxies(&self, link: Link, proxies: impl IntoIterator<Item = WorkerId>) -> ProxySearch {
+    pub(super) async fn search_proxies(&self, link: Link, proxies: impl IntoIterator<Item = Route>) -> ProxySearch {
         let ping_timeout = 3 * self.get_ping_delay(link.0);
         let request = BulkPing { padding: Padding::new(true) };
-        let ping = async |proxy| (proxy, self.send_to_proxy(link, proxy, &request, ping_timeout).await);
+        let ping = async |proxy| (proxy, self.send_by_route(link, proxy, request.clone(), ping_timeout).await);
         let mut pings: FuturesUnordered<_> = proxies.into_iter().map(ping).collect();
         let mut result = ProxySearch::NoAnswer;
         while let Some((proxy, answer)) = pings.next().await {
@@ -82,16 +83,16 @@ impl Network {
                 Ok(Ok(_)) => {
                     return ProxySearch::Found(proxy);
                 }
-                Ok(_) => result = ProxySearch::TargetUnreachable,
-                Err(_) => {}
+                Ok(Err(_)) if matches!(proxy, Route::Proxy(_)) => result = ProxySearch::TargetUnreachable,
+                _ => {}
             }
         }
         result
     }
 
-    /// Returns the workers that could be a proxy for `link`. One is in this worker's zone if possible, because a split
+    /// Returns the routes through workers for `link`. One proxy is in this worker's zone if possible, because a split
     /// between zones can cut off all neighbors.
-    pub(super) fn list_proxies(&self, link: Link) -> Vec<WorkerId> {
+    pub(super) fn list_proxies(&self, link: Link) -> Vec<Route> {
         let is_candidate = |member: &Member| (Side::Own, member.id) != link;
         let is_local = |info: &WorkerInfo| info.shares_zone(&self.identity.info);
         let mut proxies = self.list_neighbors(Side::Own, is_candidate);
@@ -100,7 +101,7 @@ impl Network {
             let local_workers = self.list_neighbors(Side::Own, |member| is_candidate(member) && is_local(&member.info));
             proxies.extend(local_workers.into_iter().next());
         }
-        proxies.iter().map(WorkerInfo::get_id).collect()
+        proxies.iter().map(|info| Route::Proxy(info.get_id())).collect()
     }
 
     /// Returns the time after which a ping to the operator `side` is late.
@@ -157,7 +158,7 @@ impl Network {
                 LinkState::Rerouted(Route::Socket)
             } else {
                 match self.find_proxy(link).await {
-                    ProxySearch::Found(proxy) => LinkState::Rerouted(Route::Proxy(proxy)),
+                    ProxySearch::Found(proxy) => LinkState::Rerouted(proxy),
                     search => {
                         if search == ProxySearch::TargetUnreachable && side == Side::Own {
                             self.events.report_fault(id, Fault::Unreachable);
@@ -172,13 +173,19 @@ impl Network {
     }
 
     /// Keeps a proxy that works, because the calls in progress are repeated by each new route.
-    async fn find_proxy(&self, link: Link) -> ProxySearch {
-        if let Some(Route::Proxy(proxy)) = self.get_state(link).get_route()
+    /// Coordinators carry calls only within their operator, and only while no worker is a candidate.
+    async fn find_proxy(&self, link @ (side, _): Link) -> ProxySearch {
+        let mut proxies = self.list_proxies(link);
+        if proxies.is_empty() && side == Side::Own {
+            proxies = (0..self.get_coordinators().len()).map(Route::Coordinator).collect();
+        }
+        if let Some(proxy) = self.get_state(link).get_route()
+            && (matches!(proxy, Route::Proxy(_)) || proxies.contains(&proxy))
             && let search @ ProxySearch::Found(_) = self.search_proxies(link, [proxy]).await
         {
             return search;
         }
-        self.search_proxies(link, self.list_proxies(link)).await
+        self.search_proxies(link, proxies).await
     }
 
     /// Returns whether the target of `link` answers `request` by `route`.
@@ -206,6 +213,10 @@ impl Network {
             LinkState::Rerouted(Route::Proxy(proxy)) => {
                 let proxy = self.describe_link((Side::Own, proxy));
                 tracing::warn!(address = address(), proxy, "using a proxy around a broken link");
+            }
+            LinkState::Rerouted(Route::Coordinator(index)) => {
+                let proxy = &self.get_coordinators()[index];
+                tracing::warn!(address = address(), proxy, "using a coordinator as a proxy around a broken link");
             }
             LinkState::Rerouted(_) => tracing::warn!(address = address(), "using a worker's IP address for its name"),
             LinkState::Broken => tracing::warn!(address = address(), "no route to a worker works"),

@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_control::{Member, RouteSelector, WorkerId, WorkerInfo};
-use duet_transport::{Client, Router, Side};
+use duet_protocol::Payload;
+use duet_transport::{Client, Role, Router, Side};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::Instant;
 
-use crate::api::{BulkPing, Ping};
+use crate::api::{BulkPing, Ping, ProxiedCall};
 use crate::monitor::WorkerMetrics;
 use crate::worker::events::EventQueue;
 use crate::worker::view::View;
@@ -143,5 +144,44 @@ impl Network {
 
     fn get_time(&self) -> Duration {
         self.start_time.elapsed()
+    }
+}
+
+/// Also offers the methods of `router` to the workers whose calls a coordinator carries.
+pub(super) fn accept_proxied_calls(router: Router) -> Router {
+    let inner_router = Arc::new(router.clone());
+    router.route(move |ProxiedCall { method_name, request }| {
+        let router = inner_router.clone();
+        async move { Ok(router.dispatch_request((Side::Own, Role::Worker), &method_name, request.0).await.map(Payload)) }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use duet_transport::{Method, RpcError};
+
+    use super::*;
+    use crate::api::{GetBacklog, ListStoredPages};
+
+    #[tokio::test]
+    async fn a_call_through_a_coordinator_has_only_the_rights_of_a_worker() {
+        let router = Router::new().route(|GetBacklog {}| ready(Ok(7)));
+        let router = accept_proxied_calls(router.route(|ListStoredPages {}| ready(Ok([].into()))));
+        let send_call = async |side, method_name: &str| {
+            let call = borsh::to_vec(&ProxiedCall { method_name: method_name.into(), request: Vec::new().into() });
+            let response = router.dispatch_request((side, Role::Coordinator), ProxiedCall::NAME, call.unwrap().into());
+            borsh::from_slice::<Result<Payload, RpcError>>(&response.await?).unwrap()
+        };
+        assert_eq!(send_call(Side::Own, GetBacklog::NAME).await.unwrap()[..], 7_u32.to_le_bytes());
+        for (side, method_name, expected) in [
+            (Side::Own, ListStoredPages::NAME, "permission denied"),
+            (Side::Own, ProxiedCall::NAME, "unknown method"),
+            (Side::Peer, GetBacklog::NAME, "permission denied"),
+        ] {
+            let error = send_call(side, method_name).await.unwrap_err().to_string();
+            assert!(error.contains(expected), "{method_name} from {side:?}: {error}");
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use duet_control::{TIMING, WorkerId, WorkerInfo};
 use duet_ledger::{BlobId, Manifest};
 use duet_protocol::{Digest, Round, Version, VersionRecord};
-use duet_server::api::{ProxyCall, VerifyCopy};
+use duet_server::api::{CoordinatorProxyCall, ProxiedCall, ProxyCall, VerifyCopy};
 use duet_server::embedded::format_blob_name;
 use duet_transport::Method;
 
@@ -82,15 +82,28 @@ impl StorageChecker {
     /// Call this when `request` from `client` arrives at `server`, at the virtual `time`.
     pub fn observe_request(&mut self, client: NodeId, server: NodeId, request: &Message, time: Duration) {
         let Message::Rpc(call) = request else { return };
-        let decode_name = |bytes: &[u8]| format_blob_name(borsh::from_slice::<VerifyCopy>(bytes).unwrap().id);
-        if call.method_name == ProxyCall::NAME {
-            let ProxyCall { target, method_name, request, .. } = borsh::from_slice(&call.request).unwrap();
-            if method_name == VerifyCopy::NAME {
-                let key = (server, target, decode_name(&request));
-                self.proxied_requests.entry(key).or_default().insert(client, time);
+        let (target, method_name, request) = match call.method_name.as_str() {
+            ProxyCall::NAME => {
+                let ProxyCall { target, method_name, request, .. } = borsh::from_slice(&call.request).unwrap();
+                (Some(target), method_name, request.0)
             }
-        } else if call.method_name == VerifyCopy::NAME {
-            let name = decode_name(&call.request);
+            CoordinatorProxyCall::NAME => {
+                let CoordinatorProxyCall { address, call, .. } = borsh::from_slice(&call.request).unwrap();
+                (Some(WorkerInfo { address, ..WorkerInfo::default() }.get_id()), call.method_name, call.request.0)
+            }
+            ProxiedCall::NAME => {
+                let ProxiedCall { method_name, request } = borsh::from_slice(&call.request).unwrap();
+                (None, method_name, request.0)
+            }
+            _ => (None, call.method_name.clone(), call.request.clone()),
+        };
+        if method_name != VerifyCopy::NAME {
+            return;
+        }
+        let name = format_blob_name(borsh::from_slice::<VerifyCopy>(&request).unwrap().id);
+        if let Some(target) = target {
+            self.proxied_requests.entry((server, target, name)).or_default().insert(client, time);
+        } else {
             // Only a proxy sends this method on a bulk connection. It is not the requester.
             let request_times = if call.is_bulk {
                 self.proxied_requests.remove(&(client, get_worker_id(server), name.clone())).unwrap_or_default()
