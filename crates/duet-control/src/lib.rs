@@ -26,7 +26,7 @@ mod upload_outcomes;
 pub use clock::ClockEstimate;
 pub use cosigning::{
     ApprovalSummary, ChangeStatus, Cosigner, Decision, Objection, PeerStatus, WithdrawalError, WorkerShortage,
-    check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked,
+    check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked, needs_witnesses,
 };
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use eviction::EvictionTimer;

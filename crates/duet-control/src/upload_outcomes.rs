@@ -102,4 +102,13 @@ mod tests {
         assert!(!is_failing(&[10, 15, 20], 16, 29));
         assert!(is_failing(&[10, 15, 20], 15, 20));
     }
+
+    mod known_issues {
+        #[test]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "the status shows no refusal")]
+        fn rare_uploads_that_all_fail_show_as_a_refusal() {
+            assert!(super::is_failing(&[10, 30, 50, 70], 0, 70), "the status shows no refusal");
+        }
+    }
 }

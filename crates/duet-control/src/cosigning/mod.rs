@@ -21,6 +21,7 @@ use mismatch::MismatchDetector;
 use pauses::KnownPauses;
 pub use pending::{
     Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked,
+    needs_witnesses,
 };
 pub use review::Decision;
 use review::ReviewState;

@@ -76,6 +76,12 @@ pub fn may_be_acked(chain: &Chain, body: &BlockBody) -> bool {
     chain.get_rules().max(body.rules) < Rules::V3 && !body.submissions.is_empty()
 }
 
+/// Returns whether `body` uses this operator's approval, and may be voided unless workers confirm that approval.
+pub fn needs_witnesses(ledger: &Ledger, body: &BlockBody) -> bool {
+    body.agreement.as_ref().is_some_and(|agreement| Some(&agreement.approval) == ledger.get_approval())
+        && !may_be_acked(ledger.get_chain(), body)
+}
+
 /// Fails if this operator `is_paused`, and `body` has an entry that a pause holds back. Agreed changes and reversals proceed.
 pub fn check_pause(ledger: &Ledger, body: &BlockBody, is_paused: bool) -> Result<(), Objection> {
     let chain = ledger.get_chain();

@@ -147,6 +147,16 @@ fn a_pause_voids_no_block_that_an_earlier_release_may_have_acked() {
     }
 }
 
+#[test]
+fn a_block_that_an_earlier_release_may_have_acked_needs_no_witnesses() {
+    for (rules, expected) in [(Rules::V2, false), (Rules::V3, true)] {
+        let (mut pair, body) = create_upload_block(rules);
+        let body = BlockBody { agreement: approve_restore(&mut pair).agreement, ..body };
+        assert_eq!(duet_control::needs_witnesses(&pair.helper, &body), expected, "{rules:?}");
+        assert!(duet_control::needs_witnesses(&pair.helper, &BlockBody { submissions: Vec::new(), ..body }));
+    }
+}
+
 /// Returns the helper's decision on a block that may be acked, whose segment no worker has brought within `delay`.
 fn review_acked_block(delay: Duration) -> Decision {
     let mut harness = Harness::new(0);

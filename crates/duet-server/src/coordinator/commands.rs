@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use duet_control::{Objection, check_agreement, check_pause, check_withdrawal};
+use duet_control::{Objection, check_agreement, check_pause, check_withdrawal, needs_witnesses};
 use duet_ledger::{BlockBody, Change, Command};
 
 use super::term::PrimaryState;
@@ -40,9 +40,7 @@ impl PrimaryState {
         let (scheduler, cosigner) = (self.scheduler.lock(), self.cosigner.lock());
         self.coordinator.read_ledger(|ledger| {
             check_agreement(ledger, body)?;
-            let uses_approval =
-                body.agreement.as_ref().is_some_and(|agreement| Some(&agreement.approval) == ledger.get_approval());
-            if uses_approval && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
+            if needs_witnesses(ledger, body) && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
                 return Err(Objection::Unapproved);
             }
             check_pause(ledger, body, cosigner.has_own_pause(ledger.get_settings()))

@@ -29,6 +29,7 @@ mod phone;
 mod publication;
 mod recovery;
 mod scenario;
+mod status;
 mod system;
 mod topology;
 mod trace;

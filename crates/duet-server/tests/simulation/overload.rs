@@ -136,6 +136,3 @@ fn a_refused_fetch_is_admitted_at_a_backlog_that_refuses_later_ones() {
         task.now_or_never().expect("the fetches are answered").unwrap()
     });
 }
-
-#[path = "status.rs"]
-mod status;

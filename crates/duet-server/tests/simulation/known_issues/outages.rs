@@ -15,35 +15,6 @@ use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::PARTIES;
 
-/// The helper's workers fail every relay and answer all other calls. In the control their disks are full, which they report.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "seconds of accepting uploads without an ack")]
-fn the_status_shows_a_refusal_while_every_upload_fails_at_the_workers() {
-    assert_within_limit("seconds of accepting uploads without an ack", 10, |directory, has_trigger| {
-        let options = Options { phone_count: 20, ..Options::default() };
-        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
-            if has_trigger && call.method_name == RelaySegment::NAME && get_time().as_secs() >= 10 {
-                return ready(Err(RpcError::Failed("injected failure".into()))).boxed();
-            }
-            endpoint.send(Message::Rpc(call)).boxed()
-        });
-        scenario.run_for(10);
-        if !has_trigger {
-            scenario.set_disk_mode(&scenario.list_workers(Party::Helper), DiskMode::Full);
-        }
-        scenario.run_for(5);
-        let upload_count = scenario.count_uploads();
-        let is_accepting = |_: &u64| {
-            scenario.run_for(1);
-            scenario.world.checkers.lock().statuses[Party::Leader as usize].as_ref().unwrap().refusal.is_none()
-        };
-        let accepting_seconds = (0..60).filter(is_accepting).count() as u64;
-        assert_eq!(scenario.count_uploads(), upload_count, "an upload has entered a round during the fault");
-        accepting_seconds
-    });
-}
-
 /// For 3 s no relay reaches the helper, so only the leader stores those segments. The trigger then stops the helper's coordinators.
 #[test]
 #[ignore = "known issue"]
