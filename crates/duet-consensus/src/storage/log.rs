@@ -328,3 +328,16 @@ fn report_result(callbacks: Vec<Callback>, result: &anyhow::Result<()>) {
 fn create_closed_error() -> io::Error {
     io::Error::other("the log is closed, or an earlier write has failed")
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the next election waits")]
+    fn one_slow_sync_delays_the_next_election_by_at_most_10_seconds() {
+        let delay = draw_election_deadline(Duration::from_secs(6)) - Instant::now();
+        assert!(delay <= Duration::from_secs(10), "the next election waits for {delay:?}");
+    }
+}

@@ -9,7 +9,6 @@ use duet_transport::{Method, Role, RpcError};
 use futures::FutureExt;
 use futures::future::ready;
 
-use crate::disk::DiskMode;
 use crate::endpoint::Message;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
