@@ -7,7 +7,6 @@ use duet_protocol::Party;
 use duet_server::api::RelaySegment;
 use duet_transport::{Method, Role, RpcError};
 use futures::FutureExt;
-use futures::future::ready;
 
 use crate::endpoint::Message;
 use crate::scenario::{Options, Scenario, assert_within_limit};
