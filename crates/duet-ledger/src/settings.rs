@@ -51,7 +51,8 @@ pub struct Settings {
     pub first_key_expiry: Day,
     /// The change that gave each setting its value. A drain that has ended may have no entry.
     pub(crate) revisions: BTreeMap<SettingKey, Revision>,
-    /// The number of the last change of each term that this copy includes, and 1 for each confirmed [`WitnessSetId`].
+    /// The number of the last change of each term that this copy includes, and 1 for each confirmed [`WitnessSetId`]
+    /// and each superseded [`PauseId`].
     pub(crate) version_vector: BTreeMap<TermId, u64>,
 }
 
@@ -67,6 +68,13 @@ pub(crate) enum SettingKey {
 /// Identifies the change that began a pause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PauseId(Revision);
+
+impl PauseId {
+    /// Returns the entry of a version vector that marks this pause as superseded.
+    fn derive_tombstone(self) -> Revision {
+        Revision::new(TermId::derive_from(&("superseded pause", self)), 1)
+    }
+}
 
 /// Identifies one change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -96,9 +104,18 @@ impl Settings {
         self.revisions.get(&SettingKey::Pause).filter(|_| self.is_paused).copied().map(PauseId)
     }
 
-    /// Returns whether this copy includes the pause `id`, which may have ended.
+    /// Returns whether this copy includes the pause `id`, which may have ended, or a command that superseded it.
     pub fn covers_pause(&self, id: PauseId) -> bool {
-        self.has_revision(id.0)
+        self.has_revision(id.0) || self.has_revision(id.derive_tombstone())
+    }
+
+    /// Records that a command in this copy is later than the pause `id`. Adding the pause's own revision instead would
+    /// also cover the earlier changes of its term, which a worker may still bring.
+    pub fn supersede_pause(&mut self, id: PauseId) {
+        if !self.covers_pause(id) {
+            let tombstone = id.derive_tombstone();
+            self.version_vector.insert(tombstone.term_id, tombstone.number);
+        }
     }
 
     /// Takes each later value of `other`. Of two concurrent changes, each made without the other, this copy's wins.

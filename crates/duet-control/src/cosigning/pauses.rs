@@ -1,6 +1,6 @@
 //! Each primary reminds the other of its pause, which a restored ledger lacks until a worker that stored it registers.
 //!
-//! A reminder never enters the settings, so a false one does no more than the other operator's own pause.
+//! A reminder never changes a setting, so a false one does no more than the other operator's own pause.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use super::Cosigner;
 pub struct PauseReport {
     sender_pause: Option<PauseId>,
     receiver_pause: Option<PauseId>,
-    /// Whether the sender has received a status in its term. Before that, the absence of a pause does not end it.
+    /// Whether the sender has received a status in its term. Before that, it neither ends nor replaces a known pause.
     is_informed: bool,
 }
 
@@ -29,15 +29,16 @@ pub(super) struct KnownPauses {
 
 impl KnownPauses {
     pub(super) fn handle_report(&mut self, report: PauseReport) {
-        self.own_pause = report.receiver_pause.or(self.own_pause.filter(|_| !report.is_informed));
-        self.peer_pause = report.sender_pause.or(self.peer_pause.filter(|_| !report.is_informed));
+        self.own_pause = self.own_pause.filter(|_| !report.is_informed).or(report.receiver_pause);
+        self.peer_pause = self.peer_pause.filter(|_| !report.is_informed).or(report.sender_pause);
     }
 }
 
 impl Cosigner {
-    /// Records that this primary has committed a pause or its end.
-    pub fn handle_pause_command(&mut self) {
+    /// Records that this primary has committed a pause or its end, and returns the reported pause that this supersedes.
+    pub fn handle_pause_command(&mut self) -> Option<PauseId> {
         self.pauses.has_command = true;
+        self.pauses.own_pause
     }
 
     /// Returns whether this operator has paused the rounds, in `settings` or in a change that they lack.

@@ -14,6 +14,7 @@ mod health;
 mod key_schedule;
 mod leadership;
 mod passes;
+mod pauses;
 mod pending;
 mod repair;
 mod roles;

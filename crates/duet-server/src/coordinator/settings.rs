@@ -40,7 +40,10 @@ impl PrimaryState {
         }
         let Err(error) = self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await else {
             if let Change::SetPaused(_) = change {
-                self.cosigner.lock().handle_pause_command();
+                let reported_pause = self.cosigner.lock().handle_pause_command();
+                if let Some(id) = reported_pause {
+                    self.update_settings(|settings| settings.supersede_pause(id)).await?;
+                }
             }
             self.store_settings(&change, change == Change::SetApproval(None)).await?;
             match change {

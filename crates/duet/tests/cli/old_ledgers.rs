@@ -899,6 +899,36 @@ async fn a_pause_that_only_the_other_primary_knows_outlasts_failovers_and_ends_w
 }
 
 #[tokio::test]
+async fn a_resume_that_the_other_primary_missed_outlasts_a_failover() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, party) = (directory.path(), Party::Leader);
+    let config = format!("--config {}/duet.toml", get_party_name(party));
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[party], role));
+    let peer_coordinators = list_nodes(&cluster, &[Party::Helper], NodeRole::Coordinator);
+    kill_nodes(&cluster, &workers[..2]);
+    back_up_running_node(&cluster, coordinators[0]);
+    run_duet(directory, &format!("pause {config}")).await;
+    let knows_pause = |status: &LedgerStatus| status.peer.as_ref().is_some_and(|peer| peer.is_paused);
+    wait_for_status(&cluster, Party::Helper, "the helper knows the pause", knows_pause).await;
+    kill_nodes(&cluster, &[&coordinators, &workers[2..]].concat());
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &[&coordinators, &workers[..2]].concat());
+    let is_paused = |status: &LedgerStatus| status.is_synchronized && status.is_paused;
+    wait_for_status(&cluster, party, "the helper reports the lost pause", is_paused).await;
+
+    peer_coordinators.iter().for_each(|node| cluster.pause(node.id).unwrap());
+    wait_for_status(&cluster, party, "the helper is unreachable", |status| status.peer.is_none()).await;
+    run_duet(directory, &format!("resume {config}")).await;
+    kill_nodes(&cluster, &coordinators);
+    peer_coordinators.iter().for_each(|node| cluster.resume(node.id).unwrap());
+    start_nodes(&cluster, &coordinators);
+    let is_resumed = |status: &LedgerStatus| status.is_synchronized && status.peer.is_some() && !status.is_paused;
+    wait_for_status(&cluster, party, "the resume stays in effect", is_resumed).await;
+    open_phones(directory).upload().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_withdrawal_outlasts_a_restore_if_workers_that_missed_it_start_first() {
     const OBSERVATION_DURATION: Duration = Duration::from_secs(15);
     let (directory, cluster) = start_cluster_with(|options| {
