@@ -13,6 +13,7 @@ The first version took the track for an attribute of the user if 80% of the user
 
 **Cost.** While the training file is read, a file with unused columns takes 16 bytes per line and 8 per unused field. Two kinds of log now need `--columns`: one with a `broadcast_id` that determines the track,
 and one in which each user repeats one of a few tracks on many days. Their values have the same structure as those of the misread files.
+A second tester got `user_id,track_id,rating,bytes_sent` refused too. A column that is named as an ID is now trusted, as `a_track_id_is_read_although_an_unused_column_determines_it` tests.
 
 **Still open.** The check needs evidence in the values. It misses a file that is tiny or has one user, a track that only `Album` and `Track #` identify together, row numbers that restart, a `user_score` that describes the user, and a line of totals.
 It changes no case of `a_table_without_known_names_is_not_misread`: these have at most three lines of data.

@@ -65,8 +65,7 @@ fn a_full_worker_replaces_a_faulty_disk_in_a_publication() {
             scenario.set_disk_mode(&workers[1..2], DiskMode::Healthy);
             scenario.run_for(90);
             // The pause keeps acked uploads unpublished until the fault.
-            scenario.world.settings[Party::Leader as usize].lock().is_paused = true;
-            scenario.run_for(10);
+            pause_with_open_uploads(&mut scenario);
             let version = get_next_version(&scenario);
             scenario.set_disk_mode(&workers[1..2], mode);
             scenario.world.settings[Party::Leader as usize].lock().is_paused = false;
@@ -252,6 +251,21 @@ fn count_shards(scenario: &Scenario, worker: NodeId, first_version: u64) -> u64 
         Vec::from_iter((first_version..get_next_version(scenario)).map(|version| format!("shard-{version}-")));
     let files = scenario.world.nodes[&worker].files.lock();
     files.contents.keys().filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))).count() as u64
+}
+
+/// Pauses the leader for 10 s at a moment when the open round has an upload.
+fn pause_with_open_uploads(scenario: &mut Scenario) {
+    for _ in 0..20 {
+        scenario.world.settings[Party::Leader as usize].lock().is_paused = true;
+        scenario.run_for(10);
+        let open_round = scenario.world.checkers.lock().chain.open_round;
+        if scenario.world.checkers.lock().chain.count_uploads(open_round) > 0 {
+            return;
+        }
+        scenario.world.settings[Party::Leader as usize].lock().is_paused = false;
+        scenario.run_for(2);
+    }
+    panic!("the open round was empty in every pause");
 }
 
 fn start_three_workers(directory: &std::path::Path) -> (Scenario, Vec<NodeId>) {

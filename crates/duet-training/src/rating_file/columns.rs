@@ -274,6 +274,11 @@ impl ColumnNames {
             && (TRACK.has_noun(words) || words.iter().any(|word| TRACK_ATTRIBUTE_WORDS.contains(&&**word)))
     }
 
+    /// Returns whether the name of the track column ends in `id` or `mbid`. An `index` or a `key` can be an attribute.
+    pub fn has_track_id(&self, columns: Columns) -> bool {
+        self.0.get(columns.0[1]).and_then(|words| TRACK.rank_name(words)).is_some_and(|(_, rank, _)| rank == 0)
+    }
+
     /// Returns whether the track column is named as a title, or `None` if it is named as an ID.
     fn classify_track_name(&self, columns: Columns) -> Option<bool> {
         match TRACK.rank_name(&self.0[columns.0[1]]).map(|(_, rank, _)| ID_SUFFIXES[rank]) {

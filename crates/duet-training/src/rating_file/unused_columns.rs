@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use super::columns::ColumnNames;
 use super::layout::MAX_MATRIX_RATING;
 use super::{FileSummary, MIN_TIMESTAMP, RatingLine, ReadError};
 
@@ -80,7 +81,9 @@ impl UnusedColumns {
             return refuse_line(self.rows[0].line, cause);
         }
         let min_merged_count = MIN_EVIDENCE_COUNT.max(kept_count / MAX_KEPT_RATING_RATIO);
-        if self.rows.len() < kept_count + min_merged_count {
+        let has_track_id =
+            file.header.as_ref().is_some_and(|header| ColumnNames::new(&header.fields).has_track_id(file.columns));
+        if has_track_id || self.rows.len() < kept_count + min_merged_count {
             return Ok(());
         }
         let is_user_attribute = self.is_track_a_user_attribute();

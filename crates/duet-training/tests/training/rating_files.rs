@@ -812,6 +812,15 @@ fn the_training_file_confirms_the_rating_column_of_a_test_file_with_its_header()
     assert!(read_dataset(b"user,track,rating\na,7,4.2\nb,7,1.3\n", test, ReadOptions::default()).is_err());
 }
 
+#[test]
+fn a_track_id_is_read_although_an_unused_column_determines_it() {
+    let text = create_log("user_id,track_id,rating,broadcast_id", |index, user, broadcast| {
+        format!("{user},{},{},{broadcast}", broadcast % 12, index % 5)
+    });
+    read_dataset(text.as_bytes(), None, ReadOptions::default()).unwrap();
+    assert!(read_dataset(text.replace("track_id", "track").as_bytes(), None, ReadOptions::default()).is_err());
+}
+
 mod known_issues {
     use super::*;
 
@@ -826,9 +835,6 @@ mod known_issues {
             }),
             create_log("user,track,rating,day", |index, user, _| {
                 format!("{user},{},{},{}", user % 3, index % 5, index / 20)
-            }),
-            create_log("user_id,track_id,rating,broadcast_id", |index, user, broadcast| {
-                format!("{user},{},{},{broadcast}", broadcast % 12, index % 5)
             }),
         ];
         let is_refused = |text: &&String| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_err();

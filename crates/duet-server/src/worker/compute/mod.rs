@@ -133,3 +133,22 @@ fn lower_thread_priority(niceness: i32) {
         let _ = rustix::process::nice(niceness);
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    /// A blocked thread stands for one that gets no core.
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the publication waits")]
+    async fn a_publication_job_does_not_wait_for_starved_background_threads() {
+        let compute = Compute::new(1).unwrap();
+        compute.set_role(WorkerRole::Combined);
+        let Executor::Pools { background, .. } = &compute.executor else { unreachable!() };
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        background.spawn_fifo(move || _ = receiver.recv());
+        let result = tokio::time::timeout(Duration::from_secs(10), compute.run(Priority::Publication, || ())).await;
+        assert!(result.is_ok(), "the publication waits for the background pool");
+    }
+}
