@@ -17,16 +17,25 @@ pub struct EvictionTimer {
     start_time: Duration,
     /// The number of active workers at this term's last eviction.
     eviction_worker_count: Option<usize>,
+    /// The number of latest versions that were not evicted when more workers ended the last eviction.
+    unevicted_version_count: Option<u64>,
 }
 
 impl EvictionTimer {
     /// Returns the timer of a term that starts at `now`.
     pub fn new(now: Duration) -> Self {
-        Self { are_disks_full: false, next_version: Version(0), start_time: now, eviction_worker_count: None }
+        Self {
+            are_disks_full: false,
+            next_version: Version(0),
+            start_time: now,
+            eviction_worker_count: None,
+            unevicted_version_count: None,
+        }
     }
 
     /// Returns a new value for [`Chain::get_eviction_end`], if one is due. An eviction takes the older half of the versions.
     /// It ends as soon as the disks have space and `worker_count`, the number of active workers, has grown.
+    /// If the disks then fill within an hour, it resumes at once at its previous size.
     /// A sealed round defers an eviction, unless a worker `is_out_of_space`, which can prevent that round's publication.
     pub fn poll_eviction_end(
         &mut self,
@@ -42,8 +51,17 @@ impl EvictionTimer {
         }
         if !are_disks_full {
             let has_more_workers = self.eviction_worker_count.is_some_and(|count| worker_count > count);
-            let is_retry_due = has_more_workers || now >= self.start_time + RETRY_INTERVAL;
-            return (is_retry_due && chain.get_eviction_end() > Version(0)).then_some(Version(0));
+            let (end, is_retry_due) = (chain.get_eviction_end(), now >= self.start_time + RETRY_INTERVAL);
+            if is_retry_due {
+                self.unevicted_version_count = None;
+            } else if has_more_workers && end > Version(0) {
+                self.unevicted_version_count = Some(next_version.0.saturating_sub(end.0));
+            }
+            return ((is_retry_due || has_more_workers) && end > Version(0)).then_some(Version(0));
+        }
+        if let Some(version_count) = self.unevicted_version_count.take() {
+            self.eviction_worker_count = Some(worker_count);
+            return Some(Version(next_version.0.saturating_sub(version_count)));
         }
         let is_sealed = next_version.get_source_round().is_some_and(|round| chain.get_sealed_round(round).is_some());
         if now < self.start_time + STALL_TIMEOUT || is_sealed && !is_out_of_space {

@@ -128,6 +128,35 @@ fn an_eviction_ends_when_a_worker_returns() {
     }
 }
 
+/// Returns a ledger whose eviction of the versions before 5 was ended by a third worker at 15 s, and its timer.
+fn create_ended_eviction() -> (LedgerPair, EvictionTimer) {
+    let (Harness { mut pair, .. }, mut timer) = create_evicting_harness();
+    let end = timer.poll_eviction_end(Duration::from_secs(15), pair.get_chain(), false, false, 3);
+    pair.leader.apply(Command::SetEvictionEnd(end.unwrap())).unwrap();
+    (pair, timer)
+}
+
+#[test]
+fn an_eviction_resumes_at_once_if_the_disks_fill_after_a_workers_return() {
+    // If the disks fill even with the third worker, its presence must not end the eviction again.
+    for (worker_count, expected_end) in [(2, Some(Version(0))), (3, None)] {
+        let ((mut pair, mut timer), now) = (create_ended_eviction(), Duration::from_secs(20));
+        pair.complete_rounds(3);
+        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), false, false, 3), None);
+        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), true, false, worker_count), Some(Version(8)));
+        pair.leader.apply(Command::SetEvictionEnd(Version(8))).unwrap();
+        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), true, false, worker_count), None);
+        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), false, false, 3), expected_end);
+    }
+}
+
+#[test]
+fn an_eviction_does_not_resume_after_an_hour_with_space() {
+    let (mut pair, mut timer) = create_ended_eviction();
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 20..4000, false), [0; 0]);
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 4000..4010, true), [0; 0]);
+}
+
 #[test]
 fn an_evicted_blob_is_stored_and_repaired_until_the_other_operator_confirms_it() {
     let (mut harness, _) = create_evicting_harness();
