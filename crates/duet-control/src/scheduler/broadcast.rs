@@ -40,6 +40,8 @@ impl Scheduler {
         let storing_count =
             self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
         let workers = self.membership.workers.values().map(|worker| (worker.state, worker.is_draining, &worker.load));
+        let shortage = WorkerShortage::find_among(workers, self.policy.copy_count);
+        self.were_disks_full |= shortage == Some(WorkerShortage::DisksFull);
         let status = Arc::new(RoundStatus {
             is_synchronized: conditions.is_synchronized,
             ledger_record: conditions.ledger_record.clone(),
@@ -51,7 +53,7 @@ impl Scheduler {
             next_version: conditions.get_next_version(chain),
             serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),
             refusal: refusal.map(|(code, reason)| (code, reason.into())),
-            worker_shortage: WorkerShortage::find_among(workers, self.policy.copy_count).or(conditions.peer_shortage),
+            worker_shortage: shortage.or(conditions.peer_shortage),
             sealing_keys: conditions.sealing_keys.clone(),
             key_window: conditions.key_window,
             copy_count: self.policy.copy_count as u32,

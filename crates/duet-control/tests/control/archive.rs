@@ -158,6 +158,26 @@ fn an_eviction_does_not_resume_after_an_hour_with_space() {
 }
 
 #[test]
+fn disks_that_fill_between_two_polls_extend_an_eviction_but_start_none() {
+    let (mut harness, mut timer) = create_evicting_harness();
+    harness.add_worker(1, create_registration(1));
+    let mut fill_disks_briefly = |harness: &mut Harness, seconds| {
+        for has_space in [false, true] {
+            harness.workers.get_mut(&1).unwrap().load.has_space = has_space;
+            harness.report_events(1, Vec::new());
+            harness.run_for(100);
+        }
+        assert_eq!([(); 2].map(|()| harness.scheduler.poll_full_disks()), [true, false]);
+        timer.record_full_disks();
+        poll_evictions(&mut harness.pair, &mut timer, seconds, false)
+    };
+    assert_eq!(fill_disks_briefly(&mut harness, 15..30), [0; 0], "the disks were full at the previous poll");
+    assert_eq!(fill_disks_briefly(&mut harness, 30..45), [6]);
+    harness.pair.leader.apply(Command::SetEvictionEnd(Version(0))).unwrap();
+    assert_eq!(fill_disks_briefly(&mut harness, 45..60), [0; 0]);
+}
+
+#[test]
 fn an_evicted_blob_is_stored_and_repaired_until_the_other_operator_confirms_it() {
     let (mut harness, _) = create_evicting_harness();
     let evicted = harness.scheduler.list_evicted_blobs(harness.pair.get_chain());

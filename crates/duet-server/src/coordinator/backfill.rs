@@ -104,6 +104,9 @@ impl PrimaryState {
 
     async fn update_eviction_end(&self, timer: &mut EvictionTimer) -> Result<()> {
         let workers = self.scheduler.lock().list_workers();
+        if self.scheduler.lock().poll_full_disks() {
+            timer.record_full_disks();
+        }
         let shortage = WorkerShortage::find(&workers, self.coordinator.policy.copy_count);
         let (now, are_disks_full) = (self.get_time(), shortage == Some(WorkerShortage::DisksFull));
         let active_workers = workers.iter().filter(|worker| worker.state == WorkerState::Active);
