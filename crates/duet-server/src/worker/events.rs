@@ -7,6 +7,9 @@ use duet_protocol::Round;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+/// This many events about blobs take about 400 KB.
+const MAX_EVENTS_PER_REPORT: usize = 10_000;
+
 /// Gathers a worker's events, and decides when its next report is due.
 #[derive(Default)]
 pub struct EventQueue {
@@ -37,6 +40,16 @@ impl EventQueue {
         std::mem::take(&mut self.events.lock())
     }
 
+    /// Removes and returns the oldest events that fit in a report. Any others make the next report due.
+    pub(super) fn take_batch(&self) -> Vec<Event> {
+        let mut events = self.events.lock();
+        let count = events.len().min(MAX_EVENTS_PER_REPORT);
+        if count < events.len() {
+            self.flush();
+        }
+        events.drain(..count).collect()
+    }
+
     /// Drops the events of the accumulator of `round`.
     pub(super) fn discard_round(&self, round: Round) {
         self.events.lock().retain(
@@ -54,5 +67,24 @@ impl EventQueue {
             () = self.urgent_signal.notified() => {}
             _ = tokio::time::timeout(TIMING.report_interval.max(batch_interval), wait_for_routine) => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn many_events_are_sent_in_consecutive_reports() {
+        let queue = EventQueue::default();
+        let events = Vec::from_iter((0..25_000).map(|index| Event::ReleaseRecorded(Round(index))));
+        events.iter().for_each(|event| queue.push(event.clone(), true));
+        for expected in events.chunks(MAX_EVENTS_PER_REPORT) {
+            assert!(queue.wait_until_due(Duration::ZERO).now_or_never().is_some());
+            assert!(queue.take_batch() == expected);
+        }
+        assert!(queue.wait_until_due(Duration::ZERO).now_or_never().is_none());
     }
 }

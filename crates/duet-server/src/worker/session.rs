@@ -143,11 +143,12 @@ impl PrimarySession {
         let (record, disk_id) = self.recorder.get_record().await;
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
-        self.storage.store.report_damaged_copies();
         self.aggregator.report_builds(None);
         if let Some(release) = self.releases.get_latest() {
             self.events.push(Event::Released(release), true);
         }
+        // These can fill several reports, so they come last.
+        self.storage.store.report_damaged_copies();
         let registration = Registration {
             session,
             info: self.identity.info.clone(),
@@ -182,7 +183,7 @@ impl PrimarySession {
                 reported_round = Some(round);
                 self.events.push(Event::ReleaseRecorded(round), false);
             }
-            let report = Report { session, load: self.measure_load(), events: self.events.take() };
+            let report = Report { session, load: self.measure_load(), events: self.events.take_batch() };
             self.uplink.call(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();
             self.update_readiness();
