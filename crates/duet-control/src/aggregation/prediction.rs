@@ -4,6 +4,7 @@
 //! alike. So a change to this file changes a stored format.
 
 use duet_dpf::{EMBEDDING_LANE_COUNT, Row, Width};
+use duet_protocol::Version;
 
 /// A score is 0 for a change whose largest lane is up to 5/8 of a width's limit, and full from 10/8 of it. The largest
 /// of 64 normal lanes varies by about a sixth, so this estimates the chance that the row's next change wraps.
@@ -44,14 +45,14 @@ impl WidthHistory {
         [current | next << 2 | self.round_count << 4, self.scores[0], self.scores[1]]
     }
 
-    /// Returns the widths in rounds N and N + 1.
+    /// Returns the widths in rounds N and N + 1, where N is the `version` that records this history.
     ///
     /// The first two rounds have no prediction, so a small catalog gives them 16 bits. A worker's minimum memory does not cover
-    /// that in a large one.
-    pub fn get_widths(self, catalog_rows: u32) -> [Width; 2] {
+    /// that in a large one. `round_count` does not identify those rounds, because a guard's mark resets it.
+    pub fn get_widths(self, version: Version, catalog_rows: u32) -> [Width; 2] {
         let mut widths = self.widths;
         if catalog_rows <= MAX_SMALL_CATALOG_ROWS {
-            let unpredicted_count = widths.len().saturating_sub(self.round_count.into());
+            let unpredicted_count = (widths.len() as u64).saturating_sub(version.0) as usize;
             widths[..unpredicted_count].fill(Width::Bits16);
         }
         widths
@@ -91,8 +92,8 @@ fn compute_score(peak: u64, limit: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use duet_dpf::LANE_COUNT;
     use duet_dpf::Width::{Bits8, Bits16, Bits32};
+    use duet_dpf::{LANE_COUNT, ServingRow};
 
     use super::*;
 
@@ -132,8 +133,31 @@ mod tests {
     fn a_small_catalog_has_16_bits_in_the_first_two_rounds_and_does_not_store_that() {
         let mut history = WidthHistory::decode([0; 3]);
         for (flags, expected) in [(0, [Bits16; 2]), (0x10, [Bits16, Bits8]), (0x20, [Bits8; 2]), (0x30, [Bits8; 2])] {
-            assert_eq!((history.encode(), history.get_widths(MAX_SMALL_CATALOG_ROWS)), ([flags, 0, 0], expected));
+            let version = Version(u64::from(flags >> 4));
+            assert_eq!(
+                (history.encode(), history.get_widths(version, MAX_SMALL_CATALOG_ROWS)),
+                ([flags, 0, 0], expected)
+            );
             history = history.advance(&[0; LANE_COUNT]);
+        }
+    }
+
+    #[test]
+    fn consecutive_versions_agree_on_the_width_of_a_marked_row() {
+        for (change, mark_mask) in
+            [0, 200, 70_000].into_iter().flat_map(|change| (0..64).map(move |mask| (change, mask)))
+        {
+            let (mut history, row) = (WidthHistory::decode([0; 3]), [change; LANE_COUNT]);
+            for version in 0..6 {
+                let mut serving_row = ServingRow::new(&row, history.advance(&row).encode());
+                if mark_mask >> version & 1 == 1 {
+                    serving_row.set_mark(1);
+                }
+                let expected = history.get_widths(Version(version), MAX_SMALL_CATALOG_ROWS)[1];
+                history = WidthHistory::decode(serving_row.get_annotations());
+                let actual = history.get_widths(Version(version + 1), MAX_SMALL_CATALOG_ROWS)[0];
+                assert_eq!(actual, expected, "change={change} mark_mask={mark_mask:#b} version={version}");
+            }
         }
     }
 
@@ -144,7 +168,7 @@ mod tests {
         #[ignore = "known issue"]
         #[should_panic(expected = "a change of 200 needs a widened pass")]
         fn the_first_two_rounds_of_a_large_catalog_have_16_bits() {
-            let widths = WidthHistory::decode([0; 3]).get_widths(2_000_000);
+            let widths = WidthHistory::decode([0; 3]).get_widths(Version(0), 2_000_000);
             assert!(!widths.contains(&Bits8), "a change of 200 needs a widened pass after widths={widths:?}");
         }
     }

@@ -95,7 +95,8 @@ impl Builder {
         };
         let history = self.load_history(round, index, base).await?;
         let catalog_rows = self.identity.deployment.get_parameters().catalog_rows;
-        let predicted_widths = history.widths.iter().map(|row| row.get_widths(catalog_rows)[0]).collect();
+        let predicted_widths =
+            history.widths.iter().map(|row| row.get_widths(round.get_input_version(), catalog_rows)[0]).collect();
         let verifier = match base.upload_count {
             0 => None,
             _ => Some(self.exchange.verify_totals(round, index, predicted_widths).await?),
