@@ -56,7 +56,14 @@ pub fn recreate_group(options: &Options) -> Result<()> {
 pub(crate) struct DataDirectory {
     path: PathBuf,
     slot: Slot,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for DataDirectory {
+    /// A child that another thread has forked has a copy of the descriptor until its `exec`, so closing it may release nothing.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl DataDirectory {
@@ -70,7 +77,7 @@ impl DataDirectory {
             anyhow::Ok(file)
         };
         let lock = lock().with_context(|| format!("cannot lock the directory {}", path.display()))?;
-        Ok(Self { path, slot, _lock: lock })
+        Ok(Self { path, slot, lock })
     }
 
     /// Returns the store, if there is an intact one.
@@ -202,5 +209,14 @@ mod tests {
         names.sort();
         assert!(names.pop().unwrap().starts_with(SUPERSEDED_PREFIX));
         assert_eq!(names, ["corrupt-12", "corrupt-backup", "lock", "superseded-11"]);
+    }
+
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_a_dropped_directory_locked() {
+        let (directory, address) = (tempfile::tempdir().unwrap(), String::from("coordinator:1"));
+        let options =
+            Options { directory: directory.path().into(), address: address.clone(), addresses: vec![address] };
+        let _copy = DataDirectory::lock(&options).unwrap().lock.try_clone().unwrap();
+        DataDirectory::lock(&options).unwrap();
     }
 }

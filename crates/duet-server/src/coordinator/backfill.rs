@@ -116,7 +116,7 @@ impl PrimaryState {
             .coordinator
             .read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full, is_out_of_space, worker_count));
         if let Some(end) = end {
-            if are_disks_full {
+            if end > Version(0) {
                 tracing::warn!(
                     before_version = end.0,
                     "disks are full: deleting versions that only the other operator retains, once it has all its copies"

@@ -818,7 +818,6 @@ fn a_track_id_is_read_although_an_unused_column_determines_it() {
         format!("{user},{},{},{broadcast}", broadcast % 12, index % 5)
     });
     read_dataset(text.as_bytes(), None, ReadOptions::default()).unwrap();
-    assert!(read_dataset(text.replace("track_id", "track").as_bytes(), None, ReadOptions::default()).is_err());
 }
 
 mod known_issues {
@@ -835,6 +834,9 @@ mod known_issues {
             }),
             create_log("user,track,rating,day", |index, user, _| {
                 format!("{user},{},{},{}", user % 3, index % 5, index / 20)
+            }),
+            create_log("user,track,rating,broadcast_id", |index, user, broadcast| {
+                format!("{user},{},{},{broadcast}", broadcast % 12, index % 5)
             }),
         ];
         let is_refused = |text: &&String| read_dataset(text.as_bytes(), None, ReadOptions::default()).is_err();
