@@ -252,7 +252,12 @@ impl FailureDetector {
                 .iter()
                 .filter(|accusation| accusation.reporter.is_some_and(is_believed) && !is_outvoted(accusation));
             let targets = targets.map(|accusation| accusation.target).filter(|id| !self.is_disqualified(*id));
-            let Some(target) = targets.max_by_key(count_accusers) else { return };
+            // A worker of the larger side may not have used a broken link yet. Those of the smaller side accuse more workers.
+            let mut report_counts = BTreeMap::<WorkerId, usize>::new();
+            for reporter in self.evidence.keys().filter_map(|accusation| accusation.reporter) {
+                *report_counts.entry(reporter).or_default() += 1;
+            }
+            let Some(target) = targets.max_by_key(|id| (count_accusers(id), report_counts.get(id))) else { return };
             self.start_cordon(now, target, Fault::Unreachable);
         }
     }

@@ -322,3 +322,20 @@ fn a_split_keeps_the_larger_side() {
     let expected = [0, 1].map(|number| (number, Fault::Unreachable));
     assert_eq!(harness.list_faults(), expected, "the larger side is cordoned");
 }
+
+#[test]
+fn a_split_keeps_its_larger_side_although_one_of_its_workers_reports_nothing() {
+    let (mut detector, workers) = (FailureDetector::default(), (0..5).map(WorkerId).collect());
+    for now in (0..40).map(|step| Duration::from_millis(250 * step)) {
+        for (smaller, larger) in
+            [0, 1].into_iter().flat_map(|id| [2, 3, 4].map(|other| (WorkerId(id), WorkerId(other))))
+        {
+            detector.record_report(now, smaller, larger, Fault::Unreachable);
+            if larger != WorkerId(2) {
+                detector.record_report(now, larger, smaller, Fault::Unreachable);
+            }
+        }
+        detector.update(now, &workers);
+    }
+    assert_eq!([0, 1, 2, 3, 4].map(|id| detector.get_fault(WorkerId(id)).is_some()), [true, true, false, false, false]);
+}
