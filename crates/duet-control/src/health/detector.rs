@@ -242,22 +242,23 @@ impl FailureDetector {
                 let first = Accusation { target: *target, fault: Fault::Unreachable, reporter: None };
                 self.evidence.range(first..=Accusation { reporter: Some(WorkerId(u64::MAX)), ..first }).count()
             };
-            // The smaller side may have noticed the split first, so the evidence against it gets time to be confirmed.
-            let is_outvoted = |accusation: &Accusation| {
-                believed.is_empty()
-                    && now < self.evidence[accusation].first_time + 2 * TIMING.fault_confirmation_time
-                    && accusation.reporter.is_some_and(|id| count_accusers(&id) > count_accusers(&accusation.target))
-            };
-            let targets = accusations
-                .iter()
-                .filter(|accusation| accusation.reporter.is_some_and(is_believed) && !is_outvoted(accusation));
-            let targets = targets.map(|accusation| accusation.target).filter(|id| !self.is_disqualified(*id));
             // A worker of the larger side may not have used a broken link yet. Those of the smaller side accuse more workers.
             let mut report_counts = BTreeMap::<WorkerId, usize>::new();
             for reporter in self.evidence.keys().filter_map(|accusation| accusation.reporter) {
                 *report_counts.entry(reporter).or_default() += 1;
             }
-            let Some(target) = targets.max_by_key(|id| (count_accusers(id), report_counts.get(id))) else { return };
+            let rank_worker = |id: &WorkerId| (count_accusers(id), report_counts.get(id).copied());
+            // The smaller side may have noticed the split first, so the evidence against it gets time to be confirmed.
+            let is_outvoted = |accusation: &Accusation| {
+                believed.is_empty()
+                    && now < self.evidence[accusation].first_time + 2 * TIMING.fault_confirmation_time
+                    && accusation.reporter.is_some_and(|id| rank_worker(&id) > rank_worker(&accusation.target))
+            };
+            let targets = accusations
+                .iter()
+                .filter(|accusation| accusation.reporter.is_some_and(is_believed) && !is_outvoted(accusation));
+            let targets = targets.map(|accusation| accusation.target).filter(|id| !self.is_disqualified(*id));
+            let Some(target) = targets.max_by_key(rank_worker) else { return };
             self.start_cordon(now, target, Fault::Unreachable);
         }
     }

@@ -331,7 +331,7 @@ fn a_split_keeps_its_larger_side_although_one_of_its_workers_reports_nothing() {
             [0, 1].into_iter().flat_map(|id| [2, 3, 4].map(|other| (WorkerId(id), WorkerId(other))))
         {
             detector.record_report(now, smaller, larger, Fault::Unreachable);
-            if larger != WorkerId(2) {
+            if larger != WorkerId(2) && now >= SECOND / 2 {
                 detector.record_report(now, larger, smaller, Fault::Unreachable);
             }
         }
