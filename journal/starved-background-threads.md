@@ -11,4 +11,7 @@ With the background threads at niceness 0, every round took at most 27 s.
 
 **Cost.** Such a job takes more of a core from a pass that starts beside it. That was not measured.
 
-**Test.** `a_publication_job_has_at_least_the_priority_of_a_fetch`.
+**Still open.** In one rerun a round took up to 54 s, against 136 s before. Niceness 0 would end that, but a job that starts in a gap would then delay the phones'
+requests that end the gap.
+
+**Tests.** `a_publication_job_has_at_least_the_priority_of_a_fetch`. `a_publication_job_has_the_priority_of_other_programs` is expected to fail.

@@ -28,6 +28,7 @@ to a complete body count as failures. Both operators show a refusal once failure
 failure. They also show one while an operator has no model in memory. Workers are told neither, so neither refuses an upload.
 
 **Cost.** Workers' reports and the primaries' statuses have one more field each. A fault of unknown cause shows only while uploads fail at least every 10 s,
-so `rare_uploads_that_all_fail_show_as_a_refusal` is expected to fail. A helper that refuses every token looks like a fault of the phones.
+so `rare_uploads_that_all_fail_show_as_a_refusal` is expected to fail. A helper that refuses every token looks like a fault of the phones,
+so `a_helper_that_refuses_every_token_shows_as_a_refusal` is expected to fail too.
 
 **Tests.** Those in the simulation's `status.rs` and in `upload_outcomes.rs`, and `uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_model`.

@@ -86,3 +86,32 @@ async fn uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_mode
     cluster.start_all().unwrap();
     wait_for_leader_state(&directory, "Accepting uploads").await;
 }
+
+mod known_issues {
+    use std::time::{Duration, Instant};
+
+    use duet_client::{Error, MemoryStorage};
+
+    use super::*;
+    use crate::support::phones::Phones;
+
+    /// Without the helper's issuer key, phones get both tokens from the leader's issuer, which the helper does not trust.
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the status shows no refusal")]
+    async fn a_helper_that_refuses_every_token_shows_as_a_refusal() {
+        let directory = TempDir::new().unwrap();
+        let cluster = create_cluster(&directory, |_| ());
+        cluster.start_all().unwrap();
+        wait_for_leader_state(&directory, "Accepting uploads").await;
+        fs::remove_file(cluster.get_token_issuer_path(Party::Helper)).unwrap();
+        let (phones, start_time) = (Phones::open(directory.path()), Instant::now());
+        while start_time.elapsed() < Duration::from_secs(10) {
+            let result = phones.open_phone(MemoryStorage::default()).fetch_rows(&[0]).await;
+            assert!(matches!(result, Err(Error::TokenRequired { .. })), "{:?}", result.err());
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        let output = collect_output(directory.path(), "status --config leader/duet.toml").await;
+        assert!(String::from_utf8(output.stdout).unwrap().contains("Refusing uploads"), "the status shows no refusal");
+    }
+}

@@ -145,4 +145,17 @@ mod tests {
         let publication_niceness = compute.run(Priority::Publication, read_niceness).await;
         assert!(publication_niceness <= compute.run(Priority::Fetch, read_niceness).await, "{publication_niceness}");
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[tokio::test]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "the job yields to other programs")]
+        async fn a_publication_job_has_the_priority_of_other_programs() {
+            let (compute, read_niceness) = (Compute::new(1).unwrap(), || rustix::process::nice(0).unwrap());
+            let publication_niceness = compute.run(Priority::Publication, read_niceness).await;
+            assert_eq!(publication_niceness, read_niceness(), "the job yields to other programs");
+        }
+    }
 }
