@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use duet_ledger::Chain;
+use duet_ledger::{Chain, Eviction};
 use duet_protocol::Version;
 
+/// The time between two routine polls.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The time for which disks stay full, with no publication that could free them, before each eviction.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time without full disks after which the evicted versions are copied again, in case space was added.
@@ -18,10 +20,7 @@ pub struct EvictionTimer {
     have_disks_filled: bool,
     next_version: Version,
     start_time: Duration,
-    /// The number of active workers at this term's last eviction.
-    eviction_worker_count: Option<usize>,
-    /// The number of latest versions that were not evicted when more workers ended the last eviction.
-    unevicted_version_count: Option<u64>,
+    poll_time: Duration,
 }
 
 impl EvictionTimer {
@@ -32,9 +31,14 @@ impl EvictionTimer {
             have_disks_filled: false,
             next_version: Version(0),
             start_time: now,
-            eviction_worker_count: None,
-            unevicted_version_count: None,
+            poll_time: now,
         }
+    }
+
+    /// Returns whether to call [`Self::poll_eviction`]. Full disks stop the uploads, so a suspended eviction does not wait
+    /// for the next routine poll if they `may_be_full`.
+    pub fn is_poll_due(&self, now: Duration, chain: &Chain, may_be_full: bool) -> bool {
+        now >= self.poll_time + POLL_INTERVAL || may_be_full && chain.get_eviction().is_suspended
     }
 
     /// Records that the disks were full at some time since the last poll. If they have space at that poll and the next,
@@ -43,54 +47,54 @@ impl EvictionTimer {
         self.have_disks_filled = !self.are_disks_full;
     }
 
-    /// Returns a new value for [`Chain::get_eviction_end`], if one is due. An eviction takes the older half of the versions.
-    /// It ends as soon as the disks have space and `worker_count`, the number of active workers, has grown.
+    /// Returns a new value for [`Chain::get_eviction`], if one is due. An eviction takes the older half of the versions.
+    /// It is suspended as soon as the disks have space and `worker_count`, the number of active workers, has grown.
     /// If the disks then fill within an hour, it resumes at once at its previous size.
     /// A sealed round defers an eviction, unless a worker `is_out_of_space`, which can prevent that round's publication.
-    pub fn poll_eviction_end(
+    pub fn poll_eviction(
         &mut self,
         now: Duration,
         chain: &Chain,
         are_disks_full: bool,
         is_out_of_space: bool,
-        worker_count: usize,
-    ) -> Option<Version> {
+        worker_count: u32,
+    ) -> Option<Eviction> {
         let have_disks_filled = std::mem::take(&mut self.have_disks_filled);
-        let next_version = chain.get_next_version();
+        let (eviction, next_version) = (chain.get_eviction(), chain.get_next_version());
+        self.poll_time = now;
         if are_disks_full != self.are_disks_full || are_disks_full && next_version != self.next_version {
             *self = Self { are_disks_full, next_version, start_time: now, ..*self };
         }
         if !are_disks_full {
-            let has_more_workers = self.eviction_worker_count.is_some_and(|count| worker_count > count);
-            let (end, is_retry_due) = (chain.get_eviction_end(), now >= self.start_time + RETRY_INTERVAL);
-            if is_retry_due {
-                self.unevicted_version_count = None;
-            }
-            if end == Version(0) {
+            if eviction.end == Version(0) {
                 return None;
             }
-            if is_retry_due || has_more_workers {
-                self.unevicted_version_count = (!is_retry_due).then_some(next_version.0.saturating_sub(end.0));
-                return Some(Version(0));
+            let has_more_workers = !eviction.is_suspended && worker_count > eviction.worker_count;
+            if have_disks_filled || has_more_workers {
+                self.start_time = now;
             }
-            return if have_disks_filled { self.extend_eviction(chain, 8, worker_count) } else { None };
+            if has_more_workers {
+                return Some(Eviction { is_suspended: true, ..eviction });
+            }
+            if have_disks_filled && !eviction.is_suspended {
+                return extend_eviction(chain, 8, worker_count);
+            }
+            return (now >= self.start_time + RETRY_INTERVAL).then(Eviction::default);
         }
-        if let Some(version_count) = self.unevicted_version_count.take() {
-            self.eviction_worker_count = Some(worker_count);
-            return Some(Version(next_version.0.saturating_sub(version_count)));
+        if eviction.is_suspended {
+            return Some(Eviction { worker_count, is_suspended: false, ..eviction });
         }
         let is_sealed = next_version.get_source_round().is_some_and(|round| chain.get_sealed_round(round).is_some());
         if now < self.start_time + STALL_TIMEOUT || is_sealed && !is_out_of_space {
             return None;
         }
         self.start_time = now;
-        self.extend_eviction(chain, 2, worker_count)
+        extend_eviction(chain, 2, worker_count)
     }
+}
 
-    /// Returns the eviction end that takes the oldest `1 / divisor` of the evictable versions, rounded up.
-    fn extend_eviction(&mut self, chain: &Chain, divisor: u64, worker_count: usize) -> Option<Version> {
-        let Range { start, end } = chain.find_evictable_versions()?;
-        self.eviction_worker_count = Some(worker_count);
-        Some(Version(start.0 + (end.0 - start.0).div_ceil(divisor)))
-    }
+/// Returns the eviction that also takes the oldest `1 / divisor` of the evictable versions, rounded up.
+fn extend_eviction(chain: &Chain, divisor: u64, worker_count: u32) -> Option<Eviction> {
+    let Range { start, end } = chain.find_evictable_versions()?;
+    Some(Eviction { end: Version(start.0 + (end.0 - start.0).div_ceil(divisor)), worker_count, is_suspended: false })
 }

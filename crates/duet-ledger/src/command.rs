@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion, Version};
 
 use crate::{
-    Approval, BlockBody, Checkpoint, KeptVersions, MissingVersions, RetentionPolicy, RoundAge, Settings, SignedModel,
-    TermId,
+    Approval, BlockBody, Checkpoint, Eviction, KeptVersions, MissingVersions, RetentionPolicy, RoundAge, Settings,
+    SignedModel, TermId,
 };
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
@@ -41,8 +41,8 @@ pub enum Command {
     SetPeerKeptVersions(KeptVersions),
     /// Adds models from the other operator's ledger. Formats 1 and 2 held none that only the other operator retained.
     BackfillModels(Vec<SignedModel>),
-    /// Sets the version before which this operator requires no blob that only the other operator keeps.
-    SetEvictionEnd(Version),
+    /// Starts, extends, suspends, resumes or ends the eviction of the blobs that only the other operator keeps.
+    SetEviction(Eviction),
     /// Records that a member of every quorum of witnesses stores these settings, which hold a withdrawal.
     ConfirmWithdrawal(Box<Settings>),
     /// Helper: records that the leader has committed this block, whose publication can therefore not be voided.

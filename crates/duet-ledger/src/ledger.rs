@@ -129,7 +129,7 @@ impl Ledger {
             | Command::SetMissing(_)
             | Command::ConfirmLists(_)
             | Command::SetRoundAge(_)
-            | Command::SetEvictionEnd(_)
+            | Command::SetEviction(_)
             | Command::SetPeerKeptVersions(_) => Ok(()),
         }
     }
@@ -229,7 +229,7 @@ impl Ledger {
             Command::SetRetention(policy) => self.chain.set_retention_policy(policy),
             Command::ConfirmLists(start) => self.chain.confirm_lists(start),
             Command::SetPeerKeptVersions(kept) => self.chain.set_peer_kept_versions(kept),
-            Command::SetEvictionEnd(end) => self.chain.set_eviction_end(end),
+            Command::SetEviction(eviction) => self.chain.set_eviction(eviction),
             Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }
         Ok(())

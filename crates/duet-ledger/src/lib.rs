@@ -27,8 +27,8 @@ pub use block::{
     Receipt, Submission, SubmissionResult, Verdict,
 };
 pub use chain::{
-    Chain, Checkpoint, KeptVersions, MissingVersions, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange, SealedRound,
-    SignedModel, compute_min_round_size,
+    Chain, Checkpoint, Eviction, KeptVersions, MissingVersions, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange,
+    SealedRound, SignedModel, compute_min_round_size,
 };
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;

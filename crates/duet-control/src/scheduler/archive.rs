@@ -96,6 +96,14 @@ impl Scheduler {
         manifest.list_model_blobs(version).all(|blob| self.has_intact_copy(&blob))
     }
 
+    /// Returns whether the registered workers lack a blob of the retained model of `version`, so that its export fails.
+    /// Returns `false` until `copy_count` workers have registered and the others have had time to.
+    pub fn is_model_incomplete(&self, now: Duration, chain: &Chain, version: Version) -> bool {
+        now >= self.get_registration_deadline()
+            && self.count_workers() >= self.policy.copy_count
+            && chain.get_manifest(version).is_some_and(|manifest| !self.stores_model(version, manifest))
+    }
+
     /// Returns the part of `indices` whose blobs in [`Manifest::list_model_blobs`] have no intact copy.
     fn find_absent_blobs(&self, version: Version, manifest: &Manifest, indices: &[Range<u32>]) -> Vec<Range<u32>> {
         let mut absent: Vec<Range<u32>> = Vec::new();

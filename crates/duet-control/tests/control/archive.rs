@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use duet_control::{AbsentVersions, Event, EvictionTimer, Registration, WorkerCommand};
-use duet_ledger::{BlobId, BlockBody, Command, Manifest, Policy};
-use duet_protocol::Version;
+use duet_ledger::{BlobId, BlockBody, Command, Eviction, Manifest, Policy};
+use duet_protocol::{Party, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest};
 use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_restores};
@@ -49,6 +49,20 @@ fn an_operator_never_reports_a_confirmed_list_as_absent() {
     assert_eq!(filter_candidates(&harness, absent).get_list_end(), Version(3));
 }
 
+/// Polls `timer` at `second`, logs the result in the leader's ledger, and returns the eviction's new effective end.
+fn poll_eviction(
+    pair: &mut LedgerPair,
+    timer: &mut EvictionTimer,
+    second: u64,
+    are_disks_full: bool,
+    worker_count: u32,
+) -> Option<Version> {
+    let eviction =
+        timer.poll_eviction(Duration::from_secs(second), pair.get_chain(), are_disks_full, false, worker_count)?;
+    pair.leader.apply(Command::SetEviction(eviction)).unwrap();
+    Some(pair.get_chain().get_eviction_end())
+}
+
 /// Polls `timer` every 5 s during `seconds`, and returns the eviction ends that it logs in the leader's ledger.
 fn poll_evictions(
     pair: &mut LedgerPair,
@@ -56,12 +70,7 @@ fn poll_evictions(
     seconds: std::ops::Range<u64>,
     are_disks_full: bool,
 ) -> Vec<u64> {
-    let poll_timer = |second| {
-        let end = timer.poll_eviction_end(Duration::from_secs(second), pair.get_chain(), are_disks_full, false, 2)?;
-        pair.leader.apply(Command::SetEvictionEnd(end)).unwrap();
-        Some(end.0)
-    };
-    seconds.step_by(5).filter_map(poll_timer).collect()
+    seconds.step_by(5).filter_map(|second| Some(poll_eviction(pair, timer, second, are_disks_full, 2)?.0)).collect()
 }
 
 #[test]
@@ -111,28 +120,41 @@ fn a_sealed_round_defers_no_eviction_while_a_worker_is_out_of_space() {
     let (mut harness, mut timer) = create_evicting_harness();
     harness.pair.fill_round();
     for (second, is_out_of_space) in [(20, false), (25, true)] {
-        let end =
-            timer.poll_eviction_end(Duration::from_secs(second), harness.pair.get_chain(), true, is_out_of_space, 2);
+        let end = timer.poll_eviction(Duration::from_secs(second), harness.pair.get_chain(), true, is_out_of_space, 2);
         assert_eq!(end.is_some(), is_out_of_space);
     }
 }
 
 #[test]
 fn an_eviction_ends_when_a_worker_returns() {
-    let (harness, mut timer) = create_evicting_harness();
-    for (worker_count, expected) in [(1, None), (2, None), (3, Some(Version(0)))] {
-        assert_eq!(
-            timer.poll_eviction_end(Duration::from_secs(15), harness.pair.get_chain(), false, false, worker_count),
-            expected
-        );
+    let (Harness { mut pair, .. }, mut timer) = create_evicting_harness();
+    for (worker_count, expected) in [(1, None), (2, None), (3, Some(Version(0))), (4, None)] {
+        assert_eq!(poll_eviction(&mut pair, &mut timer, 15, false, worker_count), expected);
     }
 }
 
-/// Returns a ledger whose eviction of the versions before 5 was ended by a third worker at 15 s, and its timer.
+/// Restores the leader's ledger from a snapshot, and returns the timer of a new term.
+fn replace_primary(pair: &mut LedgerPair) -> EvictionTimer {
+    pair.leader = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
+    EvictionTimer::new(Duration::ZERO)
+}
+
+#[test]
+fn a_new_primary_ends_an_eviction_when_a_worker_returns() {
+    // In the last case the worker has returned before the first poll.
+    for earlier_counts in [&[2][..], &[1, 2], &[]] {
+        let (Harness { mut pair, .. }, _) = create_evicting_harness();
+        let mut timer = replace_primary(&mut pair);
+        let mut poll_timer = |worker_count| poll_eviction(&mut pair, &mut timer, 0, false, worker_count);
+        assert!(earlier_counts.iter().all(|count| poll_timer(*count).is_none()));
+        assert_eq!(poll_timer(3), Some(Version(0)), "the eviction outlasts the worker's absence");
+    }
+}
+
+/// Returns a ledger whose eviction of the versions before 5 was suspended by a third worker at 15 s, and its timer.
 fn create_ended_eviction() -> (LedgerPair, EvictionTimer) {
     let (Harness { mut pair, .. }, mut timer) = create_evicting_harness();
-    let end = timer.poll_eviction_end(Duration::from_secs(15), pair.get_chain(), false, false, 3);
-    pair.leader.apply(Command::SetEvictionEnd(end.unwrap())).unwrap();
+    assert_eq!(poll_eviction(&mut pair, &mut timer, 15, false, 3), Some(Version(0)));
     (pair, timer)
 }
 
@@ -140,21 +162,55 @@ fn create_ended_eviction() -> (LedgerPair, EvictionTimer) {
 fn an_eviction_resumes_at_once_if_the_disks_fill_after_a_workers_return() {
     // If the disks fill even with the third worker, its presence must not end the eviction again.
     for (worker_count, expected_end) in [(2, Some(Version(0))), (3, None)] {
-        let ((mut pair, mut timer), now) = (create_ended_eviction(), Duration::from_secs(20));
-        pair.complete_rounds(3);
-        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), false, false, 3), None);
-        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), true, false, worker_count), Some(Version(8)));
-        pair.leader.apply(Command::SetEvictionEnd(Version(8))).unwrap();
-        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), true, false, worker_count), None);
-        assert_eq!(timer.poll_eviction_end(now, pair.get_chain(), false, false, 3), expected_end);
+        for has_new_primary in [false, true] {
+            let (mut pair, mut timer) = create_ended_eviction();
+            pair.complete_rounds(3);
+            if has_new_primary {
+                timer = replace_primary(&mut pair);
+            }
+            assert_eq!(poll_eviction(&mut pair, &mut timer, 20, false, 3), None);
+            assert_eq!(poll_eviction(&mut pair, &mut timer, 20, true, worker_count), Some(Version(8)));
+            assert_eq!(poll_eviction(&mut pair, &mut timer, 20, true, worker_count), None);
+            assert_eq!(poll_eviction(&mut pair, &mut timer, 20, false, 3), expected_end);
+        }
     }
+}
+
+#[test]
+fn only_a_suspended_eviction_with_full_disks_precedes_the_routine_poll() {
+    let (mut pair, mut timer) = create_ended_eviction();
+    let is_due = |pair: &LedgerPair, timer: &EvictionTimer, second| {
+        [false, true].map(|may_be_full| timer.is_poll_due(Duration::from_secs(second), pair.get_chain(), may_be_full))
+    };
+    assert_eq!(is_due(&pair, &timer, 16), [false, true], "uploads stay stopped until the routine poll");
+    assert_eq!(poll_eviction(&mut pair, &mut timer, 16, true, 2), Some(Version(5)));
+    assert_eq!([20, 21].map(|second| is_due(&pair, &timer, second)), [[false; 2], [true; 2]]);
 }
 
 #[test]
 fn an_eviction_does_not_resume_after_an_hour_with_space() {
     let (mut pair, mut timer) = create_ended_eviction();
-    assert_eq!(poll_evictions(&mut pair, &mut timer, 20..4000, false), [0; 0]);
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 20..4000, false), [0]);
+    assert_eq!(pair.get_chain().get_eviction(), Eviction::default());
     assert_eq!(poll_evictions(&mut pair, &mut timer, 4000..4010, true), [0; 0]);
+}
+
+#[test]
+fn an_eviction_can_resume_for_an_hour_after_a_late_return() {
+    let (Harness { mut pair, .. }, mut timer) = create_evicting_harness();
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 15..3600, false), [0; 0]);
+    assert_eq!(poll_eviction(&mut pair, &mut timer, 3600, false, 3), Some(Version(0)));
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 3605..7000, false), [0; 0]);
+    assert_eq!(poll_eviction(&mut pair, &mut timer, 7000, true, 2), Some(Version(5)));
+}
+
+#[test]
+fn the_hourly_retry_does_not_end_an_eviction_that_was_just_extended() {
+    let (Harness { mut pair, .. }, mut timer) = create_evicting_harness();
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 15..3610, false), [0; 0]);
+    timer.record_full_disks();
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 3610..7210, false), [6], "the retry ignores the full disks");
+    assert_eq!(poll_evictions(&mut pair, &mut timer, 7210..7300, false), [0]);
 }
 
 #[test]
@@ -173,7 +229,7 @@ fn disks_that_fill_between_two_polls_extend_an_eviction_but_start_none() {
     };
     assert_eq!(fill_disks_briefly(&mut harness, 15..30), [0; 0], "the disks were full at the previous poll");
     assert_eq!(fill_disks_briefly(&mut harness, 30..45), [6]);
-    harness.pair.leader.apply(Command::SetEvictionEnd(Version(0))).unwrap();
+    harness.pair.leader.apply(Command::SetEviction(Eviction::default())).unwrap();
     assert_eq!(fill_disks_briefly(&mut harness, 45..60), [0; 0]);
 }
 
@@ -235,16 +291,6 @@ fn a_model_is_missing_if_both_operators_lack_the_same_part_of_its_reversal() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the eviction outlasts the worker's absence")]
-    fn a_new_primary_ends_an_eviction_when_a_worker_returns() {
-        let ((harness, _), mut timer) = (create_evicting_harness(), EvictionTimer::new(Duration::ZERO));
-        let ends =
-            [2, 3].map(|count| timer.poll_eviction_end(Duration::ZERO, harness.pair.get_chain(), false, false, count));
-        assert_eq!(ends, [None, Some(Version(0))], "the eviction outlasts the worker's absence");
-    }
 
     #[test]
     #[ignore = "known issue"]

@@ -19,7 +19,7 @@ use duet_protocol::{
 pub(crate) use execution::Delta;
 use retention::Retention;
 pub(crate) use retention::RetentionRecord;
-pub use retention::{KeptVersions, MissingVersions, RetainedModel, SignedModel};
+pub use retention::{Eviction, KeptVersions, MissingVersions, RetainedModel, SignedModel};
 pub use round_size::compute_min_round_size;
 pub(crate) use summary::Counters;
 
@@ -272,7 +272,7 @@ impl Chain {
         }
         // The lost part of the log may have ended the eviction.
         if skips_blocks {
-            self.set_eviction_end(Version(0));
+            self.set_eviction(Eviction::default());
         }
     }
 

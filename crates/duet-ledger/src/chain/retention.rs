@@ -40,6 +40,8 @@ pub struct RetainedModel {
     pub version: Version,
     /// The hours of the ledger's time that have begun since its publication, unless that was under the first rules.
     pub age_hours: Option<u64>,
+    /// Whether this operator's running workers lack one of its blobs. The primary sets it, because the ledger cannot tell.
+    pub is_incomplete: bool,
 }
 
 /// The record of a published version, with the hashes of its retained rows.
@@ -81,6 +83,24 @@ pub struct MissingVersions {
     pub models: BTreeSet<Version>,
 }
 
+/// An operator's decision not to store old versions that only the other operator keeps. The default evicts nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Eviction {
+    /// The disks have no room for the earlier of those versions.
+    pub end: Version,
+    /// The number of active workers whose disks had no room.
+    pub worker_count: u32,
+    /// Whether more workers have become active, so that nothing is evicted unless the disks fill again.
+    pub is_suspended: bool,
+}
+
+impl Eviction {
+    /// Returns the version before which blobs are evicted, which is 0 during a suspension.
+    pub fn get_effective_end(&self) -> Version {
+        if self.is_suspended { Version(0) } else { self.end }
+    }
+}
+
 /// What the log has established about retention. A snapshot stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RetentionRecord {
@@ -94,9 +114,8 @@ pub(crate) struct RetentionRecord {
     missing: MissingVersions,
     /// The other operator's last report. Before its first, it may keep any version.
     peer_kept: Option<KeptVersions>,
-    /// The disks have no room for the earlier versions that only the other operator keeps.
-    eviction_end: Version,
-    /// The next version when `eviction_end` was set.
+    eviction: Eviction,
+    /// The next version when `eviction` was set.
     eviction_version: Version,
 }
 
@@ -173,7 +192,8 @@ impl Retention {
     /// of records that stay.
     pub(super) fn prune_state(&mut self, state: &mut Checkpoint) {
         self.kept = self.select_versions(state).intersect_with(&self.record.kept);
-        let (peer_kept, end) = (self.record.peer_kept.clone().unwrap_or_default(), self.get_eviction_end(state));
+        let peer_kept = self.record.peer_kept.clone().unwrap_or_default();
+        let end = self.get_eviction(state).get_effective_end();
         let unevicted = KeptVersions { first_listed_version: end, first_recent_version: end, ..Default::default() };
         self.held = self.kept.unite_with(&peer_kept);
         self.stored = self.kept.unite_with(&peer_kept.intersect_with(&unevicted));
@@ -187,12 +207,13 @@ impl Retention {
     }
 
     /// After an eviction, each new version displaces the oldest, so that the disks do not fill again.
-    fn get_eviction_end(&self, state: &Checkpoint) -> Version {
+    fn get_eviction(&self, state: &Checkpoint) -> Eviction {
         let new_version_count = state.summary.counters.next_version.0.saturating_sub(self.record.eviction_version.0);
-        match self.record.eviction_end {
+        let end = match self.record.eviction.end {
             Version(0) => Version(0),
             Version(end) => Version(end.saturating_add(new_version_count)),
-        }
+        };
+        Eviction { end, ..self.record.eviction }
     }
 
     /// Returns the versions whose blobs must have copies. Before the other operator's first report, `stored` includes
@@ -288,7 +309,7 @@ impl Chain {
             self.list_manifests(&self.retention.kept, Version(0)..self.get_next_version()).map(|(version, _)| version);
         versions.filter(|version| !self.is_model_missing(*version)).map(move |version| {
             let mark = marks[..marks.partition_point(|mark| mark.version <= version)].last();
-            RetainedModel { version, age_hours: mark.map(|mark| hour - mark.hour) }
+            RetainedModel { version, age_hours: mark.map(|mark| hour - mark.hour), is_incomplete: false }
         })
     }
 
@@ -299,7 +320,12 @@ impl Chain {
 
     /// Returns the version before which this operator requires nothing that only the other operator keeps.
     pub fn get_eviction_end(&self) -> Version {
-        self.retention.get_eviction_end(&self.state)
+        self.get_eviction().get_effective_end()
+    }
+
+    /// Returns the last logged eviction, with its end advanced by each later publication.
+    pub fn get_eviction(&self) -> Eviction {
+        self.retention.get_eviction(&self.state)
     }
 
     /// Returns the smallest range of all versions whose lists or models are stored only for the other operator.
@@ -553,8 +579,8 @@ impl Chain {
         self.retention.prune_state(&mut self.state);
     }
 
-    pub(crate) fn set_eviction_end(&mut self, end: Version) {
-        self.retention.record.eviction_end = end;
+    pub(crate) fn set_eviction(&mut self, eviction: Eviction) {
+        self.retention.record.eviction = eviction;
         self.retention.record.eviction_version = self.get_next_version();
         self.retention.prune_state(&mut self.state);
     }

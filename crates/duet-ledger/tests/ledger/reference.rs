@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use duet_ledger::{BlobId, BlockBody, CheckedUpload, Command, Decline, Policy, Rules, SegmentId, Submission, Verdict};
+use duet_ledger::{
+    BlobId, BlockBody, CheckedUpload, Command, Decline, Eviction, Policy, Rules, SegmentId, Submission, Verdict,
+};
 use duet_protocol::{DeviceId, Party, Round, Version};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -123,7 +125,7 @@ fn garbage_stays_garbage_through_late_reports_and_evictions() {
         }
         if rng.random_bool(0.3) {
             let end = Version(rng.random_range(0..=pair.get_chain().get_next_version().0 + 1));
-            pair.helper.apply(Command::SetEvictionEnd(end)).unwrap();
+            pair.helper.apply(Command::SetEviction(Eviction { end, ..Default::default() })).unwrap();
         }
         evicted_count += pair.helper.get_chain().count_evicted_blobs();
     });

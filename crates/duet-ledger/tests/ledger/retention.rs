@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use duet_ledger::{
-    BlobId, BlockBody, Chain, Change, Command, EPOCHS_PER_HOUR, Ledger, MissingVersions, Policy, Rules, SignedModel,
+    BlobId, BlockBody, Chain, Change, Command, EPOCHS_PER_HOUR, Eviction, Ledger, MissingVersions, Policy, Rules,
+    SignedModel,
 };
 use duet_protocol::{Day, Party, Version};
 use rand::rngs::ChaCha8Rng;
@@ -218,7 +219,7 @@ fn evicted_blobs_are_counted_and_are_neither_required_nor_garbage() {
     pair.exchange_kept_versions();
     let blobs = BTreeSet::from_iter(pair.get_chain().list_required_blobs());
     for end in (0..=42).rev() {
-        pair.leader.apply(Command::SetEvictionEnd(Version(end))).unwrap();
+        pair.leader.apply(Command::SetEviction(Eviction { end: Version(end), ..Default::default() })).unwrap();
         let chain = pair.get_chain();
         let evicted = &blobs - &chain.list_required_blobs().collect();
         assert!(blobs.iter().all(|blob| chain.is_evicted(blob) == evicted.contains(blob) && !chain.is_garbage(blob)));
@@ -229,7 +230,7 @@ fn evicted_blobs_are_counted_and_are_neither_required_nor_garbage() {
 #[test]
 fn the_eviction_of_a_restored_ledger_ends_with_its_adoption() {
     let mut pair = create_unequal_pair();
-    pair.leader.apply(Command::SetEvictionEnd(Version(20))).unwrap();
+    pair.leader.apply(Command::SetEviction(Eviction { end: Version(20), ..Default::default() })).unwrap();
     let backup = pair.leader.clone();
     // A ledger that adopts a single block has lost no part of its log.
     for expected_end in [20, 0] {

@@ -174,6 +174,13 @@ impl Admin {
 
     /// Returns the versions that [`Admin::download_model`] can return, oldest first.
     pub async fn list_models(&self) -> Result<Vec<RetainedModel>> {
+        let mut models = self.list_retained_models().await?;
+        models.retain(|model| !model.is_incomplete);
+        Ok(models)
+    }
+
+    /// Returns [`Admin::list_models`] together with the incomplete models, so the last one is always the latest.
+    pub async fn list_retained_models(&self) -> Result<Vec<RetainedModel>> {
         Ok(self.primary.call_with_retry(ListModels {}, CALL_TIMEOUT).await?)
     }
 

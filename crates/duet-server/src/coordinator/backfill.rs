@@ -1,12 +1,12 @@
 //! Compares the old versions with the other operator's, in the background: copies the records and manifests that this ledger
-//! lacks, and logs the versions that the other operator keeps, those that are evicted, and those whose files neither operator has.
+//! lacks, and logs the versions that the other operator keeps, and those whose files neither operator has.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::{AbsentVersions, EvictionTimer, TIMING, WorkerShortage, WorkerState};
+use duet_control::{AbsentVersions, TIMING};
 use duet_ledger::{Command, KeptVersions, MissingVersions, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
@@ -22,7 +22,6 @@ impl PrimaryState {
     pub(super) async fn run_backfill(&self) {
         let mut page_search = PageSearch::default();
         let mut has_backfilled_models = false;
-        let mut eviction_timer = EvictionTimer::new(self.get_time());
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
             let is_synchronized = self.is_synchronized();
@@ -39,9 +38,6 @@ impl PrimaryState {
             }
             if let Err(error) = self.update_peer_kept_versions().await {
                 tracing::warn!(error = format!("{error:#}"), "cannot tell which versions the other operator keeps");
-            }
-            if let Err(error) = self.update_eviction_end(&mut eviction_timer).await {
-                tracing::warn!(error = format!("{error:#}"), "cannot log which versions are evicted");
             }
             if let Err(error) = self.update_missing_versions().await {
                 tracing::warn!(
@@ -98,31 +94,6 @@ impl PrimaryState {
         let kept = self.coordinator.peer.call(GetKeptVersions {}, CALL_TIMEOUT).await?;
         if self.coordinator.read_chain(|chain| chain.get_peer_kept_versions() != Some(&kept)) {
             self.commit_command(Command::SetPeerKeptVersions(kept)).await?;
-        }
-        Ok(())
-    }
-
-    async fn update_eviction_end(&self, timer: &mut EvictionTimer) -> Result<()> {
-        let workers = self.scheduler.lock().list_workers();
-        if self.scheduler.lock().poll_full_disks() {
-            timer.record_full_disks();
-        }
-        let shortage = WorkerShortage::find(&workers, self.coordinator.policy.copy_count);
-        let (now, are_disks_full) = (self.get_time(), shortage == Some(WorkerShortage::DisksFull));
-        let active_workers = workers.iter().filter(|worker| worker.state == WorkerState::Active);
-        let is_out_of_space = active_workers.clone().any(|worker| worker.load.is_out_of_space);
-        let worker_count = active_workers.count();
-        let end = self
-            .coordinator
-            .read_chain(|chain| timer.poll_eviction_end(now, chain, are_disks_full, is_out_of_space, worker_count));
-        if let Some(end) = end {
-            if end > Version(0) {
-                tracing::warn!(
-                    before_version = end.0,
-                    "disks are full: deleting versions that only the other operator retains, once it has all its copies"
-                );
-            }
-            self.commit_command(Command::SetEvictionEnd(end)).await?;
         }
         Ok(())
     }

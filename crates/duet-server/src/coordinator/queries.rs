@@ -82,18 +82,23 @@ impl PrimaryState {
 
     pub(super) async fn handle_list_models(self: Arc<Self>, _: ListModels) -> Result<Vec<RetainedModel>> {
         let later_models = self.collect_later_models().await;
-        let scheduler = self.scheduler.lock();
+        let (scheduler, now) = (self.scheduler.lock(), self.get_time());
         Ok(self.coordinator.read_chain(|chain| {
             let mut later_versions =
                 later_models.range(chain.get_next_version()..).map(|(version, _)| *version).peekable();
             if later_versions.peek().is_none() {
-                return chain.list_retained_models().collect();
+                let check_model = |model: RetainedModel| RetainedModel {
+                    is_incomplete: scheduler.is_model_incomplete(now, chain, model.version),
+                    ..model
+                };
+                return chain.list_retained_models().map(check_model).collect();
             }
             // An old ledger knows neither the time nor what has been deleted.
             let stored_versions = chain.list_retained_models().map(|model| model.version).filter(|&version| {
                 chain.get_manifest(version).is_some_and(|manifest| scheduler.stores_model(version, manifest))
             });
-            stored_versions.chain(later_versions).map(|version| RetainedModel { version, age_hours: None }).collect()
+            let create_model = |version| RetainedModel { version, age_hours: None, is_incomplete: false };
+            stored_versions.chain(later_versions).map(create_model).collect()
         }))
     }
 

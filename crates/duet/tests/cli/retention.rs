@@ -20,8 +20,12 @@ use crate::support::{assert_failure, run_duet, start_cluster_with, wait_until};
 const LATEST_VERSION: u64 = 6;
 
 async fn publish_versions(retained_count: u64) -> (TempDir, LocalCluster) {
+    publish_versions_on_workers(retained_count, 2).await
+}
+
+async fn publish_versions_on_workers(retained_count: u64, worker_count: usize) -> (TempDir, LocalCluster) {
     let (directory, cluster) = start_cluster_with(|options| {
-        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 2, 1);
+        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, worker_count, 1);
         (options.retained_models, options.retained_lists) = (retained_count, retained_count);
         (options.retained_hourly_models, options.retained_daily_models, options.retained_list_days) = (0, 0, 0);
         options.parameters.max_staleness = 2;
@@ -48,7 +52,13 @@ fn set_retention(cluster: &LocalCluster, parties: &[Party], previous_count: u64,
     }
 }
 
+/// Returns the models that the ledger of `party` retains, whether or not its workers store them.
 async fn list_models(cluster: &LocalCluster, party: Party) -> Option<Vec<u64>> {
+    let models = cluster.get_admin(party).unwrap().list_retained_models().await.ok()?;
+    Some(models.iter().map(|model| model.version.0).collect())
+}
+
+async fn list_exportable_models(cluster: &LocalCluster, party: Party) -> Option<Vec<u64>> {
     let models = cluster.get_admin(party).unwrap().list_models().await.ok()?;
     Some(models.iter().map(|model| model.version.0).collect())
 }
@@ -216,6 +226,81 @@ async fn an_evicted_version_counts_as_lacking_copies() {
     }
     // Versions 0 and 1 have at least two shards and one list each.
     assert!(blob_count >= 6, "no status counts the evicted files");
+}
+
+#[tokio::test]
+async fn a_worker_that_returns_during_a_change_of_primary_ends_an_eviction() {
+    let (directory, cluster) = publish_versions_on_workers(100, 3).await;
+    let get_id = |role, index| NodeId { party: Party::Helper, role, index };
+    let (coordinator, returning_worker) = (get_id(NodeRole::Coordinator, 0), get_id(NodeRole::Worker, 2));
+    let paths = list_workers(&cluster, Party::Helper).flat_map(|worker| list_files(worker, &["shard-1-"]));
+    // Each shard has two copies, so this is the size of 6 models.
+    let max_disk_bytes = 3 * paths.map(|path| path.metadata().unwrap().len()).sum::<u64>();
+    cluster
+        .extend_environment(get_id(NodeRole::Worker, 0), [("DUET_MAX_DISK_BYTES", max_disk_bytes.to_string().into())]);
+    let expected_count = count_files(&cluster, Party::Leader, &["shard-0-"]) / 2;
+    lower_retention(&cluster, Party::Helper).await;
+    cluster.kill(returning_worker).unwrap();
+    let count_copies =
+        |index| list_files(cluster.get_node(get_id(NodeRole::Worker, index)).unwrap(), &["shard-0-"]).len();
+    wait_until("the helper has evicted version 0", async || count_copies(0) + count_copies(1) == 0).await;
+
+    cluster.kill(coordinator).unwrap();
+    remove_files(cluster.get_node(returning_worker).unwrap(), &["shard-0-"]);
+    [returning_worker, coordinator].into_iter().for_each(|id| cluster.start(id).unwrap());
+    let are_copied = async || (0..3).map(count_copies).sum::<usize>() >= 2 * expected_count;
+    wait_until("the helper has copied version 0 again", are_copied).await;
+
+    cluster.kill(returning_worker).unwrap();
+    wait_until("the eviction has resumed", async || count_copies(0) + count_copies(1) == 0).await;
+    let phones = Phones::open(directory.path());
+    wait_until("an upload is acked", async || phones.upload().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_served_model_is_not_listed_if_both_operators_lack_the_same_shard() {
+    let (_directory, cluster) = publish_versions(100).await;
+    let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
+    workers.for_each(|worker| remove_files(worker, &["shard-5-0-"]));
+    for party in PARTIES {
+        assert!(cluster.get_admin(party).unwrap().download_model(Version(5)).await.is_err());
+    }
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    let models = list_exportable_models(&cluster, Party::Leader).await.unwrap();
+    assert!(!models.contains(&5), "a model that cannot be exported is listed");
+}
+
+#[tokio::test]
+async fn a_lost_latest_model_is_not_listed_and_no_earlier_one_is_exported_in_its_place() {
+    let (directory, cluster) = publish_versions(100).await;
+    let directory = directory.path();
+    cluster.stop_all().unwrap();
+    let find_files = |party| list_workers(&cluster, party).flat_map(|worker| list_files(worker, &["shard-6-0-"]));
+    let path = find_files(Party::Helper).next().unwrap();
+    let bytes = fs::read(&path).unwrap();
+    // The operators lack different shards of version 5, so each repairs it from the other.
+    for (party, prefix) in [(Party::Leader, "shard-5-0-"), (Party::Helper, "shard-5-1-")] {
+        list_workers(&cluster, party).for_each(|worker| remove_files(worker, &["shard-1-0-", "shard-6-0-", prefix]));
+    }
+    let wait_for_models = async |expected: &[u64]| {
+        for party in PARTIES {
+            let is_listed =
+                async || list_exportable_models(&cluster, party).await.is_some_and(|models| models == expected);
+            wait_until("only the models that can be exported are listed", is_listed).await;
+        }
+    };
+    cluster.start_all().unwrap();
+    wait_for_models(&[0, 2, 3, 4, 5]).await;
+    let output = run_duet(directory, "model list --config leader/duet.toml").await;
+    assert!(output.contains("version 5,") && !output.contains("version 6,"), "{output}");
+    assert_failure(directory, "model export model.npy --config leader/duet.toml", "Version(6)").await;
+    run_duet(directory, "model export model.npy --model-version 5 --config leader/duet.toml").await;
+
+    cluster.stop_all().unwrap();
+    fs::write(path, bytes).unwrap();
+    cluster.start_all().unwrap();
+    wait_for_models(&[0, 2, 3, 4, 5, 6]).await;
+    run_duet(directory, "model export model.npy --config leader/duet.toml").await;
 }
 
 #[tokio::test]
@@ -389,20 +474,5 @@ mod known_issues {
         erase_workers(&cluster, Party::Leader);
         let file_counts = PARTIES.map(|party| count_files(&cluster, party, &["shard-1-"]));
         assert_ne!(file_counts, [0, 0], "the loss of two disks destroys a retained model");
-    }
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a model that cannot be exported is listed")]
-    async fn a_served_model_is_not_listed_if_both_operators_lack_the_same_shard() {
-        let (_directory, cluster) = publish_versions(100).await;
-        let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
-        workers.for_each(|worker| remove_files(worker, &["shard-5-0-"]));
-        for party in PARTIES {
-            assert!(cluster.get_admin(party).unwrap().download_model(Version(5)).await.is_err());
-        }
-        tokio::time::sleep(Duration::from_secs(20)).await;
-        let models = list_models(&cluster, Party::Leader).await.unwrap();
-        assert!(!models.contains(&5), "a model that cannot be exported is listed");
     }
 }

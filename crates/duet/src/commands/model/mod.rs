@@ -141,6 +141,13 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
 
 fn list_models(config: &ConfigArgument) -> Result<()> {
     for model in runtime::block_on(async { list_retained_models(&config.open_admin()?).await })? {
+        if model.is_incomplete {
+            eprintln!(
+                "Version {} cannot be exported: this operator's running workers lack one of its files.",
+                model.version
+            );
+            continue;
+        }
         let age = model.age_hours.map_or("unknown".into(), |hours| format!("about {hours} h"));
         println!("version {}, age {age}", model.version);
     }
@@ -152,7 +159,7 @@ async fn list_retained_models(admin: &Admin) -> Result<Vec<RetainedModel>> {
     if let Err(error) = admin.get_head().await {
         eprintln!("Later versions may exist: {error:#}.");
     }
-    admin.list_models().await
+    admin.list_retained_models().await
 }
 
 async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<Vec<Row>> {
@@ -160,7 +167,7 @@ async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<
     admin.download_corrected_model(choose_version(&admin, version).await?).await
 }
 
-/// Returns `version`, or else the latest version.
+/// Returns `version`, or else the latest version, even if that one is incomplete.
 async fn choose_version(admin: &Admin, version: Option<u64>) -> Result<Version> {
     match version {
         Some(version) => Ok(Version(version)),
