@@ -27,4 +27,3 @@ An operator can keep the other's disks full by denying that it has copies, but i
 **Still open.** An evicted version has only the other operator's `copy_count` copies. It is lost with them, also if their loss or damage was not yet detected at the answer.
 Disks without room can keep either these copies or the uploads, so only
 more space closes this. `an_evicted_version_survives_the_loss_of_the_other_operators_worker_disks` is expected to fail.
-A new primary does not know the number of workers at the eviction, and waits for the hour (`a_new_primary_ends_an_eviction_when_a_worker_returns`).

@@ -14,5 +14,16 @@ and the model is listed again if that succeeds.
 
 **Tests.** `a_model_is_not_listed_if_every_copy_of_a_shard_is_damaged` and `a_model_is_missing_if_both_operators_lack_the_same_part_of_its_reversal`.
 
-**Still open.** The two latest models are never logged as missing, because phones fetch them. No fix was tried.
-`a_served_model_is_not_listed_if_both_operators_lack_the_same_shard` is expected to fail.
+## The two latest models
+
+**Cause.** They are never logged as missing, because phones fetch them. While the workers lack a shard of the latest one, no older model is logged either.
+
+**Fix.** An export reads only its own operator's workers. So the primary now checks each model against its registered workers when it is asked for the list, and logs nothing.
+`duet model list` omits an incomplete model, and names it on standard error. An export or a restore without `--model-version` still chooses the latest version and fails,
+so it never takes an earlier one in its place.
+
+**Cost.** A model is also unlisted while its holders are down, or until repair has copied a blob from the other operator. Nothing is omitted in a primary's first 1.5 s or so,
+or while fewer than `copy_count` workers are registered. The reply to `ListModels` in RPC 3 has one more field.
+
+**Tests.** `a_served_model_is_not_listed_if_both_operators_lack_the_same_shard` and `a_lost_latest_model_is_not_listed_and_no_earlier_one_is_exported_in_its_place`
+run on real processes, and both fail without the fix.
