@@ -11,31 +11,56 @@ use parking_lot::Mutex;
 
 /// Holds one byte string. It contains the device's private key and names rated rows, so it must stay on the device.
 ///
-/// Both methods may block.
+/// All methods may block.
 pub trait Storage: Send + 'static {
     /// Returns the stored bytes, which must be durable, or `None` if nothing was ever stored.
     fn load(&mut self) -> io::Result<Option<Bytes>>;
 
     /// Replaces the stored bytes durably. After an error or a crash, `load` returns either the old or the new bytes.
     fn store(&mut self, bytes: Bytes) -> io::Result<()>;
-}
 
-/// Storage that lasts as long as any of its clones. It is for simulations and tests.
-#[derive(Clone, Default)]
-pub struct MemoryStorage(Arc<Mutex<Option<Bytes>>>);
-
-impl Storage for MemoryStorage {
-    fn load(&mut self) -> io::Result<Option<Bytes>> {
-        Ok(self.0.lock().clone())
+    /// Returns the bytes of the last [`Storage::store_sent_count`], or `None` if there are none.
+    fn load_sent_count(&mut self) -> io::Result<Option<Bytes>> {
+        Ok(None)
     }
 
-    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
-        *self.0.lock() = Some(bytes);
+    /// Replaces a second value of 32 bytes, which the phone writes before and after each fetch and upload of a session. It
+    /// must outlast the process, but need not outlast a power loss. The duration must not depend on the first value.
+    ///
+    /// The default stores nothing, so that the requests of a killed process do not count against `max_sent_bytes`.
+    fn store_sent_count(&mut self, _bytes: Bytes) -> io::Result<()> {
         Ok(())
     }
 }
 
-/// Storage in a directory: the file `state` holds the bytes followed by their BLAKE3 hash.
+/// Storage that lasts as long as any of its clones. It is for simulations and tests.
+#[derive(Clone, Default)]
+pub struct MemoryStorage {
+    state: Arc<Mutex<Option<Bytes>>>,
+    sent_count: Arc<Mutex<Option<Bytes>>>,
+}
+
+impl Storage for MemoryStorage {
+    fn load(&mut self) -> io::Result<Option<Bytes>> {
+        Ok(self.state.lock().clone())
+    }
+
+    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
+        *self.state.lock() = Some(bytes);
+        Ok(())
+    }
+
+    fn load_sent_count(&mut self) -> io::Result<Option<Bytes>> {
+        Ok(self.sent_count.lock().clone())
+    }
+
+    fn store_sent_count(&mut self, bytes: Bytes) -> io::Result<()> {
+        *self.sent_count.lock() = Some(bytes);
+        Ok(())
+    }
+}
+
+/// Storage in a directory: the files `state` and `sent-count` each hold their bytes followed by their BLAKE3 hash.
 #[derive(Debug)]
 pub struct FileStorage {
     directory: PathBuf,
@@ -53,7 +78,7 @@ impl FileStorage {
         let directory = std::path::absolute(directory)?;
         let lock_directory = || {
             duet_io::create_directory(&directory)?;
-            let lock_file = create_private_file(&directory.join("lock"))?;
+            let lock_file = open_private_file(&directory.join("lock"))?;
             // The standard library's lock is unsupported on Android.
             fs4::FileExt::try_lock(&lock_file).map_err(|error| match error {
                 fs4::TryLockError::WouldBlock => io::Error::new(io::ErrorKind::WouldBlock, "in use by another phone"),
@@ -73,16 +98,13 @@ impl FileStorage {
         self.directory.join("state")
     }
 
+    fn get_sent_count_path(&self) -> PathBuf {
+        self.directory.join("sent-count")
+    }
+
     fn read_state(&mut self) -> io::Result<Option<Bytes>> {
         self.sync_rename()?;
-        let contents = match fs::read(self.get_state_path()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => Bytes::from(result?),
-        };
-        match contents.split_last_chunk() {
-            Some((bytes, checksum)) if hash_bytes(bytes) == Digest(*checksum) => Ok(Some(contents.slice_ref(bytes))),
-            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch")),
-        }
+        read_checked_file(&self.get_state_path())
     }
 
     fn write_state(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -118,13 +140,36 @@ impl Storage for FileStorage {
     fn store(&mut self, bytes: Bytes) -> io::Result<()> {
         self.write_state(&bytes).map_err(|error| add_path(&self.get_state_path(), error))
     }
+
+    fn load_sent_count(&mut self) -> io::Result<Option<Bytes>> {
+        read_checked_file(&self.get_sent_count_path())
+    }
+
+    /// One write in place needs no free space, and a kill cannot divide it.
+    fn store_sent_count(&mut self, bytes: Bytes) -> io::Result<()> {
+        let contents = [&bytes[..], &hash_bytes(&bytes).0].concat();
+        let mut file = open_private_file(&self.get_sent_count_path())?;
+        file.write_all(&contents)?;
+        file.set_len(contents.len() as u64)
+    }
 }
 
-fn create_private_file(path: &Path) -> io::Result<File> {
+fn read_checked_file(path: &Path) -> io::Result<Option<Bytes>> {
+    let contents = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => Bytes::from(result?),
+    };
+    match contents.split_last_chunk() {
+        Some((bytes, checksum)) if hash_bytes(bytes) == Digest(*checksum) => Ok(Some(contents.slice_ref(bytes))),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch")),
+    }
+}
+
+fn open_private_file(path: &Path) -> io::Result<File> {
     let mut options = OpenOptions::new();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    options.write(true).create(true).truncate(true).open(path)
+    options.write(true).create(true).truncate(false).open(path)
 }
 
 fn add_path(path: &Path, error: io::Error) -> io::Error {

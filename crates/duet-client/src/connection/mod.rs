@@ -22,6 +22,7 @@ use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, OUTCOME_PATH, Outcome, 
 use duet_protocol::{
     ACK_BYTES, Ack, Deployment, FetchResponse, OutcomeQuery, Party, Request, RequestKind, Round, UploadId, Version,
 };
+use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
@@ -84,7 +85,11 @@ pub struct Connection {
     own_pool: Option<Arc<SocketPool>>,
     /// The bytes of the fetches and uploads since [`Self::reset_sent_bytes`].
     sent_bytes: Arc<AtomicU64>,
+    sent_bytes_recorder: Option<SentBytesRecorder>,
 }
+
+/// Stores a count of sent bytes, so that it outlasts the process.
+pub(crate) type SentBytesRecorder = Arc<dyn Fn(u64) -> BoxFuture<'static, ()> + Send + Sync>;
 
 struct Shared {
     deployment: Deployment,
@@ -157,7 +162,13 @@ impl Connection {
             poll_lock: tokio::sync::Mutex::default(),
             poll_signal: Notify::new(),
         };
-        Ok(Self { shared: Arc::new(shared), interceptor: Arc::new(()), own_pool: None, sent_bytes: Arc::default() })
+        Ok(Self {
+            shared: Arc::new(shared),
+            interceptor: Arc::new(()),
+            own_pool: None,
+            sent_bytes: Arc::default(),
+            sent_bytes_recorder: None,
+        })
     }
 
     /// Returns a clone whose fetch and upload attempts pass through `interceptor`.
@@ -173,12 +184,19 @@ impl Connection {
 
     /// Starts a new count, which earlier clones do not share.
     pub(crate) fn reset_sent_bytes(&mut self) {
-        self.sent_bytes = Arc::default();
+        self.set_sent_counter(Arc::default(), None);
     }
 
-    /// Continues the count in `counter`.
-    pub(crate) fn set_sent_counter(&mut self, counter: Arc<AtomicU64>) {
-        self.sent_bytes = counter;
+    /// Continues the count in `counter`. `recorder` gets it before each attempt, with that attempt's body, and after it.
+    pub(crate) fn set_sent_counter(&mut self, counter: Arc<AtomicU64>, recorder: Option<SentBytesRecorder>) {
+        (self.sent_bytes, self.sent_bytes_recorder) = (counter, recorder);
+    }
+
+    /// Passes the count to its recorder, if it has one.
+    pub(crate) async fn record_sent_bytes(&self) {
+        if let Some(recorder) = &self.sent_bytes_recorder {
+            recorder(self.get_sent_bytes()).await;
+        }
     }
 
     pub(crate) fn get_sent_bytes(&self) -> u64 {
@@ -258,14 +276,25 @@ impl Connection {
         verify: impl FnOnce(&[u8]) -> Result<(T, Option<Round>), duet_protocol::Error>,
     ) -> Result<T, Error> {
         let mut guard = AttemptGuard { connection: self, worker, request, started_at: Instant::now(), is_open: true };
-        let mut traffic = Traffic::default();
+        let (mut traffic, mut reserved_bytes) = (Traffic::default(), 0);
+        // The whole body of a cancelled or killed attempt counts as sent, unless it had no connection.
+        let reserve_bytes = async {
+            reserved_bytes = (request.as_bytes().len() - options.omitted_bytes) as u64;
+            self.sent_bytes.fetch_add(reserved_bytes, Ordering::Relaxed);
+            self.record_sent_bytes().await;
+        };
         let result = tokio::select! {
             biased;
-            result = self.post_request(worker, token, request, options, &mut traffic) => result,
+            result = self.post_request(worker, token, request, options, reserve_bytes, &mut traffic) => result,
             error = self.wait_for_withdrawal(worker) => Err(error),
         };
         let result = result.and_then(|body| verify(&body).map_err(|cause| worker.reject_response(cause)));
         guard.report_attempt(result.as_ref().map(|(_, round)| *round).map_err(Some), traffic);
+        if reserved_bytes > 0 {
+            self.sent_bytes.fetch_add(traffic.sent_bytes, Ordering::Relaxed);
+            self.sent_bytes.fetch_sub(reserved_bytes, Ordering::Relaxed);
+            self.record_sent_bytes().await;
+        }
         result.map(|(value, _)| value)
     }
 
@@ -275,6 +304,7 @@ impl Connection {
         token: &str,
         request: &Request,
         options: AttemptOptions,
+        on_connected: impl Future<Output = ()>,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
         let catalog = self.get_deployment().get_catalog();
@@ -296,7 +326,7 @@ impl Connection {
         if let Some(round) = options.busy_round {
             message.headers_mut().insert(BUSY_ROUND_HEADER, round.0.into());
         }
-        let body = worker.send(self.get_pool(), message, max_body_bytes, traffic).await?;
+        let body = worker.send_after(on_connected, self.get_pool(), message, max_body_bytes, traffic).await?;
         let check_result = self.interceptor.check_response(request);
         check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
     }
@@ -329,8 +359,7 @@ fn encode_authorization(token: &str) -> Result<HeaderValue, Error> {
     Ok(value)
 }
 
-/// Reports an attempt exactly once. A cancelled attempt may have arrived, so its outcome is unknown and all of its
-/// bytes count as sent.
+/// Reports an attempt exactly once. A cancelled attempt may have arrived, so its outcome is unknown.
 struct AttemptGuard<'a> {
     connection: &'a Connection,
     worker: &'a Worker,
@@ -342,7 +371,6 @@ struct AttemptGuard<'a> {
 impl AttemptGuard<'_> {
     fn report_attempt(&mut self, result: Result<Option<Round>, Option<&Error>>, traffic: Traffic) {
         self.is_open = false;
-        self.connection.sent_bytes.fetch_add(traffic.sent_bytes, Ordering::Relaxed);
         self.connection.interceptor.observe_attempt(&Attempt {
             request: self.request,
             worker: self.worker,
@@ -359,7 +387,6 @@ impl AttemptGuard<'_> {
 impl Drop for AttemptGuard<'_> {
     fn drop(&mut self) {
         if self.is_open {
-            self.connection.sent_bytes.fetch_add(self.request.as_bytes().len() as u64, Ordering::Relaxed);
             self.report_attempt(Err(None), Traffic::default());
         }
     }

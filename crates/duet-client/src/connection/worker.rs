@@ -1,5 +1,6 @@
 //! One worker as a client sees it: its health and the HTTP exchange with it.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -100,6 +101,18 @@ impl Worker {
     pub(super) async fn send(
         &self,
         pool: &SocketPool,
+        message: Message,
+        max_body_bytes: usize,
+        traffic: &mut Traffic,
+    ) -> Result<Bytes, Error> {
+        self.send_after(ready(()), pool, message, max_body_bytes, traffic).await
+    }
+
+    /// Does the same as [`Self::send`], and awaits `on_connected` once it has a connection, before the first byte.
+    pub(super) async fn send_after(
+        &self,
+        on_connected: impl Future<Output = ()>,
+        pool: &SocketPool,
         mut message: Message,
         max_body_bytes: usize,
         traffic: &mut Traffic,
@@ -110,6 +123,7 @@ impl Worker {
             Some(socket) => socket,
             None => self.connect().await.map_err(|cause| Error::Unreachable { url: url.clone(), cause })?,
         };
+        on_connected.await;
         let mut parts = uri.clone().into_parts();
         parts.path_and_query = message.uri().path_and_query().cloned();
         *message.uri_mut() = Uri::from_parts(parts).expect("it has a scheme, an authority and a path");

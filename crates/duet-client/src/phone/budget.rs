@@ -12,8 +12,13 @@ use super::{Phone, wait_for_deadline};
 use crate::Error;
 use crate::connection::read_unix_time;
 
-/// A count also ends after this time, because its round may be unable to fill without this phone.
-const MAX_COUNT_AGE: Duration = Duration::from_mins(10);
+/// A round may be unable to fill without this phone. The limit of a count therefore rises at this age, and whenever the age
+/// has doubled.
+const LIMIT_INCREASE_AGE: Duration = Duration::from_hours(1);
+/// A count ends at this age, even if its round does not.
+const MAX_COUNT_AGE: Duration = Duration::from_hours(24);
+/// For this long after an upload was prepared, its base version is taken for the latest.
+const MAX_PREPARED_VERSION_AGE: Duration = Duration::from_secs(10);
 /// The longest wait for the latest version, without which a count continues.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -27,9 +32,13 @@ pub(super) struct SentCount {
 }
 
 impl SentCount {
-    fn write_to_state(self, state: &mut State) -> Result<(), Error> {
+    pub(super) fn with_sent_bytes(self, sent_bytes: u64) -> Self {
+        Self { sent_bytes, ..self }
+    }
+
+    fn write_to_state(self, state: &mut State) -> bool {
         state.sent_count = Some(self);
-        Ok(())
+        true
     }
 }
 
@@ -48,12 +57,12 @@ impl SendBudget {
     }
 
     /// Assigns the count to the round after `version`, unless it has a round.
-    pub(super) fn record_version(&mut self, version: Option<Version>) {
+    fn record_version(&mut self, version: Option<Version>) {
         self.count.version = self.count.version.or(version);
     }
 
     fn get_unstored_count(&self) -> Option<SentCount> {
-        let count = SentCount { sent_bytes: self.get_sent_bytes(), ..self.count };
+        let count = self.count.with_sent_bytes(self.get_sent_bytes());
         (count.sent_bytes > 0 && self.stored_count != Some(count)).then_some(count)
     }
 
@@ -66,31 +75,53 @@ impl Phone {
     /// Adds the following requests to the round's count, or fails if that count allows none.
     pub(super) async fn resume_sent_count(&mut self) -> Result<(), Error> {
         let (unix_seconds, max_sent_bytes) = (read_unix_time().as_secs(), self.options.retry.max_sent_bytes);
-        let is_too_old = unix_seconds.abs_diff(self.budget.count.start_unix_seconds) >= MAX_COUNT_AGE.as_secs();
+        let get_age_seconds = |budget: &SendBudget| unix_seconds.abs_diff(budget.count.start_unix_seconds);
+        let is_too_old = get_age_seconds(&self.budget) >= MAX_COUNT_AGE.as_secs();
         let latest_version = if is_too_old { None } else { self.read_latest_version().await };
         let has_round_ended = self.budget.count.version.is_some_and(|version| latest_version > Some(version));
         if self.budget.get_sent_bytes() == 0 || is_too_old || has_round_ended {
             self.budget = SendBudget::new(Some(SentCount { start_unix_seconds: unix_seconds, ..SentCount::default() }));
         }
-        self.budget.record_version(latest_version);
-        self.connection.set_sent_counter(self.budget.sent_bytes.clone());
-        // Retries end at `max_sent_bytes`. The rest is for single attempts, after the fault may have ended.
+        self.assign_count(latest_version).await?;
         match self.budget.get_sent_bytes() {
-            sent_bytes if sent_bytes > max_sent_bytes.saturating_add(max_sent_bytes / 2) => {
+            sent_bytes if sent_bytes > compute_call_limit(max_sent_bytes, get_age_seconds(&self.budget)) => {
                 Err(Error::SendLimit { sent_bytes, max_sent_bytes })
             }
             _ => Ok(()),
         }
     }
 
-    /// Stores the round's count, so that it outlasts the process.
+    /// Assigns the count to the round after `version` unless it has a round, and makes the following attempts store it.
+    pub(super) async fn assign_count(&mut self, version: Option<Version>) -> Result<(), Error> {
+        self.budget.record_version(version);
+        let recorder = self.has_send_limit().then(|| self.store.create_recorder(self.budget.count)).transpose()?;
+        self.connection.set_sent_counter(self.budget.sent_bytes.clone(), recorder);
+        if self.budget.get_unstored_count().is_some() {
+            self.connection.record_sent_bytes().await;
+        }
+        Ok(())
+    }
+
+    /// Assigns a count that starts with an upload to its round, which a cancelled or killed call cannot do afterwards.
+    pub(super) async fn assign_empty_count(&mut self) -> Result<(), Error> {
+        if self.budget.get_sent_bytes() > 0 || self.budget.count.version.is_some() || !self.has_send_limit() {
+            return Ok(());
+        }
+        let version = match self.prepared_version {
+            Some((version, time)) if read_unix_time().abs_diff(time) < MAX_PREPARED_VERSION_AGE => Some(version),
+            _ => self.request_latest_version().await,
+        };
+        self.assign_count(version).await
+    }
+
+    /// Stores the round's count in the state, so that it outlasts a power loss.
     pub(super) async fn store_sent_count(&mut self) -> Result<(), Error> {
         if self.budget.count.version.is_none() && self.budget.get_unstored_count().is_some() {
             let latest_version = self.read_latest_version().await;
             self.budget.record_version(latest_version);
         }
         if let Some(count) = self.budget.get_unstored_count() {
-            self.store.update(move |state| count.write_to_state(state)).await?;
+            self.store.update_sent_count(move |state| count.write_to_state(state)).await?;
             self.budget.stored_count = Some(count);
         }
         Ok(())
@@ -98,16 +129,31 @@ impl Phone {
 
     /// Returns the latest version, or `None` if no count depends on it or the leader does not answer.
     async fn read_latest_version(&mut self) -> Option<Version> {
-        if self.budget.get_sent_bytes() == 0 || self.options.retry.max_sent_bytes == u64::MAX {
+        if self.budget.get_sent_bytes() == 0 || !self.has_send_limit() {
             return None;
         }
         // Neither the time of this request nor that of the next may show the work that depends on the ratings.
         wait_for_deadline(self.resume_at).await;
-        let read = Box::pin(tokio::time::timeout(VERSION_TIMEOUT, self.connection.get_version(Party::Leader, None)));
-        let result = read.await;
+        let version = self.request_latest_version().await;
         self.draw_resume_time();
-        Some(result.ok()?.ok()?.record.version)
+        version
     }
+
+    async fn request_latest_version(&self) -> Option<Version> {
+        let read = Box::pin(tokio::time::timeout(VERSION_TIMEOUT, self.connection.get_version(Party::Leader, None)));
+        Some(read.await.ok()?.ok()?.record.version)
+    }
+
+    fn has_send_limit(&self) -> bool {
+        self.options.retry.max_sent_bytes < u64::MAX
+    }
+}
+
+/// Returns the count above which no call starts. Retries end at `max_sent_bytes`, and the rest is for single attempts,
+/// after the fault may have ended.
+fn compute_call_limit(max_sent_bytes: u64, age_seconds: u64) -> u64 {
+    let increase_count = (age_seconds / LIMIT_INCREASE_AGE.as_secs()).checked_ilog2().map_or(0, |log| log + 1);
+    max_sent_bytes.saturating_mul(1 + u64::from(increase_count)).saturating_add(max_sent_bytes / 2)
 }
 
 impl Drop for Phone {

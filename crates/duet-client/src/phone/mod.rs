@@ -62,6 +62,8 @@ pub struct Phone {
     /// The worker that has the shared levels of the upload in the outbox, from that session's fetch.
     tree_holder: Option<Worker>,
     budget: SendBudget,
+    /// The base version of the last upload that this value put into the outbox, and the Unix time of that.
+    prepared_version: Option<(Version, Duration)>,
 }
 
 impl Phone {
@@ -83,6 +85,7 @@ impl Phone {
             next_session_delay: Duration::ZERO,
             tree_holder: None,
             budget: SendBudget::new(state.sent_count),
+            prepared_version: None,
         })
     }
 

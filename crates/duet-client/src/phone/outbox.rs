@@ -9,6 +9,7 @@ use super::budget::SendBudget;
 use super::delivery::Delivery;
 use super::state::Outbox;
 use super::{FetchedTree, Phone, TrainingInput, create_secret_rng, wait_for_deadline};
+use crate::connection::read_unix_time;
 use crate::{Error, Row, VerifiedAck};
 
 /// An upload that is in the outbox. It names rated rows, so it has no `Debug` output.
@@ -107,6 +108,8 @@ impl Phone {
             return Ok(None);
         };
         wait_for_deadline(self.resume_at).await;
+        self.get_token()?;
+        self.assign_empty_count().await?;
         let (connection, token) = (&self.connection, self.get_token()?);
         let delivery = &Delivery::new(connection, self.tree_holder.clone());
         let send = |worker| async move {
@@ -183,7 +186,10 @@ impl Phone {
                 Some(Outbox { upload_id, request: duet_protocol::Payload(request.as_bytes().clone()), pending });
             Ok(PreparedUpload { upload_id, rows, dropped_rows })
         });
-        change.await.inspect(|_| self.tree_holder = tree_holder)
+        let upload = change.await?;
+        self.tree_holder = tree_holder;
+        self.prepared_version = Some((base_version, read_unix_time()));
+        Ok(upload)
     }
 
     pub(super) fn draw_resume_time(&mut self) {
@@ -193,20 +199,21 @@ impl Phone {
     async fn clear_outbox(&mut self, upload_id: UploadId, applied_round: Option<Round>) -> Result<(), Error> {
         self.tree_holder = None;
         let next_worker_url = self.connection.draw_worker_url();
-        let change = self.store.update(move |state| {
+        let change = self.store.update_sent_count(move |state| {
             state.next_worker_url = next_worker_url;
-            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return Ok(false) };
+            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return false };
             state.sent_count.take_if(|_| applied_round.is_some());
             match applied_round {
                 Some(round) => state.participation.record_ack(&outbox.pending, round.0),
                 // An SDK of 0.2.2 or earlier did not record the update when it sealed the upload.
                 None => state.participation.record_update(&outbox.pending),
             }
-            Ok(applied_round.is_some())
+            applied_round.is_some()
         });
         if change.await? {
             // The next session waits for the end of the ack's round.
             self.budget = SendBudget::new(None);
+            self.connection.reset_sent_bytes();
         }
         Ok(())
     }

@@ -106,7 +106,7 @@ impl Phone {
             self.check_deferral().await?;
             self.wait_for_publication().await?;
             let input = self.fetch_selected_rows(selected_ratings, cover_indices).await?;
-            self.budget.record_version(Some(input.version));
+            self.assign_count(Some(input.version)).await?;
             trained_drop_count =
                 Some(input.dropped_row_count + self.prepare_upload(input, rng).await?.dropped_rows.len());
         }

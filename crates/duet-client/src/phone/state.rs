@@ -4,16 +4,21 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use duet_model::{Participation, PendingUpdate};
 use duet_protocol::{Digest, Payload, Secret, UploadId, Version};
 
 use super::budget::SentCount;
+use crate::connection::SentBytesRecorder;
 use crate::{Error, Storage};
 
 /// The first byte of the stored state. The Borsh encoding of [`State`] follows it.
 const STATE_FORMAT_VERSION: u8 = 4;
 /// Format 2 only adds cover rows to the training history, format 3 appends `next_worker_url`, and format 4 `sent_count`.
 const MIN_STATE_FORMAT_VERSION: u8 = 1;
+/// The length of the storage's second value: the Borsh encoding of an `Option<SentCount>`, padded with zeros. It is the
+/// count that the state lacks, because its call has not ended or the disk is full.
+const PENDING_COUNT_SIZE_BYTES: usize = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
@@ -47,11 +52,15 @@ pub(super) struct StateStore {
 }
 
 impl StateStore {
-    /// Loads the state, or stores a new one with a fresh device key.
+    /// Loads the state, or stores a new one with a fresh device key. The result has the pending count, if there is one.
     pub(super) fn open(mut storage: impl Storage, deployment_id: Digest) -> Result<(Self, State), Error> {
         let state = match storage.load().map_err(Error::Storage)? {
-            Some(bytes) => decode_state(&bytes).map_err(Error::Storage)?,
+            Some(bytes) => {
+                let state = decode_state(&bytes).map_err(Error::Storage)?;
+                State { sent_count: load_pending_count(&mut storage).or(state.sent_count), ..state }
+            }
             None => {
+                store_pending_count(&mut storage, None);
                 let state = State {
                     deployment_id,
                     device_seed: Secret::generate(&mut super::create_secret_rng()),
@@ -88,11 +97,33 @@ impl StateStore {
         self.run_operation(|storage, state| apply_change(storage, state, change)).await
     }
 
-    /// Does the same as [`Self::update`] for a destructor, and ignores errors. It blocks, unless a dropped operation is still
-    /// running. A new thread then waits for that operation.
-    pub(super) fn update_on_drop(&self, change: impl FnOnce(&mut State) -> Result<(), Error> + Send + 'static) {
+    /// Does the same as [`Self::update`], and discards the pending count if `change` returns true.
+    pub(super) async fn update_sent_count(
+        &self,
+        change: impl FnOnce(&mut State) -> bool + Send + 'static,
+    ) -> Result<bool, Error> {
+        self.run_operation(|storage, state| apply_count_change(storage, state, change)).await
+    }
+
+    /// Returns a recorder that stores `count` with other numbers of bytes as the pending count. It does not load the state,
+    /// so its duration does not depend on the ratings. It does not keep the storage open.
+    pub(super) fn create_recorder(&self, count: SentCount) -> Result<SentBytesRecorder, Error> {
+        let storage = Arc::downgrade(&self.clone_storage()?);
+        Ok(Arc::new(move |sent_bytes| {
+            let (storage, count) = (storage.upgrade(), count.with_sent_bytes(sent_bytes));
+            Box::pin(async move {
+                let Some(storage) = storage else { return };
+                let mut storage = storage.lock_owned().await;
+                let _ = tokio::task::spawn_blocking(move || store_pending_count(&mut *storage, Some(count))).await;
+            })
+        }))
+    }
+
+    /// Does the same as [`Self::update_sent_count`] for a destructor, and ignores errors. It blocks, unless a dropped operation
+    /// is still running. A new thread then waits for that operation.
+    pub(super) fn update_on_drop(&self, change: impl FnOnce(&mut State) -> bool + Send + 'static) {
         let operation = |storage: &mut dyn Storage| {
-            let _ = load_state(storage).map(|state| apply_change(storage, state, change));
+            let _ = load_state(storage).map(|state| apply_count_change(storage, state, change));
         };
         let Ok(storage) = self.clone_storage() else { return };
         if let Ok(mut storage) = storage.try_lock() {
@@ -133,6 +164,30 @@ fn apply_change<T>(
     let value = change(&mut state)?;
     store_state(storage, &state).map_err(Error::Storage)?;
     Ok(value)
+}
+
+fn apply_count_change(
+    storage: &mut dyn Storage,
+    state: State,
+    change: impl FnOnce(&mut State) -> bool,
+) -> Result<bool, Error> {
+    let is_count_replaced = apply_change(storage, state, |state| Ok(change(state)))?;
+    if is_count_replaced {
+        store_pending_count(storage, None);
+    }
+    Ok(is_count_replaced)
+}
+
+/// A power loss can damage the value. The state's count then applies.
+fn load_pending_count(storage: &mut dyn Storage) -> Option<SentCount> {
+    BorshDeserialize::deserialize(&mut &storage.load_sent_count().ok()??[..]).ok()?
+}
+
+/// Ignores errors: a phone with a full disk must still send its outbox, whose ack frees space.
+fn store_pending_count(storage: &mut dyn Storage, count: Option<SentCount>) {
+    let mut bytes = [0; PENDING_COUNT_SIZE_BYTES];
+    count.serialize(&mut &mut bytes[..]).expect("a count has at most 26 bytes");
+    let _ = storage.store_sent_count(Bytes::copy_from_slice(&bytes));
 }
 
 fn load_state(storage: &mut dyn Storage) -> io::Result<State> {

@@ -8,6 +8,7 @@ use duet_client::*;
 use duet_model::{NoiseSettings, Settings};
 
 use crate::mock::*;
+use crate::send_limit::{age_sent_count, interrupt_session, open_phone_with_limit_of_3_fetches};
 
 #[tokio::test]
 #[ignore = "known issue"]
@@ -69,41 +70,7 @@ async fn a_phone_that_outlasts_upload_delay_does_not_show_its_number_of_ratings(
     assert!(difference < delay / 10, "the time of the upload shows the number of ratings: {durations:?}");
 }
 
-/// Runs `flush_outbox` until the operators have received `request_count` more requests or the call ends, and then drops it.
-async fn interrupt_flush(cluster: &MockCluster, phone: &mut Phone, request_count: usize) {
-    let end_count = cluster.lock().requests.len() + request_count;
-    let wait_for_requests = async {
-        while cluster.lock().requests.len() < end_count {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    };
-    tokio::select! {
-        result = phone.flush_outbox() => assert!(matches!(result, Err(Error::SendLimit { .. })), "{result:?}"),
-        () = wait_for_requests => {}
-    }
-}
-
-/// The count is stored only when a call returns or the phone is dropped.
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "killed processes exceed max_sent_bytes")]
-async fn the_calls_of_killed_processes_share_max_sent_bytes() {
-    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
-    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
-    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    cluster.lock().faults.extend([Fault::NoResponse; 30]);
-    for _ in 0..12 {
-        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
-        let mut phone = open_phone(connection, storage.clone());
-        interrupt_flush(&cluster, &mut phone, 1).await;
-        // A killed process runs no destructor.
-        std::mem::forget(phone);
-    }
-    let sent_bytes = link.get_sent_bytes().len();
-    assert!(sent_bytes < 1_000_000, "killed processes exceed max_sent_bytes: {sent_bytes} bytes in one round");
-}
-
-/// Fails every write.
+/// Fails every write, and has no second value.
 struct FullStorage(MemoryStorage);
 
 impl Storage for FullStorage {
@@ -132,27 +99,16 @@ async fn the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes() {
     }
 }
 
-/// Moves the start of the stored count back by `age`. The state ends with that start and the count's `Some(Version)`.
-fn age_sent_count(storage: &mut MemoryStorage, age: Duration) {
-    let mut bytes = storage.load().unwrap().unwrap().to_vec();
-    let end = bytes.len() - 1 - size_of::<Version>();
-    let field = bytes[..end].last_chunk_mut().unwrap();
-    let start = Duration::from_secs(u64::from_le_bytes(*field));
-    assert!(std::time::UNIX_EPOCH.elapsed().unwrap().abs_diff(start) < age, "the field is not a recent time");
-    *field = (start - age).as_secs().to_le_bytes();
-    storage.store(bytes.into()).unwrap();
-}
-
-/// A count ends after 10 minutes, even if its round does not.
+/// The limit rises after an hour, because the round may be unable to fill without this phone.
 #[tokio::test]
 #[ignore = "known issue"]
 #[should_panic(expected = "a long round exceeds max_sent_bytes")]
-async fn the_calls_of_a_round_of_30_minutes_share_max_sent_bytes() {
+async fn the_calls_of_a_round_of_3_hours_share_max_sent_bytes() {
     let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
     open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
     cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 100]);
-    for _ in 0..4 {
+    for _ in 0..18 {
         let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
         open_phone(connection, storage.clone()).flush_outbox().await.unwrap_err();
         age_sent_count(&mut storage, Duration::from_mins(10));
@@ -161,21 +117,17 @@ async fn the_calls_of_a_round_of_30_minutes_share_max_sent_bytes() {
     assert!(sent_bytes < 1_000_000, "a long round exceeds max_sent_bytes: {sent_bytes} bytes");
 }
 
-/// A cancelled call that has fetched nothing leaves a count without a version, which takes the latest one at the next call.
+/// A session that is cancelled before its fetch is answered has no version, so its count takes the one at the next call.
 #[tokio::test]
 #[ignore = "known issue"]
 #[should_panic(expected = "the count of an earlier round ends the call")]
-async fn a_new_version_ends_a_count_of_sent_bytes_that_has_no_version() {
+async fn a_new_version_ends_the_count_of_a_cancelled_fetch() {
     let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
-    let mut phone = open_phone(cluster.connect(), storage.clone());
-    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
     let refusal = Fault::Error(ErrorCode::Unavailable);
     cluster.lock().faults.extend([refusal, Fault::NoResponse]);
-    interrupt_flush(&cluster, &mut phone, 2).await;
-    drop(phone);
+    interrupt_session(&cluster, &mut open_phone_with_limit_of_3_fetches(&cluster, storage.clone()), 2).await;
     cluster.lock().publish_version();
     cluster.lock().faults.extend([refusal; 2]);
-    let result = open_phone(cluster.connect(), storage).flush_outbox().await;
-    let refusal_count = 2 - cluster.lock().faults.len();
-    assert!(result.is_ok(), "the count of an earlier round ends the call after {refusal_count} refusals: {result:?}");
+    let result = open_phone_with_limit_of_3_fetches(&cluster, storage).run_session(&create_ratings(5)).await;
+    assert!(result.is_ok(), "the count of an earlier round ends the call: {result:?}");
 }

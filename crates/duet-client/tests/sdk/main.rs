@@ -8,5 +8,6 @@ mod known_issues;
 mod links;
 mod mock;
 mod pacing;
+mod send_limit;
 mod sessions;
 mod storage;
