@@ -12,6 +12,10 @@ A second tester that is a language model showed two worse faults on real process
 - The write replaces the whole state, so 9 of 9 phones with space for only one outbox failed in every call, although the ack would have freed that space.
 - Five kills while offline used up the limit with bytes that were never sent, in 6 of 6 phones.
 
-**Still open.** A count in a small file of its own would avoid the first fault, but `Storage` holds one value.
+**Fix.** The count also has [a small file of its own](cancelled-calls-escaped-the-send-limit.md), which is overwritten in place. A session creates it before it fills the outbox.
 
-**Test.** `the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes` is expected to fail.
+**Still open.** If that write fails too, as it can on a file system that copies on write, nothing records the bytes. A phone that then sent nothing could
+never get the ack that frees its space.
+
+**Tests.** `the_calls_of_a_phone_that_cannot_replace_its_state_share_max_sent_bytes` and `a_phone_that_cannot_store_its_pending_count_runs_a_session`.
+`the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes` is expected to fail.

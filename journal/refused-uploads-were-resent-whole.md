@@ -9,10 +9,9 @@ retries.
 
 **Fix.** The status that workers get names either operator's shortage, and they refuse before the body. For faults that show only later,
 `retry.max_sent_bytes` ends the retries. All sessions of a round share one count, which a failed call stores. Beyond the limit a call makes one attempt, and beyond
-1.5 times the limit none. The count also ends after 10 minutes, because a round may be unable to fill without the phone, so a longer round can still take more than 1 MB.
-A process that is killed loses the bytes since the last call that returned.
+1.5 times the limit none. [Long rounds](send-limit-ended-before-its-round.md) and [killed processes](cancelled-calls-escaped-the-send-limit.md) have their own entries.
 
-**Cost.** State format 4. After about three whole attempts the app must call again, and after a few more it waits for the next round or up to 10 minutes. `duet train`, the load generator and
+**Cost.** State format 4. After about three whole attempts the app must call again, and after a few more it waits for the next round or for the limit to rise. `duet train`, the load generator and
 some tests remove the limit, because they need a verdict from one call.
 
 **Tests.** `an_operator_that_lacks_workers_receives_no_upload`, `a_call_ends_at_max_sent_bytes_and_keeps_its_outbox` and `repeated_calls_in_one_round_share_max_sent_bytes`.

@@ -68,6 +68,14 @@ impl Storage for TrackedStorage {
     fn store(&mut self, bytes: Bytes) -> io::Result<()> {
         self.storage.store(bytes)
     }
+
+    fn load_sent_count(&mut self) -> io::Result<Option<Bytes>> {
+        self.storage.load_sent_count()
+    }
+
+    fn store_sent_count(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.storage.store_sent_count(bytes)
+    }
 }
 
 /// The running calls of one phone.

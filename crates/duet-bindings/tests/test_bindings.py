@@ -243,7 +243,6 @@ def test_kotlin_reopens_a_phone_right_after_cancelling_and_closing_it(cluster: C
     subprocess.run([*JAVA_COMMAND, "ReopenKt", str(cluster.deployment), str(tmp_path), token], check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
 def test_closing_a_kotlin_phone_ends_its_calls(cluster: Cluster, tmp_path: Path) -> None:
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     result = subprocess.run([*JAVA_COMMAND, "CloseKt", str(cluster.deployment), str(tmp_path), token], check=False)
@@ -277,6 +276,41 @@ def test_phone_that_is_closed_during_a_slow_write_can_be_reopened(cluster: Clust
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     arguments = [str(CRATE / "tests/reopen_during_write.py"), str(cluster.deployment), str(tmp_path), token]
     subprocess.run([sys.executable, *arguments], env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+
+
+def test_killed_processes_share_max_sent_bytes(cluster: Cluster, tmp_path: Path) -> None:
+    """A proxy kills each process once it has sent 80,000 bytes, which is before the end of its upload."""
+    token = issue_token(cluster, open_phone(cluster, tmp_path))
+    arguments = [str(CRATE / "tests/run_through_proxy.py"), str(cluster.deployment), str(tmp_path), token]
+
+    async def run_process() -> bytes:
+        sent_bytes = 0
+
+        async def forward_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_counted: bool) -> None:
+            nonlocal sent_bytes
+            try:
+                while chunk := await reader.read(4096):
+                    sent_bytes += len(chunk) if is_counted else 0
+                    if sent_bytes > 80_000:
+                        process.kill()
+                        return
+                    writer.write(chunk)
+            finally:
+                writer.close()
+
+        async def serve_tunnel(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            host, _, port = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode().rpartition(":")
+            worker_reader, worker_writer = await asyncio.open_connection(host, port)
+            writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            directions = forward_bytes(reader, worker_writer, True), forward_bytes(worker_reader, writer, False)
+            await asyncio.gather(*directions, return_exceptions=True)
+
+        async with await asyncio.start_server(serve_tunnel, "127.0.0.1") as proxy:
+            url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+            process = await asyncio.create_subprocess_exec(sys.executable, *arguments, url, stderr=subprocess.PIPE)
+            return (await process.communicate())[1]
+
+    assert any(b"max_sent_bytes=500000" in asyncio.run(run_process()) for _ in range(12))
 
 
 def test_cancelled_session_replaces_the_delay_of_the_session_before_it(cluster: Cluster, tmp_path: Path) -> None:
