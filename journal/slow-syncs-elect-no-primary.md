@@ -16,5 +16,6 @@ With that alone the test passed, but other seeds and disks showed two more livel
 - A winner with a fast disk resigned while its only follower, with syncs of 5 s, wrote the vote again. It now also waits in proportion to the time that the granted votes took.
 
 **Cost.** A failed election on slow disks is repeated later. The wait ends with the term's first commit, and after at most 2 minutes, so syncs of much more than 15 s count as a hung disk.
+The first slow sync [counts as 1 s](one-stall-delays-an-election.md).
 
 **Test.** `a_primary_is_elected_when_syncs_take_two_seconds` and the others in `simulation/elections.rs`, and `vote_that_is_not_durable_raises_the_term_but_is_no_fence`.

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::api::{PrimaryMethod, WaitForPrimacy};
+use crate::api::{GetReplicaStatus, PrimaryMethod, WaitForPrimacy};
 
 /// Longer than a coordinator holds a [`WaitForPrimacy`] call.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,8 +24,8 @@ pub struct PrimaryClient {
     client: Client,
     side: Side,
     addresses: Vec<String>,
-    /// The index in `addresses` of the coordinator that last claimed to be the primary.
-    primary: watch::Sender<Option<usize>>,
+    /// The coordinator that last claimed to be the primary.
+    primary: watch::Sender<Option<Primary>>,
     search_lock: Mutex<()>,
     /// Held by the one call that looks for a successor.
     successor_lock: Mutex<()>,
@@ -33,6 +33,13 @@ pub struct PrimaryClient {
     answer_time: watch::Sender<Instant>,
     /// Why each coordinator did not answer its latest probe, by its index in `addresses`.
     probe_errors: parking_lot::Mutex<BTreeMap<usize, RpcError>>,
+}
+
+#[derive(Clone)]
+struct Primary {
+    address: String,
+    /// The index in `addresses` of the primary, or of the coordinator that has named it if it is not listed.
+    index: usize,
 }
 
 impl PrimaryClient {
@@ -53,20 +60,20 @@ impl PrimaryClient {
     /// Sends `request` once. `call_timeout` includes the search for the primary.
     pub async fn call<M: PrimaryMethod>(&self, request: M, call_timeout: Duration) -> Result<M::Output, RpcError> {
         let deadline = Instant::now() + call_timeout;
-        let index = timeout_at(deadline, self.find_primary()).await.map_err(|_| self.create_search_error())?;
-        let address = &self.addresses[index];
+        let Primary { address, .. } =
+            &timeout_at(deadline, self.resolve_primary()).await.map_err(|_| self.create_search_error())?;
         let mut primary = self.primary.subscribe();
         let result = tokio::select! {
             result = self.client.call(self.side, address, request, deadline - Instant::now()) => {
                 result.and_then(|output| output.ok_or_else(|| RpcError::NotSent(format!("{address} is not the primary"))))
             }
-            _ = primary.wait_for(|primary| primary.is_some_and(|other| other != index)) => {
+            _ = primary.wait_for(|primary| primary.as_ref().is_some_and(|other| other.address != *address)) => {
                 Err(RpcError::NoAnswer(format!("{address} is no longer the primary")))
             }
-            never = self.watch_for_successor(index) => match never {},
+            never = self.watch_for_successor(address) => match never {},
         };
         if matches!(result, Err(RpcError::NotSent(_) | RpcError::NoAnswer(_))) {
-            self.primary.send_if_modified(|primary| primary.take_if(|current| *current == index).is_some());
+            self.primary.send_if_modified(|primary| primary.take_if(|current| current.address == *address).is_some());
         } else {
             self.answer_time.send_replace(Instant::now());
         }
@@ -87,18 +94,23 @@ impl PrimaryClient {
         self.primary.send_replace(None);
     }
 
-    /// Returns the primary's index. A search asks all coordinators at once, so an unresponsive one delays nothing.
+    /// Waits for a primary, and returns its [`Primary::index`].
     pub(crate) async fn find_primary(&self) -> usize {
+        self.resolve_primary().await.index
+    }
+
+    /// A search asks all coordinators at once, so an unresponsive one delays nothing.
+    async fn resolve_primary(&self) -> Primary {
         let _guard = self.search_lock.lock().await;
-        if let Some(index) = *self.primary.borrow() {
-            return index;
+        if let Some(primary) = self.primary.borrow().clone() {
+            return primary;
         }
         self.search_coordinators(None).await
     }
 
-    /// Asks the other coordinators whether one has taken over, whenever the primary at `index` has answered no call for a
+    /// Asks the other coordinators whether one has taken over, whenever the primary at `address` has answered no call for a
     /// while. Finding one ends every call to the old primary, which may be unable to say that its term is over.
-    async fn watch_for_successor(&self, index: usize) -> Infallible {
+    async fn watch_for_successor(&self, address: &str) -> Infallible {
         sleep(SUSPICION_DELAY).await;
         let _guard = self.successor_lock.lock().await;
         loop {
@@ -106,7 +118,7 @@ impl PrimaryClient {
             let suspicion_time = *answer_time.borrow_and_update() + SUSPICION_DELAY;
             let search = async {
                 sleep_until(suspicion_time).await;
-                self.search_coordinators(Some(index)).await
+                self.search_coordinators(Some(address)).await
             };
             tokio::select! {
                 _ = answer_time.changed() => {}
@@ -115,30 +127,46 @@ impl PrimaryClient {
         }
     }
 
-    async fn search_coordinators(&self, excluded_index: Option<usize>) -> usize {
+    async fn search_coordinators(&self, excluded_address: Option<&str>) -> Primary {
+        // The other operator's status is not readable. An unlisted address may be another name of `excluded_address`.
+        let accepts_unlisted = self.side == Side::Own && excluded_address.is_none();
         let probe = async |index: usize| {
             let mut backoff = create_backoff();
-            while !self.probe_coordinator(index).await {
+            loop {
+                let result = self.probe_coordinator(index, accepts_unlisted).await;
+                self.probe_errors.lock().remove(&index);
+                match result {
+                    Ok(Some(address)) => return Primary { address, index },
+                    Ok(None) => {}
+                    Err(error) => drop(self.probe_errors.lock().insert(index, error)),
+                }
                 backoff.wait(Duration::ZERO).await;
             }
-            index
         };
-        let mut probes: FuturesUnordered<_> =
-            (0..self.addresses.len()).filter(|index| Some(*index) != excluded_index).map(probe).collect();
-        let Some(index) = probes.next().await else { return std::future::pending().await };
-        self.primary.send_replace(Some(index));
-        index
+        let indices = (0..self.addresses.len()).filter(|index| Some(&*self.addresses[*index]) != excluded_address);
+        let mut probes: FuturesUnordered<_> = indices.map(probe).collect();
+        let Some(primary) = probes.next().await else { return std::future::pending().await };
+        self.primary.send_replace(Some(primary.clone()));
+        primary
     }
 
-    /// Returns whether the coordinator at `index` is the primary, or becomes it within a second.
-    async fn probe_coordinator(&self, index: usize) -> bool {
-        let result = self.client.call(self.side, &self.addresses[index], WaitForPrimacy {}, PROBE_TIMEOUT).await;
-        let mut errors = self.probe_errors.lock();
-        errors.remove(&index);
-        result.unwrap_or_else(|error| {
-            errors.insert(index, error);
-            false
-        })
+    /// Returns the address at `index` if that coordinator is the primary, or becomes it within a second. Otherwise, with
+    /// `accepts_unlisted`, returns the address of its primary if `addresses` lacks that, as during a change of addresses.
+    async fn probe_coordinator(&self, index: usize, accepts_unlisted: bool) -> Result<Option<String>, RpcError> {
+        let is_primary =
+            async |address: &str| self.client.call(self.side, address, WaitForPrimacy {}, PROBE_TIMEOUT).await;
+        let listed_address = &self.addresses[index];
+        if is_primary(listed_address).await? {
+            return Ok(Some(listed_address.clone()));
+        }
+        if !accepts_unlisted {
+            return Ok(None);
+        }
+        let status = self.client.call(self.side, listed_address, GetReplicaStatus {}, PROBE_TIMEOUT).await?;
+        let Some(address) = status.primary_address.filter(|address| !self.addresses.contains(address)) else {
+            return Ok(None);
+        };
+        Ok(is_primary(&address).await?.then_some(address))
     }
 
     fn create_search_error(&self) -> RpcError {

@@ -32,8 +32,11 @@ const REPLICATION_BATCH_BYTES: usize = 4 << 20;
 /// The length of an election in syncs. Each side writes the vote twice before the first acknowledgement. The rest is random,
 /// so that the candidates of a split vote do not campaign together again.
 const ELECTION_SYNC_COUNT: Range<f64> = 4.0..8.0;
-/// A longer sync counts as this long, so that a disk that has hung once delays the next election by at most 2 minutes.
+/// A longer sync counts as this long, so that a disk that has hung delays the next election by at most 2 minutes.
 const MAX_ELECTION_SYNC_DURATION: Duration = Duration::from_secs(15);
+/// The first longer sync of a vote since the latest commit counts as this long, because it may be a single stall. That delays
+/// the next election by at most 8 s, and costs a disk that stays slow at most one election.
+const MAX_FIRST_SYNC_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Log {
@@ -57,6 +60,8 @@ struct State {
     election_deadline: Option<Instant>,
     /// The latest term in which a peer has granted its vote, and the longest time that one took for it.
     slowest_vote: (u64, Duration),
+    /// Whether the write of a vote has exceeded [`MAX_FIRST_SYNC_DURATION`] since the latest commit.
+    has_slow_vote: bool,
     /// The term of the latest vote, durable or not.
     latest_term: u64,
 }
@@ -82,6 +87,7 @@ impl Log {
             memberships: BTreeMap::new(),
             election_deadline: Some(Instant::now()),
             slowest_vote: (0, Duration::ZERO),
+            has_slow_vote: false,
             latest_term,
         };
         state.insert_entries(entries.into_values());
@@ -240,13 +246,17 @@ impl RaftLogStorage<Types> for Log {
         state.contents.vote = Some(*vote);
         let (term, peer_duration) = state.slowest_vote;
         let peer_duration = if term == vote.leader_id.term { peer_duration } else { Duration::ZERO };
-        state.election_deadline = Some(draw_election_deadline(started_at.elapsed().max(peer_duration)));
+        let sync_duration = started_at.elapsed();
+        let own_duration = if state.has_slow_vote { sync_duration } else { sync_duration.min(MAX_FIRST_SYNC_DURATION) };
+        state.has_slow_vote |= sync_duration > MAX_FIRST_SYNC_DURATION;
+        state.election_deadline = Some(draw_election_deadline(own_duration.max(peer_duration)));
         Ok(())
     }
 
     /// This costs no sync. After a crash the state may be older until the next commit, which every read barrier awaits.
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
-        self.state.lock().contents.committed = committed;
+        let mut state = self.state.lock();
+        (state.contents.committed, state.has_slow_vote) = (committed, false);
         self.send(Request::Write(Write::Committed(committed)))
     }
 
@@ -327,17 +337,4 @@ fn report_result(callbacks: Vec<Callback>, result: &anyhow::Result<()>) {
 
 fn create_closed_error() -> io::Error {
     io::Error::other("the log is closed, or an earlier write has failed")
-}
-
-#[cfg(test)]
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the next election waits")]
-    fn one_slow_sync_delays_the_next_election_by_at_most_10_seconds() {
-        let delay = draw_election_deadline(Duration::from_secs(6)) - Instant::now();
-        assert!(delay <= Duration::from_secs(10), "the next election waits for {delay:?}");
-    }
 }

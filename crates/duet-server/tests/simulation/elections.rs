@@ -1,11 +1,14 @@
-//! Elections among coordinators with slow disks. Each control has syncs of 200 ms.
+//! Elections among coordinators with slow disks, and the search for their primary.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use duet_protocol::Party;
-use duet_transport::Role;
+use duet_server::PrimaryClient;
+use duet_server::api::GetLedgerStatus;
+use duet_transport::{Role, Side};
 use futures::FutureExt;
 
 use crate::disk::DiskMode;
@@ -32,25 +35,10 @@ fn a_primary_is_elected_when_syncs_take_two_seconds() {
     });
 }
 
-/// Votes arrive only at whole seconds, so both followers campaign in the same term.
 #[test]
 fn a_split_vote_on_slow_disks_does_not_repeat() {
     assert_within_limit("seconds without a primary", 90, |directory, has_trigger| {
-        let delays_votes = Arc::new(AtomicBool::new(false));
-        let carrier_delays_votes = delays_votes.clone();
-        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
-        start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
-            let is_delayed = call.method_name == "raft/RequestVote" && carrier_delays_votes.load(Ordering::Relaxed);
-            async move {
-                let response = endpoint.send(Message::Rpc(call)).await;
-                if is_delayed {
-                    tokio::time::sleep(Duration::from_secs(get_time().as_secs() + 1) - get_time()).await;
-                }
-                response
-            }
-            .boxed()
-        });
-        scenario.run_for(10);
+        let (mut scenario, delays_votes) = start_with_vote_delay(directory);
         delays_votes.store(has_trigger, Ordering::Relaxed);
         count_seconds_without_primary(&mut scenario, 2, if has_trigger { 2000 } else { 200 })
     });
@@ -65,6 +53,65 @@ fn a_primary_with_a_fast_disk_waits_for_its_only_follower() {
     });
 }
 
+/// Both followers campaign while their disks hang, so each votes for itself.
+#[test]
+fn one_slow_sync_delays_the_next_election_by_at_most_10_seconds() {
+    assert_within_limit("seconds without a primary after the stall", 10, |directory, has_trigger| {
+        let (mut scenario, delays_votes) = start_with_vote_delay(directory);
+        delays_votes.store(true, Ordering::Relaxed);
+        let primary = scenario.world.find_primary(Party::Leader).unwrap();
+        let coordinators = scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator);
+        set_down(&mut scenario, &[primary], true);
+        scenario.set_disk_mode(&coordinators, if has_trigger { DiskMode::Hung } else { DiskMode::Healthy });
+        scenario.run_for(8);
+        delays_votes.store(false, Ordering::Relaxed);
+        scenario.set_disk_mode(&coordinators, DiskMode::Healthy);
+        let has_no_primary = |_: &u64| {
+            scenario.run_for(1);
+            scenario.world.find_primary(Party::Leader).is_none()
+        };
+        (0..60).take_while(has_no_primary).count() as u64
+    });
+}
+
+/// The caller's list is that of a change of addresses, in which the primary has not moved yet.
+#[test]
+fn a_caller_finds_a_primary_at_an_address_that_it_does_not_list() {
+    assert_within_limit("calls that find no primary", 0, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+        scenario.run_for(10);
+        let (world, admin) = (&scenario.world, crate::topology::NodeId::new(Party::Leader, Role::Admin, 0));
+        let mut coordinators = world.topology.list_nodes(Party::Leader, Role::Coordinator);
+        coordinators.retain(|id| !has_trigger || Some(*id) != world.find_primary(Party::Leader));
+        let addresses = coordinators.iter().map(|id| id.get_address()).collect();
+        let client = PrimaryClient::new(world.network.create_endpoint(admin).create_client(), Side::Own, addresses);
+        let call = async move { client.call_with_retry(GetLedgerStatus {}, Duration::from_secs(20)).await.is_ok() };
+        let call = world.nodes[&admin].process.as_ref().unwrap().runtime.spawn(call);
+        scenario.run_for(25);
+        u64::from(!call.now_or_never().unwrap().unwrap())
+    });
+}
+
+/// While the returned flag is set, votes arrive only at whole seconds, so both followers campaign in the same term.
+fn start_with_vote_delay(directory: &Path) -> (Scenario, Arc<AtomicBool>) {
+    let delays_votes = Arc::new(AtomicBool::new(false));
+    let carrier_delays_votes = delays_votes.clone();
+    let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+    start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
+        let is_delayed = call.method_name == "raft/RequestVote" && carrier_delays_votes.load(Ordering::Relaxed);
+        async move {
+            let response = endpoint.send(Message::Rpc(call)).await;
+            if is_delayed {
+                tokio::time::sleep(Duration::from_secs(get_time().as_secs() + 1) - get_time()).await;
+            }
+            response
+        }
+        .boxed()
+    });
+    scenario.run_for(10);
+    (scenario, delays_votes)
+}
+
 /// Slows the disks of `slow_count` followers, and keeps the primary down for 120 s.
 fn count_seconds_without_primary(scenario: &mut Scenario, slow_count: usize, sync_duration_ms: u64) -> u64 {
     let primary = scenario.world.find_primary(Party::Leader).unwrap();
@@ -77,32 +124,4 @@ fn count_seconds_without_primary(scenario: &mut Scenario, slow_count: usize, syn
         scenario.world.find_primary(Party::Leader).is_none()
     };
     (0..120).filter(has_no_primary).count() as u64
-}
-
-mod known_issues {
-    use duet_server::PrimaryClient;
-    use duet_server::api::GetLedgerStatus;
-    use duet_transport::Side;
-
-    use super::*;
-
-    /// The caller's list is that of a change of addresses, in which the primary has not moved yet.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "calls that find no primary")]
-    fn a_caller_finds_a_primary_at_an_address_that_it_does_not_list() {
-        assert_within_limit("calls that find no primary", 0, |directory, has_trigger| {
-            let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
-            scenario.run_for(10);
-            let (world, admin) = (&scenario.world, crate::topology::NodeId::new(Party::Leader, Role::Admin, 0));
-            let mut coordinators = world.topology.list_nodes(Party::Leader, Role::Coordinator);
-            coordinators.retain(|id| !has_trigger || Some(*id) != world.find_primary(Party::Leader));
-            let addresses = coordinators.iter().map(|id| id.get_address()).collect();
-            let client = PrimaryClient::new(world.network.create_endpoint(admin).create_client(), Side::Own, addresses);
-            let call = async move { client.call_with_retry(GetLedgerStatus {}, Duration::from_secs(20)).await.is_ok() };
-            let call = world.nodes[&admin].process.as_ref().unwrap().runtime.spawn(call);
-            scenario.run_for(25);
-            u64::from(!call.now_or_never().unwrap().unwrap())
-        });
-    }
 }
