@@ -82,6 +82,46 @@ async fn request_is_dropped_if_the_group_has_a_quorum() {
     assert!((0..3).all(|index| group.count_stores_set_aside(index, "superseded") == 0));
 }
 
+/// The member with the newer group's disk lacks commits of the other two, and cannot know that.
+#[tokio::test]
+async fn minority_of_a_recreated_group_elects_no_primary_without_a_request() {
+    let mut group = Group::launch(3).await;
+    for index in 0..3 {
+        group.stop(index).await;
+    }
+    let old_backups = [1, 2].map(|index| (index, group.back_up(index)));
+    for index in [1, 2] {
+        std::fs::remove_dir_all(&group.options[index].directory).unwrap();
+    }
+    recreate_group(&group.options[0]).unwrap();
+    for index in 0..3 {
+        group.start(index).await;
+    }
+    group.wait_for_agreement().await;
+    group.wait_until("the end of the request", |group| !group.options[0].directory.join("recreate").exists()).await;
+    group.stop(0).await;
+    group.commit(3).await;
+    for index in [1, 2] {
+        group.stop(index).await;
+    }
+    let current_backups = [1, 2].map(|index| (index, group.back_up(index)));
+
+    for (index, backup) in &old_backups {
+        group.restore(*index, backup);
+    }
+    for index in 0..3 {
+        group.start(index).await;
+    }
+    group.wait_until("the lost quorum", |group| group.get_status(0).problem == Some(Problem::QuorumLost)).await;
+    group.assert_invariant("no primary", |group| group.find_primary().is_none()).await;
+    for (index, backup) in &current_backups {
+        group.stop(*index).await;
+        group.restore(*index, backup);
+        group.start(*index).await;
+    }
+    group.wait_for_agreement().await;
+}
+
 #[tokio::test]
 async fn member_of_a_superseded_group_joins_the_new_group_when_it_returns() {
     let mut group = Group::launch(3).await;
