@@ -17,8 +17,34 @@ Giving a moved disk a new ID was rejected: a group that stops and moves as a who
 
 **Cost.** Each Raft request and report carries the addresses, and a start of all members takes one more round of reports, 200 ms. Claims are not stored, so the Unix time orders them if no running peer remembers the last.
 
-**Not fixed.** If every address changes in one rolling restart, the first member to move knows no running peer. Stored addresses would help only a member that keeps its disk, and were not tried.
-Workers and administrators learn no claims, so with the new list they miss a primary that is still at its old address.
-
 **Test.** `members_restart_with_the_future_address_of_another` and the others in `tests/group/addresses.rs`. The fixture gave each member its own list of proxies, which claims would bypass. It now has one list, and blocks links
-by source address. `all_addresses_change_in_one_rolling_restart` and `a_caller_finds_a_primary_at_an_address_that_it_does_not_list` are expected to fail.
+by source address.
+
+## Every address changes
+
+**Cause.** If every address changed in one rolling restart, the first member to move knew no running peer.
+
+**Fix.** When a member starts to take part, it stores its peers' claimed and configured addresses in the file `addresses`. A starting member asks each silent peer at the stored and configured addresses too.
+It takes only claims from those answers, so the rules above decide as before. A missing or damaged file counts as empty. The configured addresses are needed because a member can learn claims that are all outdated
+before it has made its own.
+
+This also keeps copies of all members, which list only each other, from forming a second group beside the running one that they reach.
+
+**Cost.** One file is written at a start after a change. While a silent peer has another address that drops packets, each round of a starting member takes up to 1 s longer.
+
+**Not fixed.** If the first member to move has an empty disk, nothing that it has names a running peer, and nothing that they have names it. No rule can connect them.
+
+**Test.** `all_addresses_change_in_one_rolling_restart`, `copies_of_all_running_members_wait_until_those_stop` and `damaged_file_of_addresses_is_written_again`.
+`all_addresses_change_in_one_rolling_restart_on_empty_disks` is expected to fail.
+
+## A caller does not list the primary
+
+**Cause.** Workers and administrators asked only the addresses in their list, so with the new list they missed a primary that was still at its old address.
+
+**Fix.** A coordinator that is not the primary is asked for its status. If that names an unlisted primary, the caller asks there, and uses the address once that process confirms it (`primary.rs`).
+
+**Cost.** Such a search takes 1 s. During an election, each probe is followed by a request for the status.
+
+**Not fixed.** The other operator may not read the status, so its coordinators still find only a primary that their deployment file lists.
+
+**Test.** `a_caller_finds_a_primary_at_an_address_that_it_does_not_list`.

@@ -32,6 +32,49 @@ async fn addresses_change_in_a_rolling_restart_of_any_order() {
     }
 }
 
+/// No peer is at an address in the list of the first member to move, and no peer knows that member's new address.
+#[tokio::test(flavor = "multi_thread")]
+async fn all_addresses_change_in_one_rolling_restart() {
+    let mut group = Group::launch(3).await;
+    let result = tokio::time::timeout(Duration::from_secs(45), change_addresses(&mut group, &[0, 1, 2], false)).await;
+    assert!(result.is_ok(), "the first moved member has no primary");
+}
+
+/// The copies list only each other, so without the stored addresses they would elect a second primary.
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_all_running_members_wait_until_those_stop() {
+    let mut group = Group::launch(3).await;
+    let mut copies = Vec::new();
+    for index in 0..3 {
+        copies.push(copy_running_member(&mut group, index).await);
+    }
+    let addresses: Vec<_> = copies.iter().map(|copy| group.options[*copy].address.clone()).collect();
+    for &copy in &copies {
+        group.options[copy].addresses.clone_from(&addresses);
+        group.start(copy).await;
+    }
+    let is_waiting = |group: &Group, copy: usize| matches!(group.get_status(copy).problem, Some(Problem::Duplicate(_)));
+    group.wait_until("the copies wait", |group| copies.iter().all(|copy| is_waiting(group, *copy))).await;
+    for (index, copy) in copies.into_iter().enumerate() {
+        group.commit(3).await;
+        group.stop(index).await;
+        group.wait_until("the copy is ready", |group| group.get_status(copy).is_ready()).await;
+    }
+    group.wait_for_agreement().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_file_of_addresses_is_written_again() {
+    let mut group = Group::launch(3).await;
+    let path = group.options[0].directory.join("addresses");
+    group.stop(0).await;
+    let expected = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "damaged").unwrap();
+    group.start(0).await;
+    group.wait_for_agreement().await;
+    assert_eq!(std::fs::read(&path).unwrap(), expected);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_change_survives_restarts_and_is_reverted() {
     let mut group = Group::launch(3).await;
