@@ -47,4 +47,4 @@ This also keeps copies of all members, which list only each other, from forming 
 
 **Not fixed.** The other operator may not read the status, so its coordinators still find only a primary that their deployment file lists.
 
-**Test.** `a_caller_finds_a_primary_at_an_address_that_it_does_not_list`.
+**Test.** `a_caller_finds_a_primary_at_an_address_that_it_does_not_list`. `the_other_operator_finds_a_primary_at_an_address_that_it_does_not_list` is expected to fail.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use duet_protocol::Party;
 use duet_server::PrimaryClient;
-use duet_server::api::GetLedgerStatus;
+use duet_server::api::{GetLedgerStatus, PrimaryMethod};
 use duet_transport::{Role, Side};
 use futures::FutureExt;
 
@@ -16,6 +16,7 @@ use crate::endpoint::Message;
 use crate::publication::set_down;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
 use crate::system::get_time;
+use crate::topology::NodeId;
 
 #[test]
 fn a_primary_is_elected_when_syncs_take_two_seconds() {
@@ -74,22 +75,34 @@ fn one_slow_sync_delays_the_next_election_by_at_most_10_seconds() {
     });
 }
 
-/// The caller's list is that of a change of addresses, in which the primary has not moved yet.
 #[test]
 fn a_caller_finds_a_primary_at_an_address_that_it_does_not_list() {
     assert_within_limit("calls that find no primary", 0, |directory, has_trigger| {
-        let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
-        scenario.run_for(10);
-        let (world, admin) = (&scenario.world, crate::topology::NodeId::new(Party::Leader, Role::Admin, 0));
-        let mut coordinators = world.topology.list_nodes(Party::Leader, Role::Coordinator);
-        coordinators.retain(|id| !has_trigger || Some(*id) != world.find_primary(Party::Leader));
-        let addresses = coordinators.iter().map(|id| id.get_address()).collect();
-        let client = PrimaryClient::new(world.network.create_endpoint(admin).create_client(), Side::Own, addresses);
-        let call = async move { client.call_with_retry(GetLedgerStatus {}, Duration::from_secs(20)).await.is_ok() };
-        let call = world.nodes[&admin].process.as_ref().unwrap().runtime.spawn(call);
-        scenario.run_for(25);
-        u64::from(!call.now_or_never().unwrap().unwrap())
+        let admin = NodeId::new(Party::Leader, Role::Admin, 0);
+        count_failed_calls(directory, has_trigger, admin, Side::Own, GetLedgerStatus {})
     });
+}
+
+/// Calls the leader's primary once. With `omits_primary`, the caller's list is that of a change of addresses, in which the
+/// primary has not moved yet.
+fn count_failed_calls(
+    directory: &Path,
+    omits_primary: bool,
+    caller: NodeId,
+    side: Side,
+    request: impl PrimaryMethod + Sync,
+) -> u64 {
+    let mut scenario = Scenario::start(directory, Options { phone_count: 0, ..Options::default() });
+    scenario.run_for(10);
+    let world = &scenario.world;
+    let mut coordinators = world.topology.list_nodes(Party::Leader, Role::Coordinator);
+    coordinators.retain(|id| !omits_primary || Some(*id) != world.find_primary(Party::Leader));
+    let addresses = coordinators.iter().map(|id| id.get_address()).collect();
+    let client = PrimaryClient::new(world.network.create_endpoint(caller).create_client(), side, addresses);
+    let call = async move { client.call_with_retry(request, Duration::from_secs(20)).await.is_ok() };
+    let call = world.nodes[&caller].process.as_ref().unwrap().runtime.spawn(call);
+    scenario.run_for(25);
+    u64::from(!call.now_or_never().unwrap().unwrap())
 }
 
 /// While the returned flag is set, votes arrive only at whole seconds, so both followers campaign in the same term.
@@ -124,4 +137,20 @@ fn count_seconds_without_primary(scenario: &mut Scenario, slow_count: usize, syn
         scenario.world.find_primary(Party::Leader).is_none()
     };
     (0..120).filter(has_no_primary).count() as u64
+}
+
+mod known_issues {
+    use duet_server::api::GetHeight;
+
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "calls that find no primary")]
+    fn the_other_operator_finds_a_primary_at_an_address_that_it_does_not_list() {
+        assert_within_limit("calls that find no primary", 0, |directory, has_trigger| {
+            let coordinator = NodeId::new(Party::Helper, Role::Coordinator, 0);
+            count_failed_calls(directory, has_trigger, coordinator, Side::Peer, GetHeight {})
+        });
+    }
 }
