@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use super::Cosigner;
 use super::pending::find_proposed_change;
+use super::resolution::UnresolvedBlock;
 use crate::Scheduler;
 
 const MISSING_WITNESSES: &str = "too few of the workers that stored this operator's approval are running to show that it \
@@ -41,6 +42,8 @@ pub struct ChangeStatus {
     pub deferral_reason: Option<String>,
     /// Leader: whether a block that awaits the helper's signature holds that change, which then cannot be withdrawn.
     pub is_proposed: bool,
+    /// The block of an earlier release that awaits this operator's administrator.
+    pub unresolved_block: Option<UnresolvedBlock>,
     /// The hash of this operator's latest approval, pending or used, unless it was withdrawn.
     pub latest_approval_hash: Option<Digest>,
     /// The other operator's approval of the next change.
@@ -137,6 +140,7 @@ impl Cosigner {
             own_approval: self.summarize_approval(now, ledger, scheduler),
             deferral_reason: self.find_deferral_reason(now, ledger, scheduler),
             is_proposed: find_proposed_change(ledger).is_some(),
+            unresolved_block: self.resolution.unresolved_block.clone(),
             latest_approval_hash: ledger.get_settings().approval.as_ref().map(|approval| approval.compute_hash()),
             peer_approval: peer
                 .filter(|peer| peer.change_count == chain.get_change_count())

@@ -8,6 +8,7 @@ mod changes;
 mod mismatch;
 mod pauses;
 mod pending;
+mod resolution;
 mod review;
 mod status;
 
@@ -23,6 +24,7 @@ pub use pending::{
     Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked,
     needs_witnesses,
 };
+use resolution::ResolutionState;
 pub use review::Decision;
 use review::ReviewState;
 pub use status::{PeerStatus, WorkerShortage};
@@ -48,6 +50,7 @@ pub struct Cosigner {
     mismatch_detector: MismatchDetector,
     pauses: KnownPauses,
     review: ReviewState,
+    resolution: ResolutionState,
 }
 
 impl Cosigner {
@@ -66,6 +69,7 @@ impl Cosigner {
             mismatch_detector: MismatchDetector::default(),
             pauses: KnownPauses::default(),
             review: ReviewState::default(),
+            resolution: ResolutionState::default(),
         }
     }
 
@@ -81,6 +85,7 @@ impl Cosigner {
     /// Records that both operators have signed a block in this term.
     pub fn handle_cosigned_block(&mut self) {
         self.is_synchronized = true;
+        self.resolution = ResolutionState::default();
     }
 
     /// Leader: records whether a block awaits the helper's signature.
@@ -143,6 +148,9 @@ impl Cosigner {
         match self.get_peer_status(now) {
             None => Some("the other operator is unreachable"),
             Some(status) if status.worker_count == 0 => Some("the other operator has no workers"),
+            Some(status) if status.has_unresolved_block => {
+                Some("the other operator must resolve a block of an earlier release; its status shows how")
+            }
             Some(status) if status.is_catching_up => Some("the other operator is restoring its lost files"),
             Some(status) if status.is_cut_off => Some("the other operator's workers cannot connect to this operator"),
             Some(status) if status.is_ledger_stalled || self.is_ledger_stalled(now) => {
@@ -232,6 +240,7 @@ impl Cosigner {
             is_cut_off: scheduler.is_cut_off(),
             is_term_new: now < EPOCH_DURATION,
             is_ledger_stalled: self.is_ledger_stalled(now),
+            has_unresolved_block: self.resolution.unresolved_block.is_some(),
             are_uploads_failing: crate::are_uploads_failing(&workers),
             round_size: self.round_size,
             worker_count: scheduler.count_workers() as u32,

@@ -71,7 +71,7 @@ pub fn check_agreement(ledger: &Ledger, body: &BlockBody) -> Result<(), Objectio
 }
 
 /// Returns whether phones can hold acks of `body`, the next block of `chain`. Before [`Rules::V3`] the leader sent them before
-/// its commit. Such a block may wait, but neither a pause nor an early epoch may void it.
+/// its commit. Only an administrator may void such a block, and neither a pause nor an early epoch is an objection to it.
 pub fn may_be_acked(chain: &Chain, body: &BlockBody) -> bool {
     chain.get_rules().max(body.rules) < Rules::V3 && !body.submissions.is_empty()
 }

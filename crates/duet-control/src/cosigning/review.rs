@@ -15,8 +15,6 @@ use crate::{Scheduler, TIMING};
 const MAX_BLOCK_GAP: Duration = EPOCH_DURATION.saturating_add(TIMING.peer_outage_delay);
 /// The time for the workers to register, and to copy a block's files from the leader.
 const COPY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Replaces `COPY_TIMEOUT` for a block that may be acked. It is finite, because the files of an unacked one can be gone.
-const ACKED_COPY_TIMEOUT: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub(super) struct ReviewState {
@@ -51,7 +49,6 @@ impl Cosigner {
         now: Duration,
         header: &BlockHeader,
         blobs: &[BlobId],
-        may_be_acked: bool,
         scheduler: &Scheduler,
     ) -> Decision {
         let missing_count = blobs.iter().filter(|blob| !scheduler.has_intact_copy(blob)).count();
@@ -62,10 +59,9 @@ impl Cosigner {
         review.block.take_if(|(reviewed, _)| reviewed != header || !has_workers);
         let (_, start_time) = review.block.get_or_insert_with(|| (header.clone(), now));
         blobs.clone_into(&mut review.blobs);
-        let timeout = if may_be_acked { ACKED_COPY_TIMEOUT } else { COPY_TIMEOUT };
         match missing_count {
             0 => Decision::Sign,
-            _ if now < *start_time + timeout => Decision::Wait,
+            _ if now < *start_time + COPY_TIMEOUT => Decision::Wait,
             _ => Decision::Refuse(Objection::MissingBlobs(missing_count as u32)),
         }
     }

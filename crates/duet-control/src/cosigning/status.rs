@@ -31,6 +31,8 @@ pub struct PeerStatus {
     pub is_term_new: bool,
     /// Leader: whether a block has awaited the helper's signature for so long that uploads are refused.
     pub is_ledger_stalled: bool,
+    /// Whether the sender has a [`ChangeStatus::unresolved_block`](crate::ChangeStatus::unresolved_block).
+    pub has_unresolved_block: bool,
     /// Leader: see [`are_uploads_failing`](crate::are_uploads_failing).
     pub are_uploads_failing: bool,
     /// The sender's [`Policy::round_size`](duet_ledger::Policy::round_size). Only the leader's has an effect.

@@ -63,7 +63,7 @@ fn the_helper_copies_the_files_of_a_late_block_or_refuses_it() {
     assert!(helper.needs_review(harness.now));
     let review = |helper: &mut Cosigner, harness: &Harness| {
         helper.handle_peer_status(harness.now, status.clone());
-        helper.review_blobs(harness.now, &header, &blobs, false, &harness.scheduler)
+        helper.review_blobs(harness.now, &header, &blobs, &harness.scheduler)
     };
     assert_eq!(review(&mut helper, &harness), Decision::Wait);
     harness.conditions.proposed_blobs = list_proposed_blobs(&helper, &harness.pair.helper);
@@ -162,13 +162,16 @@ fn review_acked_block(delay: Duration) -> Decision {
     let mut harness = Harness::new(0);
     harness.add_holder(0, &[]);
     let (mut pair, body) = create_upload_block(Rules::V2);
-    pair.leader.apply(Command::Propose(body)).unwrap();
+    pair.leader.apply(Command::Propose(body.clone())).unwrap();
     let mut helper = Cosigner::new(Party::Helper, &pair.policy);
     let (header, blobs) = (&pair.leader.get_pending().unwrap().1.header, list_proposed_blobs(&helper, &pair.leader));
     let status = helper.create_status(harness.now, &harness.scheduler, &pair.leader, sign_key(&pair.leader));
     [harness.now, harness.now + delay].map(|now| {
         helper.handle_peer_status(now, status.clone());
-        helper.review_blobs(now, header, &blobs, true, &harness.scheduler)
+        match helper.review_blobs(now, header, &blobs, &harness.scheduler) {
+            Decision::Refuse(objection) => helper.review_objection(pair.helper.get_chain(), &body, objection),
+            decision => decision,
+        }
     })[1]
 }
 
@@ -177,24 +180,25 @@ fn a_block_that_an_earlier_release_may_have_acked_waits_for_late_workers() {
     assert_eq!(review_acked_block(Duration::from_mins(59)), Decision::Wait);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_block_that_an_earlier_release_may_have_acked_waits_for_a_day() {
+    assert_eq!(review_acked_block(Duration::from_hours(24)), Decision::Wait, "a block that may be acked is voided");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a block that may be acked is voided")]
-    fn a_block_that_an_earlier_release_may_have_acked_waits_for_a_day() {
-        assert_eq!(review_acked_block(Duration::from_hours(24)), Decision::Wait, "a block that may be acked is voided");
-    }
-
-    /// A helper that is restored to before its approval looks like one that withdrew it under an earlier release.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a block that may be acked is voided")]
-    fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
-        let (mut pair, body) = create_upload_block(Rules::V2);
+/// A helper that is restored to before its approval looks like one that withdrew it under an earlier release, so it must
+/// not sign the block either.
+#[test]
+fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
+    let refusal = Decision::Refuse(Objection::Unapproved);
+    for (rules, expected) in [(Rules::V2, Decision::Wait), (Rules::V3, refusal)] {
+        let (mut pair, body) = create_upload_block(rules);
         let backup = pair.helper.clone();
         let body = BlockBody { agreement: approve_restore(&mut pair).agreement, ..body };
-        assert!(check_agreement(&backup, &body).is_ok(), "a block that may be acked is voided");
+        let objection = check_agreement(&backup, &body).unwrap_err();
+        let mut helper = Cosigner::new(Party::Helper, &pair.policy);
+        assert_eq!(helper.review_objection(backup.get_chain(), &body, objection), expected, "{rules:?}");
+        assert!(!helper.is_block_approved(&body));
+        let body = BlockBody { submissions: Vec::new(), ..body };
+        assert_eq!(helper.review_objection(backup.get_chain(), &body, objection), refusal, "{rules:?}");
     }
 }

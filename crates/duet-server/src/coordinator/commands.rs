@@ -39,7 +39,9 @@ impl PrimaryState {
     pub(super) fn check_settings(&self, body: &BlockBody) -> Result<(), Objection> {
         let (scheduler, cosigner) = (self.scheduler.lock(), self.cosigner.lock());
         self.coordinator.read_ledger(|ledger| {
-            check_agreement(ledger, body)?;
+            if !cosigner.is_block_approved(body) {
+                check_agreement(ledger, body)?;
+            }
             if needs_witnesses(ledger, body) && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
                 return Err(Objection::Unapproved);
             }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::term::{PrimaryState, Responder, wait_for_signal};
 use crate::Failure;
-use crate::api::{Cosign, GetCheckpoint, PutCheckpoint, ReplaceBlock, SealRound, Submit};
+use crate::api::{Cosign, GetCheckpoint, GetHeight, PutCheckpoint, ReplaceBlock, SealRound, Submit};
 
 /// How often the proposer's timers are checked.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -115,7 +115,9 @@ impl PrimaryState {
         search.await.context("the helper has no reachable primary")?;
         let reply = match self.check_settings(&proposal.body) {
             Ok(()) => coordinator.peer.call(Cosign { proposal: proposal.clone() }, TIMING.cosign_timeout).await?,
-            Err(objection) => Err(objection),
+            // A block that the helper has signed is final, and needs no administrator.
+            Err(_) if self.is_acked_block_decided(proposal).await? => return Ok(CosignReply::LeaderIsBehind),
+            Err(objection) => Err(self.review_objection(&proposal.body, objection)?),
         };
         let Err(objection) = reply else { return Ok(reply?) };
         let height = proposal.header.value.height;
@@ -131,6 +133,12 @@ impl PrimaryState {
             CosignReply::Signed(_) => CosignReply::LeaderIsBehind,
             reply => reply,
         })
+    }
+
+    /// Returns whether `proposal` may be acked, and the helper's ledger has a block of its height.
+    async fn is_acked_block_decided(&self, proposal: &Proposal) -> Result<bool> {
+        Ok(self.coordinator.read_chain(|chain| may_be_acked(chain, &proposal.body))
+            && self.coordinator.peer.call(GetHeight {}, TIMING.query_timeout).await? >= proposal.header.value.height)
     }
 
     async fn cosign_block(&self, proposal: &Proposal, block: &Block, responders: &mut BlockResponders) -> Result<()> {
@@ -188,9 +196,9 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_cosign(self: Arc<Self>, request: Cosign) -> Result<Result<CosignReply, Objection>> {
-        match self.sign_proposal(request.proposal).await {
+        match self.sign_proposal(&request.proposal).await {
             Ok(reply) => Ok(Ok(reply)),
-            Err(error) => error.downcast::<Objection>().map(Err),
+            Err(error) => self.review_objection(&request.proposal.body, error.downcast()?).map(Err),
         }
     }
 
@@ -200,10 +208,10 @@ impl PrimaryState {
         if self.may_have_released(&original).await? {
             self.wait_for_worker_records().await?;
         }
-        self.sign_proposal(if self.has_releases() { replacement } else { original }).await
+        self.sign_proposal(if self.has_releases() { &replacement } else { &original }).await
     }
 
-    async fn sign_proposal(&self, proposal: Proposal) -> Result<CosignReply> {
+    async fn sign_proposal(&self, proposal: &Proposal) -> Result<CosignReply> {
         let header = proposal.header.value.clone();
         let get_reply = || self.coordinator.read_ledger(|ledger| ledger.get_cosign_reply(&header));
         match get_reply() {
@@ -212,9 +220,9 @@ impl PrimaryState {
                 self.check_block_releases(|| Command::Append(Box::new(proposal.clone()))).await?;
                 // A refused block must neither wait for its files nor count as the end of an epoch.
                 self.check_consent(&proposal.body)?;
-                self.wait_for_blobs(&proposal).await?;
-                self.check_proposal(&proposal)?;
-                self.commit_command(Command::Append(Box::new(proposal))).await?;
+                self.wait_for_blobs(proposal).await?;
+                self.check_proposal(proposal)?;
+                self.commit_command(Command::Append(Box::new(proposal.clone()))).await?;
                 self.cosigner.lock().record_append(self.get_time());
             }
             Some(_) => self.coordinator.replica.confirm_primary().await?,

@@ -26,8 +26,10 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
     let link_fault = find_link_fault(status, hidden.primary_address);
     let awaits_workers =
         lacks_workers && !status.is_synchronized && status.peer.as_ref().is_some_and(|peer| peer.worker_count > 0);
+    let unresolved_block = status.changes.unresolved_block.as_ref().map(|block| block.describe_remedies());
     let causes = [
         hidden.missing_acks.as_deref(),
+        unresolved_block.as_deref(),
         hidden.pause,
         link_fault.as_deref().filter(|_| status.peer.is_none() || lacks_workers),
         hidden.peer_outage.filter(|_| !awaits_workers),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_control::{Decision, list_block_blobs, may_be_acked};
+use duet_control::{Decision, Objection, list_block_blobs};
 use duet_ledger::{BlockBody, Command, Proposal};
 use duet_protocol::Party;
 use tokio::time::{Instant, sleep};
@@ -38,7 +38,19 @@ impl PrimaryState {
         wait_for_workers(|| self.has_worker_records(&self.scheduler.lock())).await
     }
 
-    /// Returns once the helper may sign `proposal`. The error is an [`Objection`](duet_control::Objection) if it never may.
+    /// Returns this operator's `objection` if it voids `body`, and fails while that block must wait.
+    pub(super) fn review_objection(&self, body: &BlockBody, objection: Objection) -> Result<Objection> {
+        let mut cosigner = self.cosigner.lock();
+        let decision = self.coordinator.read_chain(|chain| cosigner.review_objection(chain, body, objection));
+        ensure!(
+            decision != Decision::Wait,
+            "an earlier release may have acked the pending block, but {objection}; see `duet status` at the {}",
+            format!("{:?}", self.coordinator.party).to_lowercase()
+        );
+        Ok(objection)
+    }
+
+    /// Returns once the helper may sign `proposal`. The error is an [`Objection`] if its files are missing.
     pub(super) async fn wait_for_blobs(&self, proposal: &Proposal) -> Result<()> {
         if !self.cosigner.lock().needs_review(self.get_time()) {
             return Ok(());
@@ -52,12 +64,11 @@ impl PrimaryState {
             })
         };
         let blobs = duet_consensus::spawn_blocking(list_blobs).await??;
-        let may_have_acks = self.coordinator.read_chain(|chain| may_be_acked(chain, &proposal.body));
         let (header, deadline) = (&proposal.header.value, Instant::now() + DECISION_TIMEOUT);
         loop {
             let decision = {
                 let scheduler = self.scheduler.lock();
-                self.cosigner.lock().review_blobs(self.get_time(), header, &blobs, may_have_acks, &scheduler)
+                self.cosigner.lock().review_blobs(self.get_time(), header, &blobs, &scheduler)
             };
             match decision {
                 Decision::Refuse(objection) if self.has_releases() => return Err(objection.into()),
