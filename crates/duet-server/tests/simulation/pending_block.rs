@@ -98,7 +98,7 @@ fn a_voided_version_is_built_again_while_workers_of_the_helper_stay_down() {
 /// the leader gets that signature, so it commits the block, but the helper never learns that.
 #[test]
 fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
-    assert_within_limit("seconds until a new phone has fetched", 12, |directory, has_trigger| {
+    assert_within_limit("seconds until 10 new phones have fetched", 12, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options::default());
         let has_outage = Arc::new(AtomicBool::new(false));
         start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {
@@ -118,17 +118,7 @@ fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
             scenario.world.stop_process(id, false);
         }
         scenario.run_for(5);
-
-        // A phone creates an upload after each fetch. Each earlier phone is repeating its last upload.
-        let (world, id) = (&scenario.world, NodeId::new(Party::Leader, Role::Admin, 0));
-        let upload_count = world.checkers.lock().uploads.len();
-        let phone = create_phone(&scenario, 7);
-        world.nodes[&id].process.as_ref().unwrap().runtime.spawn(phone.run_sessions());
-        let is_waiting = |_: &u64| {
-            scenario.run_for(1);
-            scenario.world.checkers.lock().uploads.len() == upload_count
-        };
-        (0..30).take_while(is_waiting).count() as u64
+        measure_fetch_seconds(&mut scenario, Version(0))
     });
 }
 
