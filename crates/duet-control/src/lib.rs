@@ -25,8 +25,9 @@ mod upload_outcomes;
 
 pub use clock::ClockEstimate;
 pub use cosigning::{
-    ApprovalSummary, ChangeStatus, Cosigner, Decision, Objection, PeerStatus, WithdrawalError, WorkerShortage,
-    check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked, needs_witnesses,
+    ApprovalSummary, ChangeStatus, Cosigner, Decision, Objection, PeerStatus, Resolution, ResolutionError,
+    UnresolvedBlock, WithdrawalError, WorkerShortage, check_agreement, check_pause, check_withdrawal, list_block_blobs,
+    may_be_acked, needs_witnesses,
 };
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
 pub use eviction::EvictionTimer;

@@ -152,6 +152,8 @@ define_methods! {
     Primary Configure { change: Change } -> (), callers: [ADMIN];
     /// Ends the drain of a worker that has stopped. It returns `false` and changes nothing while the worker may be running.
     Primary RemoveWorker { address: String } -> bool, callers: [ADMIN];
+    /// Decides on the block `id`, which an earlier release may have acked and which this operator objects to.
+    Primary ResolveBlock { id: Digest, resolution: duet_control::Resolution } -> (), callers: [ADMIN];
     /// Leader: seals `round` if it has the minimum size. It has no effect if that round is already sealed.
     Primary SealRound { round: Round } -> (), callers: [ADMIN];
 

@@ -25,6 +25,7 @@ pub use pending::{
     needs_witnesses,
 };
 use resolution::ResolutionState;
+pub use resolution::{Resolution, ResolutionError, UnresolvedBlock};
 pub use review::Decision;
 use review::ReviewState;
 pub use status::{PeerStatus, WorkerShortage};

@@ -20,7 +20,7 @@ pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{
     Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, ListModels,
-    LocateBlob, ReadBlob, RemoveWorker, SealRound,
+    LocateBlob, ReadBlob, RemoveWorker, ResolveBlock, SealRound,
 };
 
 /// For queries that are polled.
@@ -217,6 +217,11 @@ impl Admin {
     /// Ends the drain of the worker at `address` if that worker is known to have stopped, and returns whether it is.
     pub async fn remove_worker(&self, address: &str) -> Result<bool> {
         Ok(self.primary.call_with_retry(RemoveWorker { address: address.into() }, CALL_TIMEOUT).await?)
+    }
+
+    /// Decides on the block `id`, which an earlier release may have acked and which this operator objects to.
+    pub async fn resolve_block(&self, id: duet_protocol::Digest, resolution: duet_control::Resolution) -> Result<()> {
+        Ok(self.primary.call_with_retry(ResolveBlock { id, resolution }, CALL_TIMEOUT).await?)
     }
 
     /// Asks the leader to seal `round`, unless it is already sealed. It fails if the round is below the minimum size.

@@ -9,7 +9,7 @@ use duet_control::{Objection, check_agreement, check_pause, check_withdrawal, ne
 use duet_ledger::{BlockBody, Change, Command};
 
 use super::term::PrimaryState;
-use crate::api::{Configure, RemoveWorker};
+use crate::api::{Configure, RemoveWorker, ResolveBlock};
 
 impl PrimaryState {
     pub(super) fn check_command(&self, command: &Command) -> Result<()> {
@@ -47,6 +47,15 @@ impl PrimaryState {
             }
             check_pause(ledger, body, cosigner.has_own_pause(ledger.get_settings()))
         })
+    }
+
+    pub(super) async fn handle_resolve_block(
+        self: Arc<Self>,
+        ResolveBlock { id, resolution }: ResolveBlock,
+    ) -> Result<()> {
+        self.cosigner.lock().resolve_block(id, resolution)?;
+        tracing::warn!(%id, ?resolution, "an administrator resolves a block of an earlier release");
+        Ok(())
     }
 
     pub(super) async fn handle_remove_worker(self: Arc<Self>, RemoveWorker { address }: RemoveWorker) -> Result<bool> {

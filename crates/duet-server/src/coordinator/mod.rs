@@ -158,6 +158,7 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
             .merge(self.route_ungated(PrimaryState::handle_remove_worker))
+            .merge(self.route_ungated(PrimaryState::handle_resolve_block))
             .merge(self.route(PrimaryState::handle_list_record_pages))
             .merge(self.route(PrimaryState::handle_get_record_page))
             .merge(match self.party {

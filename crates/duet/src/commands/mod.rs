@@ -18,6 +18,7 @@ mod parameters;
 mod pause;
 mod recover;
 mod remove;
+mod resolve;
 mod revoke;
 mod rotate;
 mod seal;
@@ -63,6 +64,7 @@ pub enum Command {
     Rotate(rotate::Arguments),
     Revoke(revoke::Arguments),
     Recover(recover::Arguments),
+    Resolve(resolve::Arguments),
     Model(model::Arguments),
     Parameters(parameters::Arguments),
     /// Withdraw this operator's pending approval of a restore or of new parameters
@@ -100,6 +102,7 @@ impl Command {
             Self::Rotate(arguments) => rotate::run(arguments),
             Self::Revoke(arguments) => revoke::run(arguments),
             Self::Recover(arguments) => recover::run(arguments),
+            Self::Resolve(arguments) => resolve::run(arguments),
             Self::Model(arguments) => model::run(arguments),
             Self::Parameters(arguments) => parameters::run(arguments),
             Self::Withdraw(config) => withdraw::run(&config),

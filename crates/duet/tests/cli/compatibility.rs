@@ -4,8 +4,10 @@
 #![cfg(target_os = "linux")]
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use duet_client::{Error, ErrorCode, FileStorage, MemoryStorage, Outcome, Storage};
 use duet_config::{DEFAULT_CREDENTIAL_DAYS, PARTIES};
@@ -16,15 +18,16 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use tempfile::TempDir;
+use tokio::time::sleep;
 
 use crate::support::phones::Phones;
 use crate::support::{PROGRAM, run_duet, start_cluster_with, wait_until};
 
 const CATALOG_ROWS: u32 = 16;
-const ROUND_SIZE: u32 = 2;
-const PUBLISHED_UPLOAD_COUNT: usize = 2 * ROUND_SIZE as usize;
+pub const ROUND_SIZE: u32 = 2;
+pub const PUBLISHED_UPLOAD_COUNT: usize = 2 * ROUND_SIZE as usize;
 /// An archive holds one acked upload in this round, from the phone in [`PHONE_DIRECTORY`].
-const OPEN_ROUND: Round = Round(2);
+pub const OPEN_ROUND: Round = Round(2);
 const PHONE_DIRECTORY: &str = "phone";
 /// Below the ports of every local cluster.
 const LOCK_PORT: u16 = 9999;
@@ -101,19 +104,26 @@ pub fn list_segments(cluster: &LocalCluster) -> Vec<PathBuf> {
         .collect()
 }
 
-async fn continue_from_archive(path: &Path) {
-    let directory = TempDir::new().unwrap();
-    let directory = directory.path();
+/// Returns the stopped cluster in the archive at `path`, and the result of [`lock_address`].
+pub async fn open_archive(path: &Path) -> (TempDir, LocalCluster, TcpListener) {
+    let temporary_directory = TempDir::new().unwrap();
+    let directory = temporary_directory.path();
     tar::Archive::new(GzDecoder::new(File::open(path).unwrap())).unpack(directory).unwrap();
     let mut options = LocalOptions::new(PROGRAM, directory, Parameters::new(CATALOG_ROWS, ROUND_SIZE, ROUND_SIZE));
     options.worker_thread_count = 1;
     assert!(options.load_existing().unwrap());
     let cluster = LocalCluster::create(options).unwrap();
-    let _address_lock = lock_address(&cluster).await;
+    let address_lock = lock_address(&cluster).await;
     for party in PARTIES {
         // The certificates in an archive expire after a year.
         cluster.get_operator(party).renew_credentials(DEFAULT_CREDENTIAL_DAYS).unwrap();
     }
+    (temporary_directory, cluster, address_lock)
+}
+
+async fn continue_from_archive(path: &Path) {
+    let (directory, cluster, _address_lock) = open_archive(path).await;
+    let directory = directory.path();
     let upload = read_stored_upload(&cluster);
     let phone_state = FileStorage::open(directory.join(PHONE_DIRECTORY)).unwrap().load().unwrap().unwrap();
     cluster.start_all().unwrap();
@@ -171,11 +181,11 @@ async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> 
 /// Makes concurrent test runs on one machine use the address of an archive one at a time.
 async fn lock_address(cluster: &LocalCluster) -> TcpListener {
     let address = (cluster.list_nodes()[0].monitor.ip(), LOCK_PORT);
-    let mut listener = None;
-    wait_until("no other test run uses the cluster's address", async || {
-        listener = TcpListener::bind(address).ok();
-        listener.is_some()
-    })
-    .await;
-    listener.unwrap()
+    // Several tests share an address, and each has its own timeouts while it holds the lock.
+    loop {
+        match TcpListener::bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => sleep(Duration::from_millis(25)).await,
+            result => return result.unwrap(),
+        }
+    }
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod compatibility;
 mod coordinators;
+mod earlier_blocks;
 mod interruption;
 mod known_issues;
 mod ledger;
