@@ -39,6 +39,9 @@ pub struct Ledger {
     validated_block: Arc<Mutex<Option<Block>>>,
     /// The helper's signatures of the blocks that entries of format 1 have committed.
     format_1_signatures: HashSet<Signature>,
+    /// A commit of format 1 that fits no known block, with the chain's height then. It was either repeated from before
+    /// the snapshot, or shows that the pending block diverges.
+    unmatched_commit: Option<(u64, Signature)>,
 }
 
 impl Ledger {
@@ -54,6 +57,7 @@ impl Ledger {
             confirmed_block: None,
             validated_block: Arc::default(),
             format_1_signatures: HashSet::new(),
+            unmatched_commit: None,
         }
     }
 
@@ -181,7 +185,7 @@ impl Ledger {
             header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
         });
         (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
-        (self.round_age, self.confirmed_block) = (round_age, confirmed_block);
+        (self.round_age, self.confirmed_block, self.unmatched_commit) = (round_age, confirmed_block, None);
         Ok(())
     }
 
@@ -239,8 +243,18 @@ impl Ledger {
     /// validation, so its logs also hold whatever a faulty peer sent.
     fn apply_format_1(&mut self, command: v1::Command) -> (Result<(), LedgerError>, bool) {
         self.format_1_signatures.extend(self.chain.get_head().map(|head| head.helper_signature));
+        let height = self.chain.get_height();
+        self.unmatched_commit.take_if(|(commit_height, _)| *commit_height != height);
         let (command, is_divergence) = match command {
-            v1::Command::Propose(body) => (Command::Propose(body.into()), true),
+            v1::Command::Propose(body) => {
+                // The leader went on to the next block, so an unmatched commit was for the pending one.
+                if let Some(((_, signature), pending)) = self.unmatched_commit.zip(self.pending.as_ref())
+                    && let Err(error) = self.match_pending(&pending.0.attach_signature(signature))
+                {
+                    return (Err(error), true);
+                }
+                (Command::Propose(body.into()), true)
+            }
             v1::Command::Append(body, header) => {
                 // A proposal was logged only once the chain had the block before it.
                 let skips_block = header.value.height > self.chain.get_height() + 1;
@@ -249,8 +263,13 @@ impl Ledger {
             v1::Command::Commit(signature) => {
                 let Some(pending) = &self.pending else { return (Err(LedgerError::NoBlockPending), false) };
                 // A signature was verified before it was logged, so it is for the pending block or an earlier one.
-                let is_repeated = self.format_1_signatures.contains(&signature);
-                (Command::Commit(Box::new(pending.0.attach_signature(signature))), !is_repeated)
+                // Ignoring it leaves the state of a leader that stopped before its commit.
+                let head = pending.0.attach_signature(signature);
+                let result = self.apply_command(Command::Commit(Box::new(head)));
+                if result.is_err() && !self.format_1_signatures.contains(&signature) {
+                    self.unmatched_commit = Some((height, signature));
+                }
+                return (result, false);
             }
             v1::Command::Adopt(checkpoint) => (Command::Adopt(Box::new((*checkpoint).into())), false),
             v1::Command::Configure(change) => (Command::Configure(change), true),

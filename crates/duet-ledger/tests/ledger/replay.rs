@@ -320,11 +320,59 @@ fn a_chain_of_an_earlier_release_covers_the_upgrade_only_from_its_height_on() {
     assert!(!old_backup.get_chain().covers_block(block));
 }
 
+/// The first byte of a proposal in format 1.
+const PROPOSE_TAG: u8 = 0;
+/// The first byte of a commit in format 1.
+const COMMIT_TAG: u8 = 2;
+
+#[test]
+fn a_commit_of_format_1_can_be_repeated_after_a_snapshot() {
+    let [log, _] = read_recording(Rules::V1).logs;
+    let mut expected = create_empty_pair().leader;
+    replay_entries(&mut expected, &log.entries).unwrap();
+    let (entry_count, snapshot) = log.snapshots.last().unwrap();
+    let (earlier_entries, later_entries) = log.entries.split_at(*entry_count as usize);
+    for commit in earlier_entries.iter().filter(|(bytes, has_succeeded)| *has_succeeded && bytes[0] == COMMIT_TAG) {
+        for index in 0..=later_entries.len() {
+            let mut ledger = create_empty_pair().leader;
+            ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap()).unwrap();
+            let mut entries = later_entries.to_vec();
+            entries.insert(index, commit.clone());
+            assert!(replay_entries(&mut ledger, &entries).is_ok(), "a repeated commit stops the leader");
+            assert_eq!(ledger.get_chain().get_head(), expected.get_chain().get_head());
+            assert_eq!(ledger.get_pending().unwrap().0, expected.get_pending().unwrap().0);
+        }
+    }
+}
+
+#[test]
+fn a_leader_stops_at_the_proposal_after_a_block_of_format_1_that_diverges() {
+    let keys = Keys::with_parameters(Parameters { max_staleness: 1, ..read_recorded_parameters() });
+    let [log, _] = read_recording(Rules::V1).logs;
+    let mut proposals = log.entries.iter().enumerate().filter(|(_, entry)| entry.1 && entry.0[0] == PROPOSE_TAG);
+    let (index, _) = proposals.nth(1).unwrap();
+    let mut ledger = keys.create_ledger(Party::Leader, &Policy::new(4));
+    assert!(replay_entries(&mut ledger, &log.entries[..=index]).is_err());
+    assert_eq!(ledger.get_chain().get_height(), 0);
+}
+
+/// An entry that fails in the replay has the bytes of a proposal that 0.2.2 refused, so it must not stop the helper.
+#[test]
+fn a_helper_whose_log_of_format_1_ends_with_a_failed_entry_adopts_the_leaders_checkpoint() {
+    let recording = read_recording(Rules::V1);
+    let (pair, entries) = (replay_recording(&recording), &recording.logs[1].entries);
+    let failed_indices = Vec::from_iter((0..entries.len()).filter(|index| !entries[*index].1));
+    assert!(!failed_indices.is_empty());
+    for index in failed_indices {
+        let mut helper = create_empty_pair().helper;
+        replay_entries(&mut helper, &entries[..=index]).unwrap();
+        helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
+        assert_eq!(helper.get_chain().get_head(), Some(&recording.last_header));
+    }
+}
+
 mod known_issues {
     use super::*;
-
-    /// The first byte of a commit in format 1.
-    const COMMIT_TAG: u8 = 2;
 
     #[test]
     #[ignore = "known issue"]
@@ -335,19 +383,5 @@ mod known_issues {
         assert!(log.entries[0].1);
         let result = replay_entries(&mut keys.create_ledger(Party::Helper, &Policy::new(4)), &log.entries[..1]);
         assert!(result.is_err(), "the helper continues before a block that it signed");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a repeated commit stops the leader")]
-    fn a_commit_of_format_1_can_be_repeated_after_a_snapshot() {
-        let [log, _] = read_recording(Rules::V1).logs;
-        let (entry_count, snapshot) = log.snapshots.last().unwrap();
-        let mut ledger = create_empty_pair().leader;
-        ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap()).unwrap();
-        replay_entries(&mut ledger, &log.entries[*entry_count as usize..]).unwrap();
-        let index = log.entries.iter().position(|(bytes, has_succeeded)| *has_succeeded && bytes[0] == COMMIT_TAG);
-        let result = replay_entries(&mut ledger, &log.entries[index.unwrap()..][..1]);
-        assert!(result.is_ok(), "a repeated commit stops the leader");
     }
 }
