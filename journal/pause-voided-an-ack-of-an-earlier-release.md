@@ -8,15 +8,21 @@ In 8 of 8 runs with slow writes, `duet audit --ack` then found the upload in no 
 **Cause.** A pending block may be voided, because no ack precedes the leader's commit. That holds only under rules 3. The earlier releases acked first.
 
 **Fix.** A block of earlier rules that has submissions is signed in spite of a pause, and waits for its epoch instead of being voided.
-A second tester lost the ack without a pause, by starting the holders of its segment 20 s late. The helper now waits an hour for the files of such a block, instead of 10 s.
-That tester also lost acks in a block with an approved change, because approvals of 0.3.0 have no witnesses. Such a block now needs only the approval in the ledger.
+A second tester lost the ack without a pause, by starting the holders of its segment 20 s late, and in a block with an approved change, because approvals
+of 0.3.0 have no witnesses. Such a block now needs only the approval in the ledger.
 
-**Cost.** Such a block can add uploads during a pause, until the ledger has its first block of rules 3. If its files are gone, the ledger waits for that hour.
-Its change is published if a restore has revived the withdrawn approval.
+Two objections remain: missing files, and a change that an operator does not approve. Neither can be decided automatically. A helper that is restored to just before the
+block has the ledger of one that never signed it, and earlier releases did not record withdrawals, so a lost approval looks like a withdrawn one. The operator that objects
+therefore neither signs nor voids the block. Its status shows the block, and the ledger continues when the files arrive or its administrator runs `duet resolve`.
+Each operator resolves only its own objection, so neither can apply a change alone. The leader needs no decision if the helper's ledger has the block.
 
-**Still open.** The block is still voided if none of its files can be copied in that hour, because an earlier release could delete those of an unacked block.
-It is also voided if its change is not approved. Earlier releases did not record withdrawals, so a lost approval
-looks like a withdrawn one, and signing would publish a change whose withdrawal was confirmed. A replacement that keeps the submissions has not been tried.
+A replacement that keeps the submissions and drops the change is not enough. A change takes an empty open round, so without it the uploads would be in another round than their acks name.
 
-**Tests.** `a_pause_voids_no_block_that_an_earlier_release_may_have_acked`, `a_block_that_an_earlier_release_may_have_acked_needs_no_witnesses` and `a_block_that_an_earlier_release_may_have_acked_waits_for_late_workers`.
-`a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked` and `a_block_that_an_earlier_release_may_have_acked_waits_for_a_day` are expected to fail.
+**Cost.** Such a block can add uploads during a pause, until the ledger has its first block of rules 3. Its change is published if a restore has revived the withdrawn approval.
+With one of the two objections the ledger stops until an administrator decides, also if the block was never acked. The RPC messages have one more method and two more fields.
+
+**Tests.** `a_pause_voids_no_block_that_an_earlier_release_may_have_acked`, `a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked`, and the three whose names start with
+`a_block_that_an_earlier_release_may_have_acked`. `crates/duet/tests/cli/earlier_blocks.rs` starts real processes on the files of 0.3.0.
+
+On real processes, 0.3.0 acked an upload in a block with a change. The leader's ledger was then returned to before its commit, and the helper's to before its approval.
+The ack was lost in 3 of 3 runs before the fix, and in none of 3 after it and `duet resolve --approve`.
