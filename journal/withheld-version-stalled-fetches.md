@@ -14,7 +14,7 @@ The first fix only called the primary. While the helper had none, 20 of 20 parti
 Its confirmation was also [not recorded](relayed-confirmation-was-not-recorded.md).
 
 **Cost.** RPC 3 has two more calls, and the other operator's workers may call `ReadServingShard`. Just after a publication, a batch can take two scans.
-Without a primary, the first fetch of N+1 at each of the helper's workers waits 1.1 s and for the load, and up to one serving table for each group of workers crosses the link between the operators.
+Without a primary, the first fetch of N+1 at each of the helper's workers waits 0.1 s and for the load, and up to one serving table for each group of workers crosses the link between the operators.
 
 **Tests.** In `crates/duet-server/tests/simulation/pending_block.rs`: `the_helper_serves_a_version_that_the_leader_requests_in_an_outage`,
 `a_helper_without_a_primary_serves_the_version_that_it_signed_last`, `restarted_workers_of_the_leader_answer_fetches_while_the_helper_has_no_primary`,

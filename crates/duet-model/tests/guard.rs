@@ -183,9 +183,12 @@ fn a_restored_row_is_no_longer_a_suspect() {
 #[test]
 fn a_large_round_between_small_ones_is_no_spike() {
     let mut model = Model::create_steady();
+    let mut young_model = model.clone();
     // The row's traffic has then lasted long enough for it to become frequent.
     model.list_failures(&[create_sum(10, 0, 0); 20]);
     for (upload_count, count) in [(200_000, 2_000), (10, 0), (200_000, 2_100), (1_000, 6), (1_000, 9)] {
+        young_model.run_round(upload_count, &[create_sum(count, 0, 0)]);
+        assert_eq!(young_model.findings.reversals, []);
         model.run_round(upload_count, &[create_sum(count, 0, 0)]);
         assert_eq!(model.findings, Findings::default());
     }
@@ -295,11 +298,11 @@ proptest! {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let noise = noise_multiplier.map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: 9 });
         let settings = Settings { rounds_per_epoch, noise, ..Settings::default() };
-        let mut whole = Model::new(&settings, first_round, 300);
+        let mut whole = Model::new(&settings, first_round, 1_124);
         // A deployment from before the guard can hold any values.
         whole.rows.iter_mut().step_by(3).for_each(|row| *row = draw_sum(1, rng));
         let create_shard = |rows: &[Row]| Model { rows: rows.to_vec(), ..whole.clone() };
-        let mut shards = Vec::from_iter(whole.rows.chunks(200).map(create_shard));
+        let mut shards = Vec::from_iter(whole.rows.chunks(1_024).map(create_shard));
         let mut bases = Vec::new();
         for _ in 0..8 {
             let mut base = whole.rows.clone();
@@ -312,7 +315,7 @@ proptest! {
             let upload_count = [0, 1, 1_000, 1_000, 6_000_000][rng.random_range(0..5)];
             let sums = Vec::from_iter(whole.rows.iter().map(|_| draw_sum(upload_count, rng)));
             whole.run_round(upload_count, &sums);
-            for (shard, sums) in shards.iter_mut().zip(sums.chunks(200)) {
+            for (shard, sums) in shards.iter_mut().zip(sums.chunks(1_024)) {
                 shard.run_round(upload_count, sums);
             }
             prop_assert!(shards.iter().flat_map(|shard| &shard.rows).eq(&whole.rows));

@@ -24,8 +24,8 @@ pub struct PrimaryClient {
     client: Client,
     side: Side,
     addresses: Vec<String>,
-    /// The coordinator that last claimed to be the primary.
-    primary: watch::Sender<Option<Primary>>,
+    /// The address of the coordinator that last claimed to be the primary.
+    primary: watch::Sender<Option<String>>,
     search_lock: Mutex<()>,
     /// Held by the one call that looks for a successor.
     successor_lock: Mutex<()>,
@@ -33,13 +33,6 @@ pub struct PrimaryClient {
     answer_time: watch::Sender<Instant>,
     /// Why each coordinator did not answer its latest probe, by its index in `addresses`.
     probe_errors: parking_lot::Mutex<BTreeMap<usize, RpcError>>,
-}
-
-#[derive(Clone)]
-struct Primary {
-    address: String,
-    /// The index in `addresses` of the primary, or of the coordinator that has named it if it is not listed.
-    index: usize,
 }
 
 impl PrimaryClient {
@@ -60,20 +53,19 @@ impl PrimaryClient {
     /// Sends `request` once. `call_timeout` includes the search for the primary.
     pub async fn call<M: PrimaryMethod>(&self, request: M, call_timeout: Duration) -> Result<M::Output, RpcError> {
         let deadline = Instant::now() + call_timeout;
-        let Primary { address, .. } =
-            &timeout_at(deadline, self.resolve_primary()).await.map_err(|_| self.create_search_error())?;
+        let address = &timeout_at(deadline, self.find_primary()).await.map_err(|_| self.create_search_error())?;
         let mut primary = self.primary.subscribe();
         let result = tokio::select! {
             result = self.client.call(self.side, address, request, deadline - Instant::now()) => {
                 result.and_then(|output| output.ok_or_else(|| RpcError::NotSent(format!("{address} is not the primary"))))
             }
-            _ = primary.wait_for(|primary| primary.as_ref().is_some_and(|other| other.address != *address)) => {
+            _ = primary.wait_for(|primary| primary.as_ref().is_some_and(|other| other != address)) => {
                 Err(RpcError::NoAnswer(format!("{address} is no longer the primary")))
             }
             never = self.watch_for_successor(address) => match never {},
         };
         if matches!(result, Err(RpcError::NotSent(_) | RpcError::NoAnswer(_))) {
-            self.primary.send_if_modified(|primary| primary.take_if(|current| current.address == *address).is_some());
+            self.primary.send_if_modified(|primary| primary.take_if(|current| current == address).is_some());
         } else {
             self.answer_time.send_replace(Instant::now());
         }
@@ -94,13 +86,9 @@ impl PrimaryClient {
         self.primary.send_replace(None);
     }
 
-    /// Waits for a primary, and returns its [`Primary::index`].
-    pub(crate) async fn find_primary(&self) -> usize {
-        self.resolve_primary().await.index
-    }
-
-    /// A search asks all coordinators at once, so an unresponsive one delays nothing.
-    async fn resolve_primary(&self) -> Primary {
+    /// Waits for a primary, and returns its address. A search asks all coordinators at once, so an unresponsive one delays
+    /// nothing.
+    pub(crate) async fn find_primary(&self) -> String {
         let _guard = self.search_lock.lock().await;
         if let Some(primary) = self.primary.borrow().clone() {
             return primary;
@@ -127,7 +115,7 @@ impl PrimaryClient {
         }
     }
 
-    async fn search_coordinators(&self, excluded_address: Option<&str>) -> Primary {
+    async fn search_coordinators(&self, excluded_address: Option<&str>) -> String {
         // The other operator's status is not readable. An unlisted address may be another name of `excluded_address`.
         let accepts_unlisted = self.side == Side::Own && excluded_address.is_none();
         let probe = async |index: usize| {
@@ -136,7 +124,7 @@ impl PrimaryClient {
                 let result = self.probe_coordinator(index, accepts_unlisted).await;
                 self.probe_errors.lock().remove(&index);
                 match result {
-                    Ok(Some(address)) => return Primary { address, index },
+                    Ok(Some(address)) => return address,
                     Ok(None) => {}
                     Err(error) => drop(self.probe_errors.lock().insert(index, error)),
                 }

@@ -123,8 +123,7 @@ impl Admin {
     /// Returns the `host:port` of the primary, confirmed by a quorum during the call.
     pub async fn find_primary(&self) -> Result<String> {
         self.get_head().await?;
-        let index = tokio::time::timeout(QUERY_TIMEOUT, self.primary.find_primary()).await.context("no primary")?;
-        Ok(self.deployment.get_profile(self.party).coordinators[index].clone())
+        tokio::time::timeout(QUERY_TIMEOUT, self.primary.find_primary()).await.context("no primary")
     }
 
     /// Returns the verified record of a published version.

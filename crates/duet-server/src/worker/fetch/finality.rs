@@ -25,7 +25,8 @@ use crate::worker::{Identity, Shared, route};
 
 /// Without a fault, the primary's announcement follows a request for its version within this time.
 const LOOKUP_DELAY: Duration = Duration::from_millis(100);
-/// The wait for the primary's announcement after a lookup. That names the holders, which saves traffic between the operators.
+/// The wait for the primary's announcement after a lookup, if this worker has a synchronized primary. The announcement names
+/// the holders, which saves traffic between the operators.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Looks up at the leader's workers the versions that [`ServingTables::request_version`] reports.
@@ -82,7 +83,9 @@ impl VersionResolver {
         if let Some(block) = block {
             self.report_block(block);
         }
-        sleep(ANNOUNCEMENT_TIMEOUT).await;
+        if self.view.get_synchronized_status().is_ok() {
+            sleep(ANNOUNCEMENT_TIMEOUT).await;
+        }
         tracing::warn!(version = %locations.version.record.version, "loading a version that only the leader has announced");
         self.tables.announce_version(Arc::new(ModelLocations { holders: Vec::new(), ..locations }));
         Ok(())
