@@ -102,6 +102,24 @@ async fn a_restore_takes_contribution_counts_only_from_an_export_of_its_own_depl
 }
 
 #[tokio::test]
+async fn a_restore_from_a_file_follows_the_rule_in_force() {
+    let (directory, cluster) = start_cluster_with(|options| options.retained_models = 10).await;
+    let (path, settings) = (directory.path(), &cluster.get_deployment().get_parameters().learning);
+    let run_at_both = async |arguments| {
+        for party in PARTIES {
+            run_duet(path, &format_command(&cluster, party, arguments)).await;
+        }
+    };
+    let mut rows = download_model(&cluster, 0).await;
+    rows[7][ACTIVITY_LANE] = 9000;
+    export_embeddings(&path.join("app.safetensors"), settings, None, &rows).unwrap();
+    run_at_both("parameters --rule app_supplied").await;
+    download_model(&cluster, 1).await;
+    run_at_both("model restore app.safetensors").await;
+    assert_eq!(download_model(&cluster, 2).await[7], rows[7]);
+}
+
+#[tokio::test]
 async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_changes() {
     let (directory, cluster) = start_cluster_with(|options| {
         (options.parameters.learning.rule, options.retained_models) = (Rule::BuiltIn, 10);

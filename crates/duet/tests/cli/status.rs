@@ -90,10 +90,32 @@ async fn uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_mode
 mod known_issues {
     use std::time::{Duration, Instant};
 
-    use duet_client::{Error, MemoryStorage};
+    use duet_client::MemoryStorage;
+    use duet_transport::{Authority, Role, issue_credential};
 
     use super::*;
     use crate::support::phones::Phones;
+
+    /// The connections between nodes outlive the certificate, but no phone can open one.
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the status shows no refusal")]
+    async fn an_expired_certificate_of_the_leaders_workers_shows_as_a_refusal() {
+        const VALIDITY: Duration = Duration::from_secs(30);
+        let directory = TempDir::new().unwrap();
+        let cluster = create_cluster(&directory, |_| ());
+        let keys = directory.path().join("leader/keys");
+        let [certificate_pem, key_pem] =
+            ["authority.pem", "authority.key"].map(|name| fs::read_to_string(keys.join(name)).unwrap());
+        let credential = issue_credential(&Authority { certificate_pem, key_pem }, Role::Worker, &[], VALIDITY);
+        fs::write(keys.join("worker.pem"), credential.unwrap()).unwrap();
+        cluster.start_all().unwrap();
+        let expiry = tokio::time::sleep(VALIDITY + Duration::from_secs(5));
+        wait_for_leader_state(&directory, "Accepting uploads").await;
+        expiry.await;
+        let output = collect_output(directory.path(), "status --config leader/duet.toml").await;
+        assert!(String::from_utf8(output.stdout).unwrap().contains("Refusing uploads"), "the status shows no refusal");
+    }
 
     /// Without the helper's issuer key, phones get both tokens from the leader's issuer, which the helper does not trust.
     #[tokio::test]
@@ -107,8 +129,8 @@ mod known_issues {
         fs::remove_file(cluster.get_token_issuer_path(Party::Helper)).unwrap();
         let (phones, start_time) = (Phones::open(directory.path()), Instant::now());
         while start_time.elapsed() < Duration::from_secs(10) {
-            let result = phones.open_phone(MemoryStorage::default()).fetch_rows(&[0]).await;
-            assert!(matches!(result, Err(Error::TokenRequired { .. })), "{:?}", result.err());
+            let error = phones.open_phone(MemoryStorage::default()).fetch_rows(&[0]).await.err().unwrap();
+            assert!(error.requires_new_token(), "{error}");
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
         let output = collect_output(directory.path(), "status --config leader/duet.toml").await;

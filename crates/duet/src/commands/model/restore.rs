@@ -49,9 +49,10 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
 
 /// Returns the rows of the version or of the file, which may have fewer than the catalog.
 async fn load_rows(admin: &Admin, deployment: &Deployment, arguments: &Arguments) -> Result<Vec<Row>> {
-    let parameters = deployment.get_parameters();
     let version = choose_version(admin, arguments.model_version).await?;
     let Some(path) = &arguments.file else { return admin.download_corrected_model(version).await };
+    let changed_parameters = admin.get_synchronized_status().await?.changes.parameters;
+    let parameters = deployment.get_parameters().apply_changes(Some(changed_parameters));
     let file = EmbeddingFile::read(path, parameters.catalog_rows)?;
     let mut rows = if file.is_complete() {
         vec![[0; LANE_COUNT]; file.get_row_count()]
