@@ -22,8 +22,8 @@ and the model is listed again if that succeeds.
 `duet model list` omits an incomplete model, and names it on standard error. An export or a restore without `--model-version` still chooses the latest version and fails,
 so it never takes an earlier one in its place.
 
-**Cost.** A model is also unlisted while its holders are down, or until repair has copied a blob from the other operator. Nothing is omitted in a primary's first 1.5 s or so,
-or while fewer than `copy_count` workers are registered. The reply to `ListModels` in RPC 3 has one more field.
+**Cost.** A model is also unlisted while its holders are down, or until repair has copied a blob from the other operator. Nothing is omitted in a primary's first 1.5 s or so.
+The first fix also omitted nothing while fewer than `copy_count` workers ran, which a tester that is a language model found. The reply to `ListModels` in RPC 3 has one more field.
 
 **Tests.** `a_served_model_is_not_listed_if_both_operators_lack_the_same_shard` and `a_lost_latest_model_is_not_listed_and_no_earlier_one_is_exported_in_its_place`
 run on real processes, and both fail without the fix.

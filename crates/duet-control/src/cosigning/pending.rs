@@ -70,10 +70,11 @@ pub fn check_agreement(ledger: &Ledger, body: &BlockBody) -> Result<(), Objectio
     if is_approved { Ok(()) } else { Err(Objection::Unapproved) }
 }
 
-/// Returns whether phones can hold acks of `body`, the next block of `chain`. Before [`Rules::V3`] the leader sent them before
-/// its commit. Only an administrator may void such a block, and neither a pause nor an early epoch is an objection to it.
+/// Returns whether phones can hold acks of `body`, the next block of `chain`, or rows of the version that it publishes. Before
+/// [`Rules::V3`] both preceded the leader's commit, as did the deletion of that version's uploads.
+/// Only an administrator may void such a block, and neither a pause nor an early epoch is an objection to it.
 pub fn may_be_acked(chain: &Chain, body: &BlockBody) -> bool {
-    chain.get_rules().max(body.rules) < Rules::V3 && !body.submissions.is_empty()
+    chain.get_rules().max(body.rules) < Rules::V3 && (!body.submissions.is_empty() || body.publication.is_some())
 }
 
 /// Returns whether `body` uses this operator's approval, and may be voided unless workers confirm that approval.

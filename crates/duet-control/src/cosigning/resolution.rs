@@ -40,7 +40,7 @@ impl UnresolvedBlock {
             None => "start the workers that store those files".into(),
         };
         format!(
-            "an earlier release may have acked the uploads of block {height}, but {objection}; to keep them, {remedy}; \
+            "an earlier release may have acked or published block {height}, but {objection}; to keep it, {remedy}; \
              `duet resolve {id} --void` discards the block, and can lose acked uploads if the helper's coordinators were \
              restored, recovered or emptied after it was proposed"
         )
@@ -60,7 +60,9 @@ pub enum Resolution {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ResolutionError {
     /// The ID is not that of the unresolved block.
-    #[error("this operator has no unresolved block with the ID {0}; see `duet status`")]
+    #[error(
+        "this operator has no unresolved block with the ID {0}; see `duet status`, which shows it a few seconds after an election"
+    )]
     UnknownBlock(Digest),
     /// The block of this height has another objection.
     #[error("block {0} lacks files and not an approval; start the workers that store them")]

@@ -97,10 +97,9 @@ impl Scheduler {
     }
 
     /// Returns whether the registered workers lack a blob of the retained model of `version`, so that its export fails.
-    /// Returns `false` until `copy_count` workers have registered and the others have had time to.
+    /// Returns `false` until the workers have had time to register.
     pub fn is_model_incomplete(&self, now: Duration, chain: &Chain, version: Version) -> bool {
         now >= self.get_registration_deadline()
-            && self.count_workers() >= self.policy.copy_count
             && chain.get_manifest(version).is_some_and(|manifest| !self.stores_model(version, manifest))
     }
 

@@ -185,6 +185,17 @@ fn a_block_that_an_earlier_release_may_have_acked_waits_for_a_day() {
     assert_eq!(review_acked_block(Duration::from_hours(24)), Decision::Wait, "a block that may be acked is voided");
 }
 
+#[test]
+fn a_publication_of_an_earlier_release_is_not_voided_for_missing_files() {
+    let objection = Objection::MissingBlobs(1);
+    for (rules, expected) in [(Rules::V2, Decision::Wait), (Rules::V3, Decision::Refuse(objection))] {
+        let pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
+        let body = BlockBody { rules, publication: pair.create_publication(), ..pair.create_body() };
+        let mut helper = Cosigner::new(Party::Helper, &pair.policy);
+        assert_eq!(helper.review_objection(pair.helper.get_chain(), &body, objection), expected, "{rules:?}");
+    }
+}
+
 /// A helper that is restored to before its approval looks like one that withdrew it under an earlier release, so it must
 /// not sign the block either.
 #[test]
@@ -200,5 +211,24 @@ fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
         assert!(!helper.is_block_approved(&body));
         let body = BlockBody { submissions: Vec::new(), ..body };
         assert_eq!(helper.review_objection(backup.get_chain(), &body, objection), refusal, "{rules:?}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// `duet resolve --approve` has the helper sign a change while its ledger holds the approval of another one.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "a change that was never agreed counts as agreed")]
+    fn an_approval_that_a_resolved_block_supersedes_is_not_reported_as_agreed() {
+        let (mut pair, body) = create_upload_block(Rules::V2);
+        let body = BlockBody { rules: body.rules, ..approve_restore(&mut pair) };
+        let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(6))].into() };
+        let approval = Arc::new(Approval { sequence_number: 0, change: change.clone() });
+        pair.helper.apply(Command::Configure(Change::SetApproval(Some(approval)))).unwrap();
+        pair.commit_block(body);
+        let agreed = Err(WithdrawalError::Agreed(change));
+        assert_ne!(check_withdrawal(&pair.helper), agreed, "a change that was never agreed counts as agreed");
     }
 }

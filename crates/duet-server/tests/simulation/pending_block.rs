@@ -98,7 +98,7 @@ fn a_voided_version_is_built_again_while_workers_of_the_helper_stay_down() {
 /// the leader gets that signature, so it commits the block, but the helper never learns that.
 #[test]
 fn phones_fetch_in_an_outage_that_interrupts_a_publication() {
-    assert_within_limit("seconds until 10 new phones have fetched", 12, |directory, has_trigger| {
+    assert_within_limit("seconds until 10 new phones have fetched", 4, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options::default());
         let has_outage = Arc::new(AtomicBool::new(false));
         start_servers(&mut scenario.world, Role::Coordinator, move |endpoint, call| {

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use duet_client::{Error, ErrorCode, FileStorage, MemoryStorage, Outcome, Storage};
 use duet_config::{DEFAULT_CREDENTIAL_DAYS, PARTIES};
@@ -21,7 +21,7 @@ use tempfile::TempDir;
 use tokio::time::sleep;
 
 use crate::support::phones::Phones;
-use crate::support::{PROGRAM, run_duet, start_cluster_with, wait_until};
+use crate::support::{PROGRAM, TEST_TIMEOUT, run_duet, start_cluster_with, wait_until};
 
 const CATALOG_ROWS: u32 = 16;
 pub const ROUND_SIZE: u32 = 2;
@@ -182,7 +182,9 @@ async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> 
 async fn lock_address(cluster: &LocalCluster) -> TcpListener {
     let address = (cluster.list_nodes()[0].monitor.ip(), LOCK_PORT);
     // Several tests share an address, and each has its own timeouts while it holds the lock.
+    let deadline = Instant::now() + 10 * TEST_TIMEOUT;
     loop {
+        assert!(Instant::now() < deadline, "{address:?} stays in use");
         match TcpListener::bind(address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => sleep(Duration::from_millis(25)).await,
             result => return result.unwrap(),

@@ -301,6 +301,9 @@ async fn a_lost_latest_model_is_not_listed_and_no_earlier_one_is_exported_in_its
     cluster.start_all().unwrap();
     wait_for_models(&[0, 2, 3, 4, 5, 6]).await;
     run_duet(directory, "model export model.npy --config leader/duet.toml").await;
+
+    PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party)).for_each(|node| cluster.kill(node.id).unwrap());
+    wait_for_models(&[]).await;
 }
 
 #[tokio::test]
