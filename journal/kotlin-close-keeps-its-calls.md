@@ -9,6 +9,6 @@
 **Fix.** `kotlin/uniffi.toml` renames the generated class, and the handwritten subclass in `kotlin/Phone.kt` calls `shutDown()` when it is closed. An app's source is unchanged.
 
 **Cost.** The build has one more option and one more file. The commands of 0.3.0 still work, and give the old `close()`. The new one blocks until the calls have ended,
-for at most 2 s. It takes those 2 s in a coroutine without a dispatcher, which runs on the thread that it waits for.
+for at most 2 s.
 
 **Test.** `test_closing_a_kotlin_phone_ends_its_calls`. `.ci/checks/bindings` also compiles the example with the commands of 0.3.0.

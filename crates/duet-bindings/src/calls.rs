@@ -3,6 +3,7 @@
 //! A cancelled call's future is freed only when that loop next runs, and Swift never frees it early. Until then the call
 //! would keep the state directory locked.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
@@ -33,8 +34,15 @@ static CLOSED_STORAGES: Mutex<Vec<(PathBuf, Weak<()>)>> = Mutex::new(Vec::new())
 /// The runtime of all calls, with the ID of the process that has its thread.
 static RUNTIME: OnceLock<(u32, Handle)> = OnceLock::new();
 
-/// The number of calls of [`start_notification`] whose `notify` has not returned.
+/// The number of calls of [`start_notification`] whose `notify` has neither returned nor reached [`run_continuation`].
 static NOTIFICATION_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// Whether this is one of the SDK's threads that run callbacks.
+    static IS_CALLBACK_THREAD: Cell<bool> = const { Cell::new(false) };
+    /// Whether [`NOTIFICATION_COUNT`] includes the callback that this thread runs.
+    static IS_NOTIFYING: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Cancels the calls that it is passed to. Swift needs it, because cancelling a task does not reach the SDK there.
 #[derive(Default, uniffi::Object)]
@@ -181,10 +189,34 @@ fn is_locked_by_closed_phone(state_directory: &Path) -> bool {
 pub(crate) fn start_notification(notify: impl FnOnce() + Send + 'static) {
     let Some(runtime) = get_runtime() else { return notify() };
     NOTIFICATION_COUNT.fetch_add(1, Ordering::Relaxed);
-    runtime.spawn_blocking(|| {
+    spawn_callback(runtime, || {
+        IS_NOTIFYING.set(true);
         notify();
-        NOTIFICATION_COUNT.fetch_sub(1, Ordering::Release);
+        end_notification();
     });
+}
+
+/// Runs `resume`, in which the caller's code can continue, but never inside another callback on a thread of the SDK.
+///
+/// JNA detaches such a thread from the JVM after each callback, which is an error while an outer callback is running.
+pub(crate) fn run_continuation(resume: impl FnOnce() + Send + 'static) {
+    let Some(runtime) = get_runtime().filter(|_| IS_CALLBACK_THREAD.get()) else { return resume() };
+    // `abort_calls` must not wait for the caller's code, which may be what calls it.
+    end_notification();
+    spawn_callback(runtime, resume);
+}
+
+fn spawn_callback(runtime: &Handle, callback: impl FnOnce() + Send + 'static) {
+    runtime.spawn_blocking(|| {
+        IS_CALLBACK_THREAD.set(true);
+        callback();
+    });
+}
+
+fn end_notification() {
+    if IS_NOTIFYING.replace(false) {
+        NOTIFICATION_COUNT.fetch_sub(1, Ordering::Release);
+    }
 }
 
 /// Returns `None` before the first call, and in a process that was forked after it.

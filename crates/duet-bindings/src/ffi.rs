@@ -8,7 +8,7 @@ use std::thread::{self, ThreadId};
 use parking_lot::RwLock;
 pub(crate) use real_uniffi::ffi::*;
 
-use crate::calls::{is_forked, start_notification};
+use crate::calls::{is_forked, run_continuation, start_notification};
 
 type Continuation = (RustFutureContinuationCallback, u64);
 
@@ -49,7 +49,7 @@ extern "C" fn resume_caller(address: u64, result: RustFuturePoll) {
     };
     match result {
         // UniFFI holds the lock for this result only if the caller has already abandoned the future.
-        RustFuturePoll::Ready => run_callback(result),
+        RustFuturePoll::Ready => run_continuation(move || run_callback(result)),
         RustFuturePoll::Wake => start_notification(move || run_callback(result)),
     }
 }

@@ -258,6 +258,25 @@ def test_kotlin_call_ends_without_a_dispatcher(cluster: Cluster, tmp_path: Path)
     result.check_returncode()
 
 
+@pytest.fixture(scope="module")
+def unconfined_result(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> subprocess.CompletedProcess[str]:
+    state_directory = tmp_path_factory.mktemp("phone")
+    token = issue_token(cluster, open_phone(cluster, state_directory))
+    command = [*JAVA_COMMAND, "UnconfinedKt", str(cluster.deployment), str(state_directory), token]
+    result = subprocess.run(command, check=False, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    return result
+
+
+def test_kotlin_callbacks_are_not_nested(unconfined_result: subprocess.CompletedProcess[str]) -> None:
+    assert "JNA: could not detach thread" not in unconfined_result.stderr
+
+
+def test_kotlin_close_does_not_wait_for_its_caller(unconfined_result: subprocess.CompletedProcess[str]) -> None:
+    """A `close()` that waits for its own thread always reaches its timeout of 2000 ms."""
+    assert int(unconfined_result.stdout) < 2000
+
+
 @pytest.mark.skipif(not shutil.which("swiftc"), reason="swiftc is not on PATH")
 def test_cancelling_a_swift_task_ends_its_session(cluster: Cluster, tmp_path: Path) -> None:
     generated, library_directory = Path("swift").resolve(), os.environ["DUET_LIBRARY_DIRECTORY"]
