@@ -25,6 +25,10 @@ pub struct Fitness {
     pub is_eligible: bool,
     /// The workers whose check-ins it has answered recently.
     pub worker_count: u32,
+    /// Whether `copy_count` of those workers are active.
+    pub has_enough_workers: bool,
+    /// Whether `copy_count` of the active ones have disk space.
+    pub has_enough_space: bool,
     /// Whether it has recently exchanged a check-in with the other operator's primary.
     pub reaches_peer: bool,
     /// The same for any coordinator of the other operator. It decides when no coordinator reaches that primary.
@@ -33,6 +37,15 @@ pub struct Fitness {
     pub stall_ms: u32,
     /// The time that a write to its log takes.
     pub write_latency_ms: u32,
+}
+
+/// What a worker states about itself in a check-in. Drains and cordons outlast a handover, so a handover does not change it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WorkerCondition {
+    /// Whether it was neither draining nor cordoned in the last directory that listed it.
+    pub is_active: bool,
+    /// See [`Member::has_space`](crate::Member::has_space).
+    pub has_space: bool,
 }
 
 /// What a coordinator lacks that another has.
@@ -65,8 +78,9 @@ pub struct Handover {
 pub struct Leadership {
     party: Party,
     address: String,
-    /// When each worker last checked in.
-    worker_times: BTreeMap<String, Duration>,
+    copy_count: usize,
+    /// When each worker last checked in, and its condition then.
+    workers: BTreeMap<String, (Duration, WorkerCondition)>,
     peer_time: Option<Duration>,
     peer_operator_time: Option<Duration>,
     /// When any node was last heard.
@@ -79,11 +93,12 @@ pub struct Leadership {
 
 impl Leadership {
     /// Returns the view of the coordinator at `address` at time zero.
-    pub fn new(party: Party, address: String) -> Self {
+    pub fn new(party: Party, address: String, copy_count: usize) -> Self {
         Self {
             party,
             address,
-            worker_times: BTreeMap::new(),
+            copy_count,
+            workers: BTreeMap::new(),
             peer_time: None,
             peer_operator_time: None,
             contact_time: Duration::ZERO,
@@ -93,8 +108,8 @@ impl Leadership {
     }
 
     /// Records that the link to the worker at `address` works in both directions.
-    pub fn handle_worker_contact(&mut self, now: Duration, address: String) {
-        self.worker_times.insert(address, now);
+    pub fn handle_worker_contact(&mut self, now: Duration, address: String, condition: WorkerCondition) {
+        self.workers.insert(address, (now, condition));
         self.contact_time = now;
     }
 
@@ -115,11 +130,14 @@ impl Leadership {
     /// Updates this coordinator's fitness. Call it every [`Timing::tick_interval`](crate::Timing::tick_interval).
     pub fn handle_tick(&mut self, now: Duration, stall_ms: u32, write_latency: Duration, is_eligible: bool) {
         let window_start = now.saturating_sub(TIMING.fitness_window);
-        self.worker_times.retain(|_, time| *time > window_start);
+        self.workers.retain(|_, (time, _)| *time > window_start);
         self.coordinators.retain(|_, (time, _)| *time > window_start);
+        let active = self.workers.values().map(|(_, condition)| condition).filter(|condition| condition.is_active);
         let fitness = Fitness {
             is_eligible,
-            worker_count: self.worker_times.len() as u32,
+            worker_count: self.workers.len() as u32,
+            has_enough_workers: active.clone().count() >= self.copy_count,
+            has_enough_space: active.filter(|condition| condition.has_space).count() >= self.copy_count,
             reaches_peer: self.peer_time > Some(window_start),
             reaches_peer_operator: self.peer_operator_time > Some(window_start),
             stall_ms,
@@ -184,13 +202,17 @@ impl Leadership {
                 && has_other(&|other| get_ms(other) < get_ms(fitness) / MIN_SLOWDOWN)
         };
         let rank_peer_links = |fitness: &Fitness| (fitness.reaches_peer, fitness.reaches_peer_operator);
+        // The workers that uploads need take precedence over the number of all workers, which includes unusable ones.
+        let rank_workers = |fitness: &Fitness, share: f64| {
+            (fitness.has_enough_workers, fitness.has_enough_space, share * f64::from(fitness.worker_count))
+        };
         let checks = [
             (Impairment::Starved, is_late(|fitness| fitness.stall_ms, TIMING.min_late_stall_time)),
             (Impairment::SlowDisk, is_late(|fitness| fitness.write_latency_ms, TIMING.min_late_disk_time)),
             (Impairment::PeerUnreachable, has_other(&|other| rank_peer_links(other) > rank_peer_links(fitness))),
             (
                 Impairment::WorkersUnreachable,
-                has_other(&|other| f64::from(fitness.worker_count) < MIN_WORKER_SHARE * f64::from(other.worker_count)),
+                has_other(&|other| rank_workers(other, MIN_WORKER_SHARE) > rank_workers(fitness, 1.0)),
             ),
         ];
         checks.into_iter().filter_map(|(impairment, applies)| applies.then_some(impairment)).collect()

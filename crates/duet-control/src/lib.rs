@@ -33,7 +33,7 @@ pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, W
 pub use eviction::EvictionTimer;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
-pub use leadership::{Fitness, Handover, Impairment, Leadership};
+pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition};
 pub use ledger_record::{DiskId, LedgerRecord};
 pub use messages::{
     Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand,

@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::aggregation::{MultisetHash, Source, SumNode, TotalQuery, VersionWidths};
 use duet_control::{
     AbsentVersions, AddressInUse, Admission, ChangeStatus, DiskId, Event, Fitness, Impairment, LedgerRecord, Objection,
-    PeerStatus, Progress, Registration, Session, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad, WorkerShortage,
-    WorkerStatus,
+    PeerStatus, Progress, Registration, Session, WorkerCommand, WorkerCondition, WorkerId, WorkerInfo, WorkerLoad,
+    WorkerShortage, WorkerStatus,
 };
 use duet_dpf::CheckState;
 use duet_ledger::{
@@ -76,7 +76,8 @@ define_methods! {
     Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
     /// Records a worker's clock and its link to this coordinator. Returns the operator's agreed Unix time in milliseconds.
     /// `was_answered` is false if the worker's previous call, a moment ago, got no answer.
-    Coordinator CheckIn { address: String, unix_time_ms: u64, was_answered: bool } -> u64, callers: [WORKER];
+    Coordinator CheckIn { address: String, unix_time_ms: u64, was_answered: bool, condition: WorkerCondition }
+        -> u64, callers: [WORKER];
     /// Helper: records the link to a coordinator of the leader, and returns whether this one is the primary.
     Coordinator CheckInWithHelper { is_primary: bool, was_answered: bool } -> bool, callers: [PEER_COORDINATOR];
     /// Returns this coordinator's fitness, and its own clock's Unix time in milliseconds.

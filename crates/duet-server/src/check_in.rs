@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use duet_control::{ClockEstimate, TIMING};
+use duet_control::{ClockEstimate, TIMING, WorkerCondition};
 use duet_transport::{Client, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -72,13 +72,15 @@ pub(crate) async fn run_check_ins(
     coordinators: Vec<String>,
     clock: Arc<Clock>,
     count_workers: impl Fn() -> usize,
+    get_condition: impl Fn() -> WorkerCondition,
 ) -> Result<()> {
     let (client, address, clock) = (&client, &address, &clock);
     let mut were_answered = vec![false; coordinators.len()];
     loop {
+        let condition = get_condition();
         let check_in = |(coordinator, was_answered)| async move {
             let unix_time_ms = read_system_clock().as_millis() as u64;
-            let request = CheckIn { address: address.clone(), unix_time_ms, was_answered };
+            let request = CheckIn { address: address.clone(), unix_time_ms, was_answered, condition };
             let result = client.call(Side::Own, coordinator, request, TIMING.check_in_timeout).await;
             result.map(|unix_time_ms| clock.record_reading(coordinator, unix_time_ms)).is_ok()
         };

@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use duet_control::{Fitness, Impairment, Leadership, TIMING};
+use duet_control::{Fitness, Impairment, Leadership, TIMING, WorkerCondition};
 use duet_protocol::Party;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 const COORDINATOR_COUNT: usize = 3;
 const WORKER_COUNT: usize = 4;
+const COPY_COUNT: usize = 2;
+const USABLE: WorkerCondition = WorkerCondition { is_active: true, has_space: true };
+const DRAINED: WorkerCondition = WorkerCondition { is_active: false, ..USABLE };
+const FULL: WorkerCondition = WorkerCondition { has_space: false, ..USABLE };
 const LEADER: usize = 0;
 const HELPER: usize = 1;
 
@@ -17,6 +21,8 @@ const HELPER: usize = 1;
 #[derive(Clone, Copy, Default)]
 struct Faults {
     unreachable_worker_count: usize,
+    /// The first index of the consecutive workers that are unreachable.
+    first_unreachable_index: usize,
     write_latency: Duration,
     stall_ms: u32,
     is_isolated: bool,
@@ -28,15 +34,23 @@ struct World {
     faults: [[Faults; COORDINATOR_COUNT]; 2],
     /// Pairs of a leader's and a helper's coordinator.
     broken_links: BTreeSet<[usize; 2]>,
+    conditions: [WorkerCondition; WORKER_COUNT],
     primaries: [usize; 2],
     tick_count: u32,
 }
 
 impl World {
     fn new() -> Self {
-        let create_views = |party| std::array::from_fn(|index| Leadership::new(party, index.to_string()));
+        let create_views = |party| std::array::from_fn(|index| Leadership::new(party, index.to_string(), COPY_COUNT));
         let views = [Party::Leader, Party::Helper].map(create_views);
-        Self { views, faults: Default::default(), broken_links: BTreeSet::new(), primaries: [0; 2], tick_count: 0 }
+        Self {
+            views,
+            faults: Default::default(),
+            broken_links: BTreeSet::new(),
+            conditions: [USABLE; WORKER_COUNT],
+            primaries: [0; 2],
+            tick_count: 0,
+        }
     }
 
     /// Returns the party and the cause of each handover in the next `seconds`.
@@ -57,7 +71,8 @@ impl World {
         let view = &mut self.views[party][index];
         if !faults.is_isolated {
             (faults.unreachable_worker_count..WORKER_COUNT)
-                .for_each(|id| view.handle_worker_contact(now, id.to_string()));
+                .map(|offset| (faults.first_unreachable_index + offset) % WORKER_COUNT)
+                .for_each(|id| view.handle_worker_contact(now, id.to_string(), self.conditions[id]));
             for peer in 0..COORDINATOR_COUNT {
                 if !self.broken_links.contains(&if party == LEADER { [index, peer] } else { [peer, index] }) {
                     view.handle_peer_contact(now, peer == self.primaries[1 - party]);
@@ -130,8 +145,47 @@ fn a_primary_that_is_a_little_slower_or_lacks_few_workers_stays() {
 }
 
 #[test]
+fn a_primary_that_lacks_a_needed_worker_hands_over_once() {
+    for conditions in [[USABLE, USABLE, DRAINED, DRAINED], [USABLE, USABLE, FULL, FULL], [FULL, FULL, DRAINED, DRAINED]]
+    {
+        // The followers reach all workers, or only the two needed ones.
+        for unreachable_worker_count in [0, 2] {
+            let mut world = World { conditions, ..World::new() };
+            world.faults[LEADER] =
+                [Faults { unreachable_worker_count, first_unreachable_index: 2, ..Faults::default() };
+                    COORDINATOR_COUNT];
+            world.faults[LEADER][0] = Faults { unreachable_worker_count: 1, ..Faults::default() };
+            assert_eq!(world.run_for(3), [(LEADER, Impairment::WorkersUnreachable)], "{conditions:?}");
+            assert_eq!(world.run_for(60), []);
+        }
+    }
+}
+
+#[test]
+fn a_primary_that_reaches_no_worker_hands_over_although_none_is_active() {
+    let mut world = World { conditions: [DRAINED; WORKER_COUNT], ..World::new() };
+    world.faults[LEADER][0].unreachable_worker_count = WORKER_COUNT;
+    assert_eq!(world.run_for(60), [(LEADER, Impairment::WorkersUnreachable)]);
+}
+
+#[test]
+fn leadership_settles_under_any_conditions_of_the_workers() {
+    for seed in 0..200 {
+        let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::new());
+        world.conditions = std::array::from_fn(|_| [USABLE, USABLE, DRAINED, FULL][random.random_range(0..4)]);
+        for faults in world.faults.as_flattened_mut() {
+            faults.unreachable_worker_count = random.random_range(0..WORKER_COUNT);
+            faults.first_unreachable_index = random.random_range(0..WORKER_COUNT);
+            faults.write_latency = SLOW_DISK * random.random_bool(0.2).into();
+        }
+        world.run_for(10);
+        assert_eq!(world.run_for(20), [], "seed {seed}");
+    }
+}
+
+#[test]
 fn the_primary_of_a_large_operator_outlasts_a_burst_of_registrations() {
-    let mut view = Leadership::new(Party::Leader, "primary".into());
+    let mut view = Leadership::new(Party::Leader, "primary".into(), COPY_COUNT);
     let follower = Fitness { is_eligible: true, worker_count: 150, ..Fitness::default() };
     let handover_time = (1..100).map(|index| TIMING.tick_interval * index).find(|&now| {
         view.handle_fitness(now, "follower".into(), follower);
@@ -175,5 +229,40 @@ fn leadership_settles_under_any_lasting_faults() {
         world.broken_links = (0..seed % 8).map(draw_link).collect();
         world.run_for(20);
         assert_eq!(world.run_for(20), [], "seed {seed}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Returns whether a primary that lacks one of the only two usable workers hands over within a minute.
+    fn has_handover(worker_count: u32) -> bool {
+        let mut views =
+            ["primary", "follower"].map(|address| Leadership::new(Party::Leader, address.into(), COPY_COUNT));
+        let interval = TIMING.check_in_interval.max(TIMING.check_in_spacing * worker_count);
+        let count_ticks = |time: Duration| time.div_duration_f64(TIMING.tick_interval) as u32;
+        (1..count_ticks(Duration::from_secs(60))).any(|tick| {
+            let (now, [primary, follower]) = (TIMING.tick_interval * tick, &mut views);
+            for id in (0..worker_count).filter(|id| (tick + id).is_multiple_of(count_ticks(interval))) {
+                let condition = if id < 2 { USABLE } else { FULL };
+                follower.handle_worker_contact(now, id.to_string(), condition);
+                if id != 0 {
+                    primary.handle_worker_contact(now, id.to_string(), condition);
+                }
+            }
+            follower.handle_tick(now, 0, Duration::ZERO, true);
+            primary.handle_fitness(now, "follower".into(), follower.get_fitness());
+            primary.handle_tick(now, 0, Duration::ZERO, true);
+            primary.poll_handover(now, true).is_some()
+        })
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "no handover with 300 workers")]
+    fn the_primary_of_a_large_operator_hands_over_if_it_lacks_a_needed_worker() {
+        for worker_count in [50, 300] {
+            assert!(has_handover(worker_count), "no handover with {worker_count} workers");
+        }
     }
 }

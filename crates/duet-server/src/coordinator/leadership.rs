@@ -37,6 +37,7 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         deployment: &Deployment,
         party: Party,
         address: String,
+        copy_count: usize,
         client: Client,
         replica: Replica<S>,
     ) -> Self {
@@ -46,7 +47,7 @@ impl<S: StateMachine> LeadershipMonitor<S> {
             Party::Leader => deployment.get_profile(Party::Helper).coordinators.clone(),
             Party::Helper => Vec::new(),
         };
-        let leadership = Mutex::new(Leadership::new(party, address.clone()));
+        let leadership = Mutex::new(Leadership::new(party, address.clone(), copy_count));
         let (start_time, clock) = (Instant::now(), Clock::default());
         Self {
             address,
@@ -84,10 +85,10 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         self.leadership.lock().list_impairments()
     }
 
-    fn handle_check_in(&self, CheckIn { address, unix_time_ms, was_answered }: CheckIn) -> u64 {
+    fn handle_check_in(&self, CheckIn { address, unix_time_ms, was_answered, condition }: CheckIn) -> u64 {
         self.clock.record_reading(&address, unix_time_ms);
         if was_answered {
-            self.leadership.lock().handle_worker_contact(self.start_time.elapsed(), address);
+            self.leadership.lock().handle_worker_contact(self.start_time.elapsed(), address, condition);
         }
         self.clock.get_unix_time().as_millis() as u64
     }

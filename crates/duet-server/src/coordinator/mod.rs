@@ -102,7 +102,14 @@ impl Coordinator {
         let ledger = ReplicatedLedger(Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy));
         let (replica, raft_router) =
             Replica::start_with_compaction_threshold(group, client.clone(), ledger, compaction_threshold_bytes).await?;
-        let leadership = Arc::new(LeadershipMonitor::new(&deployment, party, address, client.clone(), replica.clone()));
+        let leadership = Arc::new(LeadershipMonitor::new(
+            &deployment,
+            party,
+            address,
+            policy.copy_count,
+            client.clone(),
+            replica.clone(),
+        ));
         let peer =
             PrimaryClient::new(client.clone(), Side::Peer, deployment.get_peer_profile(party).coordinators.clone());
         let term = watch::Sender::new(None);

@@ -46,7 +46,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use duet_control::{WorkerId, WorkerInfo};
+use duet_control::{WorkerCondition, WorkerId, WorkerInfo, WorkerState};
 use duet_dpf::{Backend, Evaluator, ROW_BYTES, SERVING_ROW_BYTES};
 use duet_model::Rule;
 use duet_protocol::{Deployment, Party};
@@ -324,12 +324,14 @@ impl Worker {
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());
         let (identity, view) = (shared.identity.clone(), shared.view.clone());
+        let (state, store) = (view.state.subscribe(), storage.store.clone());
         loops.spawn(run_check_ins(
             shared.client.clone(),
             identity.info.address.clone(),
             identity.deployment.get_profile(identity.party).coordinators.clone(),
             shared.clock.clone(),
             move || view.get_directory(Side::Own).members.len(),
+            move || WorkerCondition { is_active: *state.borrow() == WorkerState::Active, has_space: store.has_space() },
         ));
         loops.spawn(page_store.run());
         loops.spawn(network.run_probes());

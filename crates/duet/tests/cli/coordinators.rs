@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use duet_control::WorkerCondition;
 use duet_local::{LocalCluster, NodeId, NodeRole};
 use duet_protocol::Party;
 use duet_server::PrimaryClient;
@@ -32,10 +33,15 @@ async fn the_only_coordinator_that_most_workers_reach_becomes_the_primary() {
     let mut first = String::new();
     wait_until("there is a primary", async || admin.find_primary().await.map(|address| first = address).is_ok()).await;
     let successor = list_coordinators(&cluster).iter().rfind(|address| **address != first).unwrap();
+    let condition = WorkerCondition { is_active: true, has_space: true };
     let check_in = async {
         for index in (0..4).cycle() {
-            let request =
-                CheckIn { address: format!("worker-{index}:1"), unix_time_ms: read_unix_time_ms(), was_answered: true };
+            let request = CheckIn {
+                address: format!("worker-{index}:1"),
+                unix_time_ms: read_unix_time_ms(),
+                was_answered: true,
+                condition,
+            };
             client.call(Side::Own, successor, request, TEST_TIMEOUT).await.unwrap();
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -78,7 +84,12 @@ async fn a_worker_whose_clock_is_a_month_off_is_told_the_majoritys_time() {
     for skew_ms in [MONTH_MS, -MONTH_MS] {
         wait_until("the coordinator answers with the right time", async || {
             let unix_time_ms = read_unix_time_ms().saturating_add_signed(skew_ms);
-            let request = CheckIn { address: "skewed:1".into(), unix_time_ms, was_answered: false };
+            let request = CheckIn {
+                address: "skewed:1".into(),
+                unix_time_ms,
+                was_answered: false,
+                condition: Default::default(),
+            };
             let agreed_ms =
                 client.call(Side::Own, &list_coordinators(&cluster)[0], request, TEST_TIMEOUT).await.unwrap();
             agreed_ms.abs_diff(read_unix_time_ms()) < TEST_TIMEOUT.as_millis() as u64

@@ -127,9 +127,13 @@ impl Exchange {
 
     /// Waits for the other operator for as long as it takes: nothing is published from one side alone.
     async fn request_peer_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
-        // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly.
+        // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly, or no route
+        // to it works.
         let (mut attempt, mut backoff) = (0, create_backoff(OWNER_TIMEOUT));
         loop {
+            if let Some(later_attempt) = self.find_routable_attempt(query, attempt).filter(|found| *found != attempt) {
+                (attempt, backoff) = (later_attempt, create_backoff(OWNER_TIMEOUT));
+            }
             match self.call_peer_owner(query, attempt).await {
                 Err(SumError::Pending) => backoff = create_backoff(OWNER_TIMEOUT),
                 Err(SumError::Failed(_)) if backoff.wait(Duration::ZERO).await => {}
@@ -140,6 +144,15 @@ impl Exchange {
                 result => return result,
             }
         }
+    }
+
+    /// Returns the first attempt from `first_attempt` on whose owner is not known to have a broken link.
+    fn find_routable_attempt(&self, query: &TotalQuery, first_attempt: u32) -> Option<u32> {
+        let directory = self.view.get_directory(Side::Peer);
+        (first_attempt..).take(directory.members.len()).find(|attempt| {
+            let owner = directory.get_shard_owner(query.shard_index, *attempt);
+            owner.is_some_and(|owner| !self.network.is_link_broken(Side::Peer, owner.id))
+        })
     }
 
     async fn call_peer_owner(&self, query: &TotalQuery, attempt: u32) -> Result<Total, SumError> {

@@ -44,6 +44,11 @@ impl Network {
         self.is_link_working(id) && self.view.get_directory(Side::Own).get_member(id).is_some_and(Member::is_active)
     }
 
+    /// Returns whether a check has found that no route to the worker `id` works. The check continues until one does.
+    pub(crate) fn is_link_broken(&self, side: Side, id: WorkerId) -> bool {
+        self.get_state((side, id)) == LinkState::Broken
+    }
+
     /// Returns the number of links whose direct route does not work.
     pub(crate) fn count_faulty_links(&self) -> usize {
         self.own_routes.borrow().count_faulty_links() + self.peer_routes.borrow().count_faulty_links()

@@ -1,0 +1,147 @@
+//! Workers that run, but are out of service, full, or unreachable for the other operator.
+
+use std::path::Path;
+use std::time::Duration;
+
+use duet_control::WorkerInfo;
+use duet_protocol::Party;
+use duet_transport::{Role, RpcError, Side};
+use futures::FutureExt;
+
+use crate::disk::DiskMode;
+use crate::endpoint::Message;
+use crate::hung_disks::{get_next_version, run_until_condition};
+use crate::publication::{PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, set_down};
+use crate::scenario::{Options, Scenario, assert_within_limit};
+use crate::system::get_time;
+use crate::topology::NodeId;
+
+const ACK_DELAY: &str = "seconds without a new upload";
+
+/// The control stops the drained workers.
+#[test]
+fn a_primary_that_is_cut_from_a_needed_worker_hands_over_beside_drained_workers() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        let (mut scenario, workers) = start_with_drained_workers(directory);
+        set_down(&mut scenario, &workers[2..], !has_trigger);
+        scenario.run_for(15);
+        measure_handover(&mut scenario, workers[0])
+    });
+}
+
+/// The control has healthy disks, so the primary does not need the worker.
+#[test]
+fn a_primary_that_is_cut_from_a_needed_worker_hands_over_beside_failed_disks() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        measure_handover_with_disks(directory, if has_trigger { DiskMode::Failing } else { DiskMode::Healthy })
+    });
+}
+
+#[test]
+fn a_primary_that_is_cut_from_a_needed_worker_hands_over_beside_full_disks() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        measure_handover_with_disks(directory, if has_trigger { DiskMode::Full } else { DiskMode::Healthy })
+    });
+}
+
+/// The control stops those workers.
+#[test]
+fn a_round_does_not_wait_for_workers_of_the_other_operator_whose_links_are_broken() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let mut scenario = start_with_blocked_workers(directory, 8, 6, has_trigger);
+        scenario.run_for(60);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+fn start_with_drained_workers(directory: &Path) -> (Scenario, Vec<NodeId>) {
+    let mut scenario = Scenario::start(directory, Options::default());
+    scenario.run_for(10);
+    let workers = scenario.list_workers(Party::Leader);
+    let addresses = workers[2..].iter().map(|worker| worker.get_address());
+    scenario.world.settings[Party::Leader as usize].lock().draining_addresses.extend(addresses);
+    scenario.run_for(20);
+    (scenario, workers)
+}
+
+/// Gives two of the leader's four disks the `mode`, and then does as [`measure_handover`].
+fn measure_handover_with_disks(directory: &Path, mode: DiskMode) -> u64 {
+    let mut scenario = Scenario::start(directory, Options::default());
+    scenario.run_for(10);
+    let workers = scenario.list_workers(Party::Leader);
+    scenario.set_disk_mode(&workers[2..], mode);
+    scenario.run_for(20);
+    measure_handover(&mut scenario, workers[0])
+}
+
+/// Cuts the leader's primary from `worker`, and returns the longest wait for an upload. The primary may change only once.
+fn measure_handover(scenario: &mut Scenario, worker: NodeId) -> u64 {
+    let mut primaries = vec![scenario.world.find_primary(Party::Leader).unwrap()];
+    scenario.cut_links(&primaries, &[worker]);
+    let measure_wait = |_| {
+        let wait_seconds = measure_upload_wait(scenario);
+        primaries.extend(scenario.world.find_primary(Party::Leader));
+        wait_seconds
+    };
+    let max_wait_seconds = (0..20).map(measure_wait).max().unwrap();
+    primaries.dedup();
+    assert!(primaries.len() <= 2, "the primaries were {primaries:?}");
+    max_wait_seconds
+}
+
+fn measure_upload_wait(scenario: &mut Scenario) -> u64 {
+    let upload_count = scenario.count_uploads();
+    run_until_condition(scenario, 15, |scenario| scenario.count_uploads() > upload_count)
+}
+
+/// After 10 s, drops the calls of the leader's workers to the first `blocked_count` workers in the helper's directory, which
+/// can still call others. If not `is_cut`, it stops those workers instead, before any round.
+fn start_with_blocked_workers(directory: &Path, worker_count: usize, blocked_count: usize, is_cut: bool) -> Scenario {
+    let mut blocked = Vec::from_iter((0..worker_count).map(|index| NodeId::new(Party::Helper, Role::Worker, index)));
+    blocked.sort_by_key(|worker| WorkerInfo { address: worker.get_address(), ..WorkerInfo::default() }.get_id());
+    blocked.truncate(blocked_count);
+    let addresses = Vec::from_iter(blocked.iter().map(|worker| worker.get_address()));
+    let options = Options { worker_count, catalog_rows: 8192, ..Options::default() };
+    let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+        if is_cut && get_time().as_secs() >= 10 && call.side == Side::Peer && addresses.contains(&call.address) {
+            let error = RpcError::NotSent("the connection has timed out".into());
+            return tokio::time::sleep(Duration::from_secs(2)).map(|()| Err(error)).boxed();
+        }
+        endpoint.send(Message::Rpc(call)).boxed()
+    });
+    set_down(&mut scenario, &blocked, !is_cut);
+    scenario.run_for(10);
+    scenario
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Only a primary ends a cordon. In the control the disk is repaired before the cut.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds without a new upload")]
+    fn a_primary_hands_over_if_a_needed_worker_recovers_while_it_is_cut_off() {
+        assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+            let (mut scenario, workers) = start_with_drained_workers(directory);
+            scenario.set_disk_mode(&workers[..1], DiskMode::Failing);
+            scenario.run_for(10);
+            scenario.set_disk_mode(&workers[..1], DiskMode::Healthy);
+            scenario.run_for(if has_trigger { 0 } else { 60 });
+            measure_handover(&mut scenario, workers[0])
+        });
+    }
+
+    /// The control stops those workers.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds from a seal to its publication")]
+    fn the_first_round_does_not_wait_for_each_of_many_blocked_workers() {
+        assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+            let mut scenario = start_with_blocked_workers(directory, 24, 18, has_trigger);
+            scenario.run_for(60);
+            println!("version {}", get_next_version(&scenario));
+            scenario.max_publication_delay.as_secs()
+        });
+    }
+}
