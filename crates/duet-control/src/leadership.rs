@@ -39,7 +39,7 @@ pub struct Fitness {
     pub write_latency_ms: u32,
 }
 
-/// What a worker states about itself in a check-in. Drains and cordons outlast a handover, so a handover does not change it.
+/// What a worker states about itself in a check-in. Drains and cordons outlast a handover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WorkerCondition {
     /// Whether it was neither draining nor cordoned in the last directory that listed it.

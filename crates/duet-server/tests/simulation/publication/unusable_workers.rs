@@ -10,7 +10,7 @@ use futures::FutureExt;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
-use crate::hung_disks::{get_next_version, run_until_condition};
+use crate::hung_disks::run_until_condition;
 use crate::publication::{PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, set_down};
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
@@ -22,7 +22,10 @@ const ACK_DELAY: &str = "seconds without a new upload";
 #[test]
 fn a_primary_that_is_cut_from_a_needed_worker_hands_over_beside_drained_workers() {
     assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
-        let (mut scenario, workers) = start_with_drained_workers(directory);
+        let (mut scenario, workers) = start_four_workers(directory);
+        let addresses = workers[2..].iter().map(|worker| worker.get_address());
+        scenario.world.settings[Party::Leader as usize].lock().draining_addresses.extend(addresses);
+        scenario.run_for(20);
         set_down(&mut scenario, &workers[2..], !has_trigger);
         scenario.run_for(15);
         measure_handover(&mut scenario, workers[0])
@@ -54,21 +57,16 @@ fn a_round_does_not_wait_for_workers_of_the_other_operator_whose_links_are_broke
     });
 }
 
-fn start_with_drained_workers(directory: &Path) -> (Scenario, Vec<NodeId>) {
+fn start_four_workers(directory: &Path) -> (Scenario, Vec<NodeId>) {
     let mut scenario = Scenario::start(directory, Options::default());
     scenario.run_for(10);
     let workers = scenario.list_workers(Party::Leader);
-    let addresses = workers[2..].iter().map(|worker| worker.get_address());
-    scenario.world.settings[Party::Leader as usize].lock().draining_addresses.extend(addresses);
-    scenario.run_for(20);
     (scenario, workers)
 }
 
 /// Gives two of the leader's four disks the `mode`, and then does as [`measure_handover`].
 fn measure_handover_with_disks(directory: &Path, mode: DiskMode) -> u64 {
-    let mut scenario = Scenario::start(directory, Options::default());
-    scenario.run_for(10);
-    let workers = scenario.list_workers(Party::Leader);
+    let (mut scenario, workers) = start_four_workers(directory);
     scenario.set_disk_mode(&workers[2..], mode);
     scenario.run_for(20);
     measure_handover(&mut scenario, workers[0])
@@ -123,11 +121,27 @@ mod known_issues {
     #[should_panic(expected = "seconds without a new upload")]
     fn a_primary_hands_over_if_a_needed_worker_recovers_while_it_is_cut_off() {
         assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
-            let (mut scenario, workers) = start_with_drained_workers(directory);
+            let (mut scenario, workers) = start_four_workers(directory);
             scenario.set_disk_mode(&workers[..1], DiskMode::Failing);
             scenario.run_for(10);
             scenario.set_disk_mode(&workers[..1], DiskMode::Healthy);
             scenario.run_for(if has_trigger { 0 } else { 60 });
+            scenario.set_disk_mode(&workers[2..], DiskMode::Full);
+            measure_handover(&mut scenario, workers[0])
+        });
+    }
+
+    /// The primary keeps one of the two faulty workers active for `copy_count`. The control stops them instead.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds without a new upload")]
+    fn a_primary_that_is_cut_from_a_healthy_worker_hands_over_if_it_needs_a_faulty_one() {
+        assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+            let (mut scenario, workers) = start_four_workers(directory);
+            scenario.cut_links(&[scenario.world.find_primary(Party::Leader).unwrap()], &workers[..1]);
+            scenario.run_for(20);
+            scenario.set_disk_mode(&workers[2..], DiskMode::Failing);
+            set_down(&mut scenario, &workers[2..], !has_trigger);
             measure_handover(&mut scenario, workers[0])
         });
     }
@@ -139,8 +153,7 @@ mod known_issues {
     fn the_first_round_does_not_wait_for_each_of_many_blocked_workers() {
         assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
             let mut scenario = start_with_blocked_workers(directory, 24, 18, has_trigger);
-            scenario.run_for(60);
-            println!("version {}", get_next_version(&scenario));
+            scenario.run_for(25);
             scenario.max_publication_delay.as_secs()
         });
     }
