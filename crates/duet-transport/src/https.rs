@@ -36,7 +36,7 @@ use crate::{
 
 /// The limit for a connection without a complete request head. It spans the gap between a fetch and its upload.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The limit from a request's head to its response, and between two parts of the response: 184 KB at 13 kbit/s.
+/// The longest time in which neither a request nor its response advances. A handler that reads a body must limit the total time.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that a closing connection has to send its buffered responses.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -114,6 +114,8 @@ impl Handler {
     fn handle_request(&self, mut request: Request<Body>) -> impl Future<Output = Response<Body>> + use<> {
         let guard = RequestGuard::new(self.activity.clone());
         request.extensions_mut().insert(self.connection.clone());
+        let activity = self.activity.clone();
+        let request = request.map(|body| Body::new(body.inspect_frame(move |_| activity.lock().record_progress())));
         let response = self.router.clone().call(request);
         async move {
             let record_frame = move |frame| {
@@ -150,6 +152,10 @@ struct Activity {
 }
 
 impl Activity {
+    fn record_progress(&mut self) {
+        self.progressed_at = Instant::now();
+    }
+
     fn get_deadline(&self) -> Instant {
         self.progressed_at + if self.request_count == 0 { IDLE_TIMEOUT } else { REQUEST_TIMEOUT }
     }
@@ -167,7 +173,7 @@ impl RequestGuard {
     }
 
     fn record_progress(&self) {
-        self.0.lock().progressed_at = Instant::now();
+        self.0.lock().record_progress();
     }
 }
 

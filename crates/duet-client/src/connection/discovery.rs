@@ -121,8 +121,17 @@ impl Connection {
     /// hardly runs still answers pings, and can take many seconds to say so itself.
     pub(super) async fn wait_for_withdrawal(&self, worker: &Worker) -> Error {
         let is_listed = |service: &Service| service.out_of_service_urls.iter().any(|url| url == worker.get_url());
-        let refresh_after_stall = async {
-            worker.wait_for_stall().await;
+        let refresh_during_stall = async {
+            loop {
+                worker.wait_for_stall().await;
+                self.update_service_after(true).await;
+            }
+        };
+        let refresh_after_late_pong = async {
+            tokio::select! {
+                never = refresh_during_stall => never,
+                () = worker.wait_for_late_pong() => {}
+            }
             loop {
                 sleep(self.shared.options.probe_delay).await;
                 self.update_service_after(true).await;
@@ -136,7 +145,7 @@ impl Connection {
             }
         };
         tokio::select! {
-            never = refresh_after_stall => never,
+            never = refresh_after_late_pong => never,
             () = wait_until_listed => {
                 let cause = io::Error::other("its operator has taken the worker out of service");
                 Error::NoResponse { url: worker.get_url().into(), cause }

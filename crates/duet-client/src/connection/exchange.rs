@@ -94,6 +94,11 @@ impl Exchange {
         }
     }
 
+    /// Returns the time since either message last advanced.
+    pub(super) fn get_idle_duration(&self) -> Duration {
+        self.progressed_at.lock().elapsed()
+    }
+
     /// Returns once neither message has advanced for `response_timeout`.
     pub(super) async fn wait_for_timeout(&self, response_timeout: Duration) -> io::Error {
         loop {

@@ -29,7 +29,7 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 const PINGS_PER_PROBE_DELAY: u32 = 3;
 /// A lost packet silences a connection for about one queueing delay, and TCP's slow start can double that delay.
 const QUEUEING_DELAY_FACTOR: u32 = 3;
-/// A ping that follows fewer bytes than this does not wait in a queue.
+/// A ping or a pong that follows fewer bytes than this does not wait in a queue.
 const MAX_UNQUEUED_BYTES: u64 = 1 << 10;
 /// A worker that takes this much longer than two round trips to answer a ping may be hardly running.
 const MAX_PONG_DELAY: Duration = Duration::from_millis(50);
@@ -99,14 +99,17 @@ pub(super) struct LivenessMonitor {
 struct PendingPing {
     sent_at: Instant,
     is_queued: bool,
+    /// The bytes that had arrived when the ping was sent.
+    received_bytes: u64,
 }
 
 impl LivenessMonitor {
-    /// Returns when the connection counts as dead. Calls `on_late_pong` when the worker itself delays a pong.
-    pub(super) async fn wait_for_failure(&mut self, options: &ConnectionOptions, on_late_pong: impl Fn()) -> io::Error {
+    /// Returns when the connection counts as dead. Calls `on_pong`, with whether the pong was late, for each ping that
+    /// found the link idle in both directions. The link then explains neither a late pong nor a request that does not advance.
+    pub(super) async fn wait_for_failure(&mut self, options: &ConnectionOptions, on_pong: impl Fn(bool)) -> io::Error {
         let started_at = Instant::now();
         if let Some(ping) = &mut self.pending_ping {
-            *ping = PendingPing { sent_at: started_at, is_queued: true };
+            *ping = PendingPing { sent_at: started_at, is_queued: true, ..*ping };
         }
         loop {
             if self.pending_ping.is_none() {
@@ -114,15 +117,19 @@ impl LivenessMonitor {
                 sleep(options.probe_delay / ping_count).await;
             }
             match self.exchange_ping(options, started_at).await {
-                Ok(true) => on_late_pong(),
-                Ok(false) => {}
+                Ok(Some(pong_delay)) => on_pong(self.is_late(pong_delay)),
+                Ok(None) => {}
                 Err(error) => return error,
             }
         }
     }
 
-    /// Returns whether the pong was late for another reason than the link.
-    async fn exchange_ping(&mut self, options: &ConnectionOptions, started_at: Instant) -> io::Result<bool> {
+    /// Returns the delay of the pong, unless it or its ping was queued behind other bytes.
+    async fn exchange_ping(
+        &mut self,
+        options: &ConnectionOptions,
+        started_at: Instant,
+    ) -> io::Result<Option<Duration>> {
         let ping = match self.pending_ping {
             Some(ping) => ping,
             None => self.send_ping()?,
@@ -136,7 +143,8 @@ impl LivenessMonitor {
             if let Ok(result) = result {
                 result.map_err(io::Error::other)?;
                 self.pending_ping = None;
-                return Ok(!ping.is_queued && self.is_late(ping.sent_at.elapsed()));
+                let is_pong_queued = self.meter.lock().received_bytes - ping.received_bytes > MAX_UNQUEUED_BYTES;
+                return Ok((!ping.is_queued && !is_pong_queued).then(|| ping.sent_at.elapsed()));
             }
             let limit = options.probe_delay + options.connect_timeout + QUEUEING_DELAY_FACTOR * self.queueing_delay;
             deadline = received_at + limit;
@@ -153,9 +161,9 @@ impl LivenessMonitor {
 
     fn send_ping(&mut self) -> io::Result<PendingPing> {
         self.pings.send_ping(Ping::opaque()).map_err(io::Error::other)?;
-        let sent_bytes = self.meter.lock().sent_bytes;
+        let Meter { sent_bytes, received_bytes, .. } = *self.meter.lock();
         let is_queued = sent_bytes - std::mem::replace(&mut self.pinged_bytes, sent_bytes) > MAX_UNQUEUED_BYTES;
-        Ok(*self.pending_ping.insert(PendingPing { sent_at: Instant::now(), is_queued }))
+        Ok(*self.pending_ping.insert(PendingPing { sent_at: Instant::now(), is_queued, received_bytes }))
     }
 }
 
@@ -165,6 +173,7 @@ pub(super) fn create_timeout_error(name: &str, limit: Duration) -> io::Error {
 
 struct Meter {
     sent_bytes: u64,
+    received_bytes: u64,
     received_at: Instant,
 }
 
@@ -178,7 +187,7 @@ impl MeteredStream {
     pub(super) fn new(stream: TcpStream) -> Self {
         Self {
             stream: BufReader::with_capacity(READ_BUFFER_BYTES, stream),
-            meter: Arc::new(Mutex::new(Meter { sent_bytes: 0, received_at: Instant::now() })),
+            meter: Arc::new(Mutex::new(Meter { sent_bytes: 0, received_bytes: 0, received_at: Instant::now() })),
         }
     }
 }
@@ -189,8 +198,11 @@ impl AsyncRead for MeteredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let old_length = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.meter.lock().received_at = Instant::now();
+        let mut meter = self.meter.lock();
+        meter.received_bytes += (buffer.filled().len() - old_length) as u64;
+        meter.received_at = Instant::now();
         Poll::Ready(Ok(()))
     }
 }

@@ -34,7 +34,9 @@ struct Inner {
     uri: Uri,
     dialer: Arc<Dialer>,
     health: Mutex<Health>,
-    /// Notified when the worker is slow to answer a ping or to advance a request.
+    /// Notified when the worker is slow to answer a ping.
+    late_pong_signal: Notify,
+    /// Notified whenever the worker answers a ping on an idle link, and has not advanced that link's request for long.
     stall_signal: Notify,
 }
 
@@ -62,6 +64,7 @@ impl Worker {
             uri,
             dialer,
             health: Mutex::default(),
+            late_pong_signal: Notify::new(),
             stall_signal: Notify::new(),
         })))
     }
@@ -86,7 +89,12 @@ impl Worker {
         self.0.health.lock().responded_at.is_some_and(|at| at.elapsed() < duration)
     }
 
-    /// Resolves when this worker is slow to answer a ping or to advance a request.
+    /// Resolves when this worker is slow to answer a ping.
+    pub(super) async fn wait_for_late_pong(&self) {
+        self.0.late_pong_signal.notified().await;
+    }
+
+    /// Resolves at the next pong that shows that this worker, and not the link, is slow to advance a request.
     pub(super) async fn wait_for_stall(&self) {
         self.0.stall_signal.notified().await;
     }
@@ -118,7 +126,7 @@ impl Worker {
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
         let _guard = RequestGuard::new(&self.0.health);
-        let Inner { url, uri, dialer, stall_signal, .. } = &*self.0;
+        let Inner { url, uri, dialer, late_pong_signal, stall_signal, .. } = &*self.0;
         let mut socket = match pool.take_socket(url) {
             Some(socket) => socket,
             None => self.connect().await.map_err(|cause| Error::Unreachable { url: url.clone(), cause })?,
@@ -131,18 +139,18 @@ impl Worker {
         let (exchange, has_body) = (Exchange::new(), message.body().is_some());
         // A refusal is usually followed by others, which then cost only a head each.
         let early_bytes = if dialer.is_refusing.load(Ordering::Relaxed) { 0 } else { EARLY_BYTES };
-        let wait_for_timeout = async {
-            exchange.wait_for_timeout(dialer.options.response_timeout / STALL_DIVISOR).await;
-            stall_signal.notify_waiters();
-            exchange.wait_for_timeout(dialer.options.response_timeout).await
+        let on_pong = |is_late| {
+            if is_late {
+                late_pong_signal.notify_waiters();
+            } else if exchange.get_idle_duration() >= dialer.options.response_timeout / STALL_DIVISOR {
+                stall_signal.notify_waiters();
+            }
         };
         let result = tokio::select! {
             biased;
             result = exchange.run(&mut socket.sender, message, early_bytes, max_body_bytes) => result,
-            cause = wait_for_timeout => Err(ExchangeError::Connection(cause)),
-            cause = socket.monitor.wait_for_failure(&dialer.options, || stall_signal.notify_waiters()) => {
-                Err(ExchangeError::Connection(cause))
-            }
+            cause = exchange.wait_for_timeout(dialer.options.response_timeout) => Err(ExchangeError::Connection(cause)),
+            cause = socket.monitor.wait_for_failure(&dialer.options, on_pong) => Err(ExchangeError::Connection(cause)),
         };
         *traffic = exchange.get_traffic();
         let response = result.map_err(|error| {

@@ -62,7 +62,7 @@ pub struct Phone {
     /// The worker that has the shared levels of the upload in the outbox, from that session's fetch.
     tree_holder: Option<Worker>,
     budget: SendBudget,
-    /// The base version of the last upload that this value put into the outbox, and the Unix time of that.
+    /// The base version of the last upload that this value put into the outbox, and the Unix time at which it began to prepare it.
     prepared_version: Option<(Version, Duration)>,
 }
 

@@ -170,6 +170,8 @@ impl Phone {
     ) -> Result<PreparedUpload, Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         self.draw_resume_time();
+        // This time decides whether a request precedes the upload, so it must not include the work that depends on the ratings.
+        let start_time = read_unix_time();
         let (connection, device_key) = (self.connection.clone(), self.device_key.clone());
         let (tree, tree_holder) = tree.take_tree().unzip();
         let change = self.store.update(move |state| {
@@ -188,7 +190,7 @@ impl Phone {
         });
         let upload = change.await?;
         self.tree_holder = tree_holder;
-        self.prepared_version = Some((base_version, read_unix_time()));
+        self.prepared_version = Some((base_version, start_time));
         Ok(upload)
     }
 

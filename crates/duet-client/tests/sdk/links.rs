@@ -90,6 +90,25 @@ async fn a_link_that_is_too_slow_for_the_early_bytes_is_not_abandoned() {
     assert!(result.is_err(), "the attempt ended with {result:?}");
 }
 
+/// TCP delivers nothing while it resends a packet through a long queue. That is not a stall of the worker.
+#[tokio::test]
+async fn an_upload_that_the_link_delays_opens_no_second_connection() {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    let options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
+    let (mut phone, _) = open_logged_phone(deployment.clone(), options);
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    let request = phone.get_outbox().await.unwrap().unwrap();
+    let connection = Connection::new(deployment, options).unwrap();
+    let worker = connection.choose_worker(None).await.unwrap();
+    let (connection_count, uplink_guard) = (link.get_connection_count(), link.block_uplink().await);
+    let mut upload = std::pin::pin!(connection.send_upload(&worker, TOKEN, &request));
+    tokio::time::timeout(Duration::from_secs(14), &mut upload).await.unwrap_err();
+    assert_eq!(link.get_connection_count(), connection_count, "the phone takes its link for a stalled worker");
+    drop(uplink_guard);
+    upload.await.unwrap();
+}
+
 /// Returns the bytes that `call_count` calls send while every upload is refused after its body. The app restarts between some.
 async fn measure_refused_sessions(call_count: usize) -> usize {
     let cluster = MockCluster::start(1);

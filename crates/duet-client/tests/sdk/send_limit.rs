@@ -258,3 +258,34 @@ async fn a_directory_holds_the_count_during_an_attempt_and_opens_if_that_is_dama
     std::fs::write(directory.path().join("sent-count"), [1; 100]).unwrap();
     open_directory(&directory).flush_outbox().await.unwrap().unwrap();
 }
+
+/// Takes the given time for each write.
+struct DelayedStorage(MemoryStorage, Duration);
+
+impl Storage for DelayedStorage {
+    fn load(&mut self) -> io::Result<Option<Bytes>> {
+        self.0.load()
+    }
+
+    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
+        std::thread::sleep(self.1);
+        self.0.store(bytes)
+    }
+}
+
+/// The time to train and to write the outbox depends on the ratings.
+#[tokio::test]
+async fn the_version_request_before_an_upload_does_not_show_the_time_to_prepare_it() {
+    let count_version_requests = async |write_duration| {
+        let (cluster, delay) = (MockCluster::start(1), Duration::from_secs(11));
+        let options = PhoneOptions { upload_delay: delay..=delay, ..create_phone_options() };
+        let storage = DelayedStorage(MemoryStorage::default(), write_duration);
+        let mut phone = Phone::open(cluster.connect(), storage, options).unwrap();
+        phone.set_token(TOKEN);
+        phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+        phone.flush_outbox().await.unwrap();
+        cluster.lock().version_request_count
+    };
+    let counts = tokio::join!(count_version_requests(Duration::from_secs(3)), count_version_requests(Duration::ZERO));
+    assert_eq!(counts, (1, 1));
+}

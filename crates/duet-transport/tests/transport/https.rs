@@ -108,6 +108,26 @@ async fn silent_connections_are_closed() {
     }
 }
 
+/// A whole upload takes about 150 s at 12 kbit/s.
+#[tokio::test]
+async fn a_request_stays_open_while_its_handler_reads_a_slow_body() {
+    let server = Server::start(10);
+    let mut stream = server.connect(WORKER_NAME, "http/1.1").await;
+    let head = "POST /echo HTTP/1.1\r\nHost: duet.internal\r\nExpect: 100-continue\r\nContent-Length: 20\r\n\r\n";
+    stream.write_all(head.as_bytes()).await.unwrap();
+    read_until(&mut stream, "100 Continue\r\n\r\n").await;
+    let body = "abcdefghijklmnopqrst";
+    for byte in body.bytes() {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(10)).await;
+        tokio::time::resume();
+        stream.write_u8(byte).await.expect("the connection is closed during the body");
+        stream.flush().await.expect("the connection is closed during the body");
+        sleep(Duration::from_millis(10)).await;
+    }
+    read_until(&mut stream, body).await;
+}
+
 async fn assert_closed(mut stream: impl AsyncReadExt + Unpin) {
     tokio::time::pause();
     let mut received = Vec::new();

@@ -57,6 +57,11 @@ impl Link {
         self.state.sent_bytes.lock().clone()
     }
 
+    /// Holds back the bytes of phones until the result is dropped.
+    pub async fn block_uplink(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.state.uplink.lock().await
+    }
+
     pub fn drop_connections(&self) {
         self.state.dropped_count.store(self.get_connection_count(), Ordering::SeqCst);
     }

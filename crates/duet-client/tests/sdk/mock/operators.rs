@@ -58,6 +58,7 @@ pub struct Operators {
     pub faults: VecDeque<Fault>,
     /// The service discoveries that a worker counts as the start of a session.
     pub session_start_count: usize,
+    pub version_request_count: usize,
     /// Every fetch and upload that arrived whole.
     pub requests: Vec<Request>,
     /// The list of each round, the open one last.
@@ -103,6 +104,7 @@ impl Operators {
             changed_parameters,
             faults,
             session_start_count: 0,
+            version_request_count: 0,
             requests,
             lists,
             versions,

@@ -143,6 +143,7 @@ async fn answer_service(State(operators): SharedOperators, Query(query): Query<S
 }
 
 async fn answer_version(State(operators): SharedOperators, Path(name): Path<String>) -> Response {
+    operators.lock().version_request_count += 1;
     let versions = &operators.lock().versions;
     let version = if name == "latest" { versions.last() } else { versions.get(name.parse::<usize>().unwrap()) };
     version.map_or_else(|| create_problem(ErrorCode::NotFound), |(signed, _)| Json(signed).into_response())

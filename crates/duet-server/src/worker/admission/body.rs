@@ -19,9 +19,14 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// An upload takes 15 s at 100 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer body has the time that it takes at this rate. A link that carries a session's upload, which omits the shared
-/// levels, thus also carries the whole upload from the outbox.
-const MIN_BYTES_PER_SECOND: u32 = 1500;
+/// levels, thus also carries the whole upload from the outbox. It is a link of 12 kbit/s, less a fifth for the headers of
+/// HTTP/2, TLS, TCP and IP, for pings and for retransmissions.
+const MIN_BYTES_PER_SECOND: u32 = 1200;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// TCP delivers nothing while it resends a packet through the full queue that dropped it, and it may have to do so twice. The
+/// bytes before that packet took as long as the queue does. A body may thus be silent for this multiple of the time for which it
+/// has been arriving, if that is longer than [`SILENCE_TIMEOUT`].
+const SILENCE_FACTOR: u32 = 2;
 
 /// Keeps the buffers of finished requests, because the allocator would return their pages to the kernel.
 pub(super) struct BufferPool {
@@ -58,13 +63,15 @@ impl BufferPool {
         let bytes = idle_buffer.unwrap_or_else(|| Vec::with_capacity(max_bytes));
         let mut buffer = PooledBuffer { pool: self.clone(), bytes };
         let transfer_time = Duration::from_secs(sent_bytes.min(max_bytes as u64)) / MIN_BYTES_PER_SECOND;
-        let deadline = Instant::now() + BODY_TIMEOUT.max(transfer_time);
+        let start_time = Instant::now();
+        let deadline = start_time + BODY_TIMEOUT.max(transfer_time);
         let mut chunks = body.into_data_stream();
         loop {
             let length = buffer.bytes.len();
             let create_failure =
                 |event| Failure::new(ErrorCode::SlowRequest, format!("the body {event} after {length} bytes"));
-            match timeout_at(deadline.min(Instant::now() + SILENCE_TIMEOUT), chunks.next()).await {
+            let silence_timeout = SILENCE_TIMEOUT.max(SILENCE_FACTOR * start_time.elapsed());
+            match timeout_at(deadline.min(Instant::now() + silence_timeout), chunks.next()).await {
                 Ok(None) => return Ok(Bytes::from_owner(buffer)),
                 Ok(Some(Ok(chunk))) if length + chunk.len() <= max_bytes => buffer.bytes.extend_from_slice(&chunk),
                 Ok(Some(Ok(chunk))) => {
@@ -157,6 +164,34 @@ mod tests {
         let (pool, deployment) = (BufferPool::new(0), create_deployment());
         let bytes = pool.read_body(&deployment, Body::from_stream(chunks), 200_000, 200_000).await.unwrap();
         assert_eq!(bytes.len(), 200_000);
+    }
+
+    /// Reads a body of 200,000 bytes, whose chunk of 4,000 bytes at `index` arrives `get_delay(index)` after the previous one.
+    async fn read_delayed_body(get_delay: impl Fn(usize) -> Duration + Send + 'static) -> Result<Bytes, Failure> {
+        let chunks = stream::iter(0..50).map(get_delay).then(|delay| async move {
+            tokio::time::sleep(delay).await;
+            Ok::<_, Infallible>(vec![0; 4000])
+        });
+        BufferPool::new(0).read_body(&create_deployment(), Body::from_stream(chunks), 200_000, 200_000).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_of_12_kbit_per_second_carries_a_body_and_its_packet_headers() {
+        // Each chunk takes 4,500 bytes of the link.
+        read_delayed_body(|_| Duration::from_secs(3)).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_outlasts_a_retransmission_through_a_full_queue() {
+        // The queue has 32 KB at 20 kbit/s.
+        read_delayed_body(|index| Duration::from_millis(if index == 8 { 15_000 } else { 1700 })).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_body_that_stalls_gets_no_longer_silence_timeout() {
+        let start_time = Instant::now();
+        let result = read_delayed_body(|index| if index == 49 { BODY_TIMEOUT } else { Duration::ZERO }).await;
+        assert_eq!((result.unwrap_err().code, start_time.elapsed()), (ErrorCode::SlowRequest, SILENCE_TIMEOUT));
     }
 
     #[tokio::test(start_paused = true)]
