@@ -12,7 +12,7 @@ use http::header::EXPECT;
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::BodyStream;
 use super::socket::create_timeout_error;
@@ -27,6 +27,11 @@ const RECORD_HEADER_BYTES: usize = 5;
 const MAX_DATA_BYTES: usize = MAX_RECORD_BYTES - RECORD_HEADER_BYTES - FRAME_HEADER_BYTES;
 /// The limit of an error response's body.
 const MAX_PROBLEM_BYTES: usize = 16 << 10;
+/// While a ping is unanswered, `response_timeout` is this many times as long. TCP delivers nothing while it resends a packet,
+/// which can take several passes through a full queue.
+const PENDING_PING_TIMEOUT_FACTOR: u32 = 2;
+/// How often a request that has exceeded `response_timeout` checks whether its ping has been answered.
+const PONG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request, with or without a body.
 pub(super) type Message = http::Request<Option<BodyStream>>;
@@ -99,14 +104,21 @@ impl Exchange {
         self.progressed_at.lock().elapsed()
     }
 
-    /// Returns once neither message has advanced for `response_timeout`.
-    pub(super) async fn wait_for_timeout(&self, response_timeout: Duration) -> io::Error {
+    /// Returns once neither message has advanced for `response_timeout`, or for a multiple of it while `has_pending_ping`.
+    pub(super) async fn wait_for_timeout(
+        &self,
+        response_timeout: Duration,
+        has_pending_ping: impl Fn() -> bool,
+    ) -> io::Error {
         loop {
             let deadline = *self.progressed_at.lock() + response_timeout;
-            if deadline <= Instant::now() {
+            if deadline > Instant::now() {
+                sleep_until(deadline).await;
+            } else if has_pending_ping() && self.get_idle_duration() / PENDING_PING_TIMEOUT_FACTOR < response_timeout {
+                sleep(PONG_POLL_INTERVAL).await;
+            } else {
                 return create_timeout_error("response_timeout", response_timeout);
             }
-            sleep_until(deadline).await;
         }
     }
 

@@ -104,6 +104,12 @@ struct PendingPing {
 }
 
 impl LivenessMonitor {
+    /// Returns a function that tells whether a ping is unanswered, also during [`Self::wait_for_failure`].
+    pub(super) fn create_pending_ping_check(&self) -> impl Fn() -> bool + use<> {
+        let meter = self.meter.clone();
+        move || meter.lock().has_pending_ping
+    }
+
     /// Returns when the connection counts as dead. Calls `on_pong`, with whether the pong was late, for each ping that
     /// found the link idle in both directions. The link then explains neither a late pong nor a request that does not advance.
     pub(super) async fn wait_for_failure(&mut self, options: &ConnectionOptions, on_pong: impl Fn(bool)) -> io::Error {
@@ -143,6 +149,7 @@ impl LivenessMonitor {
             if let Ok(result) = result {
                 result.map_err(io::Error::other)?;
                 self.pending_ping = None;
+                self.meter.lock().has_pending_ping = false;
                 let is_pong_queued = self.meter.lock().received_bytes - ping.received_bytes > MAX_UNQUEUED_BYTES;
                 return Ok((!ping.is_queued && !is_pong_queued).then(|| ping.sent_at.elapsed()));
             }
@@ -161,6 +168,7 @@ impl LivenessMonitor {
 
     fn send_ping(&mut self) -> io::Result<PendingPing> {
         self.pings.send_ping(Ping::opaque()).map_err(io::Error::other)?;
+        self.meter.lock().has_pending_ping = true;
         let Meter { sent_bytes, received_bytes, .. } = *self.meter.lock();
         let is_queued = sent_bytes - std::mem::replace(&mut self.pinged_bytes, sent_bytes) > MAX_UNQUEUED_BYTES;
         Ok(*self.pending_ping.insert(PendingPing { sent_at: Instant::now(), is_queued, received_bytes }))
@@ -175,6 +183,7 @@ struct Meter {
     sent_bytes: u64,
     received_bytes: u64,
     received_at: Instant,
+    has_pending_ping: bool,
 }
 
 /// Meters the stream below TLS, where a part of a record also counts.
@@ -187,7 +196,12 @@ impl MeteredStream {
     pub(super) fn new(stream: TcpStream) -> Self {
         Self {
             stream: BufReader::with_capacity(READ_BUFFER_BYTES, stream),
-            meter: Arc::new(Mutex::new(Meter { sent_bytes: 0, received_bytes: 0, received_at: Instant::now() })),
+            meter: Arc::new(Mutex::new(Meter {
+                sent_bytes: 0,
+                received_bytes: 0,
+                received_at: Instant::now(),
+                has_pending_ping: false,
+            })),
         }
     }
 }

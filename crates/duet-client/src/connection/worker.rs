@@ -139,6 +139,7 @@ impl Worker {
         let (exchange, has_body) = (Exchange::new(), message.body().is_some());
         // A refusal is usually followed by others, which then cost only a head each.
         let early_bytes = if dialer.is_refusing.load(Ordering::Relaxed) { 0 } else { EARLY_BYTES };
+        let has_pending_ping = socket.monitor.create_pending_ping_check();
         let on_pong = |is_late| {
             if is_late {
                 late_pong_signal.notify_waiters();
@@ -149,7 +150,7 @@ impl Worker {
         let result = tokio::select! {
             biased;
             result = exchange.run(&mut socket.sender, message, early_bytes, max_body_bytes) => result,
-            cause = exchange.wait_for_timeout(dialer.options.response_timeout) => Err(ExchangeError::Connection(cause)),
+            cause = exchange.wait_for_timeout(dialer.options.response_timeout, has_pending_ping) => Err(ExchangeError::Connection(cause)),
             cause = socket.monitor.wait_for_failure(&dialer.options, on_pong) => Err(ExchangeError::Connection(cause)),
         };
         *traffic = exchange.get_traffic();

@@ -90,12 +90,12 @@ async fn a_link_that_is_too_slow_for_the_early_bytes_is_not_abandoned() {
     assert!(result.is_err(), "the attempt ended with {result:?}");
 }
 
-/// TCP delivers nothing while it resends a packet through a long queue. That is not a stall of the worker.
-#[tokio::test]
-async fn an_upload_that_the_link_delays_opens_no_second_connection() {
+/// Sends an upload with the default `response_timeout`, while the uplink delivers nothing for `delay`. That is what TCP does while
+/// it resends a packet through a long queue. Returns the number of connections that the phone has opened meanwhile.
+pub async fn send_delayed_upload(delay: Duration, connect_timeout: Duration) -> usize {
     let cluster = MockCluster::start(1);
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
-    let options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
+    let options = ConnectionOptions { connect_timeout, ..Default::default() };
     let (mut phone, _) = open_logged_phone(deployment.clone(), options);
     phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
     let request = phone.get_outbox().await.unwrap().unwrap();
@@ -103,10 +103,25 @@ async fn an_upload_that_the_link_delays_opens_no_second_connection() {
     let worker = connection.choose_worker(None).await.unwrap();
     let (connection_count, uplink_guard) = (link.get_connection_count(), link.block_uplink().await);
     let mut upload = std::pin::pin!(connection.send_upload(&worker, TOKEN, &request));
-    tokio::time::timeout(Duration::from_secs(14), &mut upload).await.unwrap_err();
-    assert_eq!(link.get_connection_count(), connection_count, "the phone takes its link for a stalled worker");
+    tokio::time::timeout(delay, &mut upload).await.expect_err("the phone abandons a link that resends a packet");
+    let new_connection_count = link.get_connection_count() - connection_count;
     drop(uplink_guard);
     upload.await.unwrap();
+    new_connection_count
+}
+
+#[tokio::test]
+async fn an_upload_that_the_link_delays_opens_no_second_connection() {
+    assert_eq!(
+        send_delayed_upload(Duration::from_secs(14), Duration::from_mins(5)).await,
+        0,
+        "the phone takes its link for a stalled worker"
+    );
+}
+
+#[tokio::test]
+async fn an_upload_outlasts_response_timeout_while_the_link_delays_its_ping() {
+    assert_eq!(send_delayed_upload(Duration::from_secs(33), Duration::from_mins(5)).await, 0);
 }
 
 /// Returns the bytes that `call_count` calls send while every upload is refused after its body. The app restarts between some.

@@ -23,10 +23,10 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// HTTP/2, TLS, TCP and IP, for pings and for retransmissions.
 const MIN_BYTES_PER_SECOND: u32 = 1200;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// TCP delivers nothing while it resends a packet through the full queue that dropped it, and it may have to do so twice. The
-/// bytes before that packet took as long as the queue does. A body may thus be silent for this multiple of the time for which it
-/// has been arriving, if that is longer than [`SILENCE_TIMEOUT`].
-const SILENCE_FACTOR: u32 = 2;
+/// TCP delivers nothing while it resends a packet through the full queue that dropped it, which can take several passes. The
+/// bytes before that packet show how slow the queue is. A body may thus be silent for this multiple of the time for which it has
+/// been arriving, between [`SILENCE_TIMEOUT`] and [`BODY_TIMEOUT`].
+const SILENCE_FACTOR: u32 = 10;
 
 /// Keeps the buffers of finished requests, because the allocator would return their pages to the kernel.
 pub(super) struct BufferPool {
@@ -70,7 +70,7 @@ impl BufferPool {
             let length = buffer.bytes.len();
             let create_failure =
                 |event| Failure::new(ErrorCode::SlowRequest, format!("the body {event} after {length} bytes"));
-            let silence_timeout = SILENCE_TIMEOUT.max(SILENCE_FACTOR * start_time.elapsed());
+            let silence_timeout = (SILENCE_FACTOR * start_time.elapsed()).clamp(SILENCE_TIMEOUT, BODY_TIMEOUT);
             match timeout_at(deadline.min(Instant::now() + silence_timeout), chunks.next()).await {
                 Ok(None) => return Ok(Bytes::from_owner(buffer)),
                 Ok(Some(Ok(chunk))) if length + chunk.len() <= max_bytes => buffer.bytes.extend_from_slice(&chunk),
@@ -183,8 +183,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_body_outlasts_a_retransmission_through_a_full_queue() {
-        // The queue has 32 KB at 20 kbit/s.
-        read_delayed_body(|index| Duration::from_millis(if index == 8 { 15_000 } else { 1700 })).await.unwrap();
+        // The packet passes three times through a queue of 32 KB at 20 kbit/s.
+        read_delayed_body(|index| Duration::from_millis(if index == 8 { 39_000 } else { 1700 })).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
