@@ -6,7 +6,7 @@
 
 **Cause.** It sends 48,480 bytes more than a session does, and every body had 60 s.
 
-**Fix.** A body has 1 s for each 1,500 bytes that the client sends, if that is longer.
+**Fix.** A body has 1 s for each 1,500 bytes that the client sends, if that is longer. [A later fix](slow-links-got-no-ack.md) lowered that rate.
 
 **Cost.** A slow client with a valid token holds its buffer for up to about 135 s at 2,000,000 rows.
 

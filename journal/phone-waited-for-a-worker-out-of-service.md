@@ -8,6 +8,6 @@
 
 **Fix.** It also asks once the request has not advanced for a third of `response_timeout`. By default that is 10 s, above the 8 s of backlog that a worker admits.
 
-**Cost.** Such a request opens a second connection, and repeats service discovery once in each `probe_delay`.
+**Cost.** Such a request opens a second connection, and repeats service discovery at each pong. [A slow link does not count](slow-link-was-taken-for-a-stall.md).
 
 **Test.** `a_request_is_abandoned_if_its_worker_is_out_of_service_and_answers_pings`.
