@@ -90,6 +90,40 @@ async fn a_link_that_is_too_slow_for_the_early_bytes_is_not_abandoned() {
     assert!(result.is_err(), "the attempt ended with {result:?}");
 }
 
+/// Sends an upload with the default `response_timeout`, while the uplink delivers nothing for `delay`. That is what TCP does while
+/// it resends a packet through a long queue. Returns the number of connections that the phone has opened meanwhile.
+pub async fn send_delayed_upload(delay: Duration, connect_timeout: Duration) -> usize {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    let options = ConnectionOptions { connect_timeout, ..Default::default() };
+    let (mut phone, _) = open_logged_phone(deployment.clone(), options);
+    phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    let request = phone.get_outbox().await.unwrap().unwrap();
+    let connection = Connection::new(deployment, options).unwrap();
+    let worker = connection.choose_worker(None).await.unwrap();
+    let (connection_count, uplink_guard) = (link.get_connection_count(), link.block_uplink().await);
+    let mut upload = std::pin::pin!(connection.send_upload(&worker, TOKEN, &request));
+    tokio::time::timeout(delay, &mut upload).await.expect_err("the phone abandons a link that resends a packet");
+    let new_connection_count = link.get_connection_count() - connection_count;
+    drop(uplink_guard);
+    upload.await.unwrap();
+    new_connection_count
+}
+
+#[tokio::test]
+async fn an_upload_that_the_link_delays_opens_no_second_connection() {
+    assert_eq!(
+        send_delayed_upload(Duration::from_secs(14), Duration::from_mins(5)).await,
+        0,
+        "the phone takes its link for a stalled worker"
+    );
+}
+
+#[tokio::test]
+async fn an_upload_outlasts_response_timeout_while_the_link_delays_its_ping() {
+    assert_eq!(send_delayed_upload(Duration::from_secs(33), Duration::from_mins(5)).await, 0);
+}
+
 /// Returns the bytes that `call_count` calls send while every upload is refused after its body. The app restarts between some.
 async fn measure_refused_sessions(call_count: usize) -> usize {
     let cluster = MockCluster::start(1);
