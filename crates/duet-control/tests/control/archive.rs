@@ -302,4 +302,17 @@ mod known_issues {
         assert_eq!(find_absent_versions(&harness), AbsentVersions::default());
         assert!(absent.lists.is_empty(), "the lists of a stopped worker count as deleted");
     }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the recovered ledger has no eviction")]
+    fn an_eviction_resumes_at_once_after_the_loss_of_all_coordinators_disks() {
+        let mut pair = create_evicting_harness().0.pair;
+        let (end, retention) = (pair.get_chain().get_eviction_end(), pair.get_chain().get_retention_policy().unwrap());
+        pair.leader = pair.keys.create_ledger(Party::Leader, &pair.policy);
+        pair.leader.apply(Command::Adopt(Box::new(pair.helper.get_chain().export_checkpoint()))).unwrap();
+        pair.leader.apply(Command::SetRetention(retention)).unwrap();
+        poll_eviction(&mut pair, &mut EvictionTimer::new(Duration::ZERO), 0, true, 2);
+        assert_eq!(pair.get_chain().get_eviction_end(), end, "the recovered ledger has no eviction");
+    }
 }

@@ -32,6 +32,10 @@ pub enum DiskMode {
     Full,
     /// The creation of a file returns `ENOSPC`.
     NoInodes,
+    /// The disk has this many inodes, and reports how many are free.
+    InodeLimit(usize),
+    /// The creation of a file beyond this many returns `EDQUOT`. The disk does not report the quota.
+    FileQuota(usize),
 }
 
 /// The timing and the errors of one machine's disk.
@@ -78,6 +82,10 @@ pub struct Files {
 impl Files {
     pub fn has_intact_copy(&self, name: &str) -> bool {
         self.contents.contains_key(name) && !self.corrupt_names.contains(name)
+    }
+
+    pub fn count_files(&self) -> usize {
+        self.contents.len() + self.temporary_contents.len()
     }
 
     /// Undoes a random subset of the changes that are not synced.
@@ -132,11 +140,20 @@ impl Disk for WorkerDisk {
         if *self.device.mode.borrow() == DiskMode::Full { 0 } else { 1 << 40 }
     }
 
+    fn get_free_inode_count(&self) -> Option<u64> {
+        let DiskMode::InodeLimit(limit) = *self.device.mode.borrow() else { return None };
+        Some(limit.saturating_sub(self.files.lock().count_files()) as u64)
+    }
+
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
         async move {
             self.device.wait_for_write().await?;
-            if *self.device.mode.borrow() == DiskMode::NoInodes {
-                return Err(rustix::io::Errno::NOSPC.into());
+            let file_count = self.files.lock().count_files();
+            match *self.device.mode.borrow() {
+                DiskMode::NoInodes => return Err(rustix::io::Errno::NOSPC.into()),
+                DiskMode::InodeLimit(limit) if file_count >= limit => return Err(rustix::io::Errno::NOSPC.into()),
+                DiskMode::FileQuota(limit) if file_count >= limit => return Err(rustix::io::Errno::DQUOT.into()),
+                _ => {}
             }
             if name.starts_with('.') {
                 self.files.lock().temporary_contents.insert(name.clone(), bytes);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use duet_control::Fault;
 use duet_dpf::Row;
-use duet_protocol::{Party, Version};
+use duet_protocol::{Party, Round, Version};
 use duet_server::{Admin, Change, MemoryFault, MemoryRegion};
 use duet_transport::Role;
 use futures::FutureExt;
@@ -144,6 +144,14 @@ fn a_withdrawn_restore_is_deleted_soon_if_a_disk_is_full() {
         scenario.world.stop_process(scenario.world.find_primary(Party::Leader).unwrap(), false);
         scenario.set_disk_mode(&workers, DiskMode::Full);
         run_until_condition(&mut scenario, 120, |scenario| !has_rows(scenario))
+    });
+}
+
+/// In the control the disks run out of bytes instead.
+#[test]
+fn an_open_round_is_published_if_inodes_run_out() {
+    assert_within_limit("unpublished uploads", 0, |directory, has_trigger| {
+        count_unpublished_uploads(directory, if has_trigger { DiskMode::InodeLimit } else { |_| DiskMode::Full })
     });
 }
 
@@ -307,4 +315,35 @@ async fn approve_and_withdraw_restore(admin: Admin) -> anyhow::Result<()> {
     let restore = admin.prepare_restore(|index| (index % 1024 == 1).then_some(row))?;
     admin.approve_restore(0, &restore).await?;
     admin.configure(Change::SetApproval(None)).await
+}
+
+/// Sets the mode of each of the helper's disks during the first round. `create_mode` gets a number of files that leaves room
+/// for that round's publication, but not for all of its uploads. Returns the number of uploads unpublished 100 s later.
+fn count_unpublished_uploads(directory: &std::path::Path, create_mode: fn(usize) -> DiskMode) -> u64 {
+    let options =
+        Options { worker_count: 3, phone_count: 60, round_deadline: Duration::from_secs(30), ..Options::default() };
+    let mut scenario = Scenario::start(directory, options);
+    run_until_condition(&mut scenario, 30, |scenario| scenario.count_uploads() > 0);
+    for worker in scenario.list_workers(Party::Helper) {
+        let file_count = scenario.world.nodes[&worker].files.lock().count_files();
+        scenario.set_disk_mode(&[worker], create_mode(file_count + 15));
+    }
+    scenario.run_for(100);
+    let checkers = scenario.world.checkers.lock();
+    let rounds = checkers.models.get_next_version().0.saturating_sub(1)..=checkers.chain.open_round.0;
+    rounds.map(|round| u64::from(checkers.chain.count_uploads(Round(round)))).sum()
+}
+
+mod known_issues {
+    use super::*;
+
+    /// In the control the disks run out of bytes instead.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "unpublished uploads")]
+    fn an_open_round_is_published_if_it_reaches_an_unreported_quota() {
+        assert_within_limit("unpublished uploads", 0, |directory, has_trigger| {
+            count_unpublished_uploads(directory, if has_trigger { DiskMode::FileQuota } else { |_| DiskMode::Full })
+        });
+    }
 }

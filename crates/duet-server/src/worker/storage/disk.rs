@@ -12,6 +12,7 @@ use duet_protocol::{Digest, Payload};
 use duet_transport::MAX_BULK_MESSAGE_BYTES;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustix::fs::StatVfs;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -35,6 +36,10 @@ pub trait Disk: Send + Sync {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
     /// Returns the number of bytes that can still be written.
     fn get_free_bytes(&self) -> u64;
+    /// Returns the number of files that can still be created, or `None` if the file system does not report it.
+    fn get_free_inode_count(&self) -> Option<u64> {
+        None
+    }
     /// Replaces the file `name` atomically, and resolves once it would survive a loss of power.
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>>;
     /// Returns the contents of the file `name`.
@@ -133,6 +138,10 @@ impl Disk for FileSystemDisk {
         rustix::fs::fstatvfs(&self.directory).map_or(0, |status| status.f_bavail * status.f_frsize)
     }
 
+    fn get_free_inode_count(&self) -> Option<u64> {
+        parse_free_inode_count(&rustix::fs::fstatvfs(&self.directory).ok()?)
+    }
+
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
         async move {
             // Two hedged calls can write the same blob at once.
@@ -224,6 +233,12 @@ fn read_contents(mut file: File) -> io::Result<Payload> {
     Ok(bytes.into())
 }
 
+/// File systems without a limit on inodes, such as btrfs, report 0 for one count or both. One that has really used its
+/// last inode fails every write, which also marks the disk as full.
+fn parse_free_inode_count(status: &StatVfs) -> Option<u64> {
+    (status.f_files > 0 && status.f_favail > 0).then_some(status.f_favail)
+}
+
 fn generate_temporary_name() -> String {
     format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>())
 }
@@ -277,6 +292,18 @@ mod tests {
         fs::rename(&moved_path, &disk.path).unwrap();
         sleep(2 * DELETION_RETRY_DELAY).await;
         assert_eq!(disk.list_files().unwrap(), [("kept".into(), 100)]);
+    }
+
+    #[test]
+    fn a_file_system_that_reports_zero_inodes_has_no_inode_limit() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileSystemDisk::open(directory.path(), Digest::default()).unwrap();
+        let mut status = rustix::fs::statvfs(directory.path()).unwrap();
+        assert_eq!(disk.get_free_inode_count().is_some(), parse_free_inode_count(&status).is_some());
+        for (total_count, free_count, expected) in [(0, 0, None), (0, 7, None), (100, 0, None), (100, 7, Some(7))] {
+            (status.f_files, status.f_favail) = (total_count, free_count);
+            assert_eq!(parse_free_inode_count(&status), expected);
+        }
     }
 
     #[test]

@@ -41,9 +41,15 @@ const RESERVE_BYTES: u64 = 64 << 20;
 /// Two sealed rounds and the open one can hold acked uploads. Their publications may delete no model, and one worker may
 /// have to store all of their shards.
 const RESERVED_VERSION_COUNT: u64 = 3;
+/// The most files of one publication: a list, and a shard, a serving shard and a part of a reversal for each of 512 shards.
+const MAX_VERSION_FILE_COUNT: u64 = 1 + 3 * 512;
+/// The inodes of the reserve. The last term is for records, damage markers and temporary files.
+const RESERVE_INODE_COUNT: u64 = RESERVED_VERSION_COUNT * MAX_VERSION_FILE_COUNT + MAX_SEGMENT_WRITE_COUNT as u64 + 256;
 const FILE_LOCK_COUNT: usize = 256;
 /// The most bytes of segments that are being written. A publication's writes wait behind no more than this.
 const MAX_SEGMENT_WRITE_BYTES: usize = 16 << 20;
+/// The most segments that are being written, each of which can take an inode of the reserve.
+const MAX_SEGMENT_WRITE_COUNT: usize = 256;
 
 /// When the disk counts as full.
 pub(crate) struct DiskLimits {
@@ -181,6 +187,7 @@ impl BlobStore {
     pub(crate) fn has_space(&self) -> bool {
         !self.is_out_of_space()
             && self.disk.get_free_bytes() > RESERVE_BYTES + RESERVED_VERSION_COUNT * self.limits.version_bytes
+            && self.disk.get_free_inode_count().is_none_or(|count| count > RESERVE_INODE_COUNT)
             && self.limits.max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
     }
 
@@ -221,7 +228,9 @@ impl BlobStore {
         is_allowed: impl FnOnce() -> bool,
     ) -> io::Result<()> {
         // A segment waits here, where its caller can cancel it, so that a saturated disk builds no queue of abandoned writes.
-        let permit_count = if matches!(id, BlobId::Segment(_)) { bytes.len().min(MAX_SEGMENT_WRITE_BYTES) } else { 0 };
+        let charged_bytes =
+            bytes.len().clamp(MAX_SEGMENT_WRITE_BYTES / MAX_SEGMENT_WRITE_COUNT, MAX_SEGMENT_WRITE_BYTES);
+        let permit_count = if matches!(id, BlobId::Segment(_)) { charged_bytes } else { 0 };
         let permit = self.segment_writes.clone().acquire_many_owned(permit_count as u32).await;
         if !is_allowed() {
             return Err(io::ErrorKind::StorageFull.into());

@@ -2,8 +2,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use duet_control::{DiskId, LedgerRecord};
-use duet_protocol::Digest;
-use futures::future::BoxFuture;
+use duet_protocol::{Digest, Parameters};
+use futures::future::{BoxFuture, join_all};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -159,6 +159,7 @@ struct FaultyDisk {
 }
 
 const FAULTY_DISK_BYTES: u64 = 1 << 30;
+const FAULTY_DISK_INODE_COUNT: u64 = 10_000;
 
 impl Disk for Arc<FaultyDisk> {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
@@ -166,6 +167,9 @@ impl Disk for Arc<FaultyDisk> {
     }
     fn get_free_bytes(&self) -> u64 {
         FAULTY_DISK_BYTES
+    }
+    fn get_free_inode_count(&self) -> Option<u64> {
+        Some(FAULTY_DISK_INODE_COUNT.saturating_sub(self.files.lock().len() as u64))
     }
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>> {
         let result = self.write_error.lock().map_or(Ok(()), |errno| Err(errno.into()));
@@ -240,6 +244,22 @@ async fn a_quota_error_counts_as_a_full_disk_until_a_probe_succeeds() {
 fn the_reserve_holds_the_versions_of_two_sealed_rounds_and_the_open_one() {
     let has_space = |version_bytes| open_faulty_store(&Arc::default(), version_bytes).has_space();
     assert_eq!([FAULTY_DISK_BYTES / 4, FAULTY_DISK_BYTES / 3].map(has_space), [true, false]);
+}
+
+#[tokio::test]
+async fn a_burst_of_small_segments_leaves_inodes_for_three_versions_of_the_largest_catalog() {
+    let disk = Arc::<FaultyDisk>::default();
+    let store = open_faulty_store(&disk, 0);
+    let write_segment = |epoch| {
+        let id = BlobId::Segment(SegmentId { epoch, hash: hash_bytes(CONTENTS) });
+        store.write_conditionally(id, CONTENTS.to_vec().into(), || store.has_space())
+    };
+    // Outside of the runtime's budget for one poll, so that all writes are queued before the first one starts.
+    let results = tokio::task::unconstrained(join_all((0..FAULTY_DISK_INODE_COUNT).map(write_segment))).await;
+    assert!(results[0].is_ok() && !store.has_space());
+    let shard_count = u64::from(Parameters::new(duet_dpf::MAX_CATALOG_ROWS, 1, 1).get_shard_count());
+    let free_count = disk.get_free_inode_count().unwrap();
+    assert!(free_count > 3 * (1 + 3 * shard_count), "free_count={free_count}");
 }
 
 #[tokio::test]
