@@ -10,9 +10,11 @@ inodes. The round was sealed, and its shards and list failed with `ENOSPC`, so t
 **Fix.** A worker is also full while it has at most 5,123 free inodes: the files of three versions with 512 shards each, 256 segments in progress, and 256
 other files. At most 256 segments are written at once. A file system that reports 0 total or 0 free inodes counts as having no limit until a write fails.
 
+With 70 inodes beyond the reserve at the helper, and then at the leader, real processes acked 121 and 127 uploads, refused further ones, published the round within 48 s of their start, and resumed.
+
 **Cost.** A file system with at most 5,123 free inodes takes no uploads, whatever the size of the catalog.
 
-**Tests.** `an_open_round_is_published_if_inodes_run_out`, `a_burst_of_small_segments_leaves_inodes_for_three_versions_of_the_largest_catalog`
-and `a_file_system_that_reports_zero_inodes_has_no_inode_limit`.
+**Tests.** `an_open_round_is_published_if_inodes_run_out` and `a_burst_of_small_segments_leaves_inodes_for_three_versions_of_the_largest_catalog`
+fail without the fix. Also `a_file_system_that_reports_zero_inodes_has_no_inode_limit`.
 
 A quota that the file system does not report has [the same effect](unreported-quota-stops-publication.md).
