@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use duet_control::Fault;
 use duet_protocol::{Party, Version};
+use duet_server::api::RelayFetches;
 use duet_server::{Admin, MemoryFault, MemoryRegion};
-use duet_transport::Role;
+use duet_transport::{Method, Role};
 use futures::FutureExt;
 
 use crate::disk::DiskMode;
+use crate::endpoint::Message;
 use crate::hung_disks::get_worker_status;
+use crate::pending_block::measure_fetch_seconds;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
@@ -129,4 +132,27 @@ fn count_cordons_after_slowdown(mut scenario: Scenario, slowdown: u32) -> u64 {
     scenario.run_for(90);
     let occurrences = create_report(Default::default()).occurrences;
     occurrences.get(&format!("{:?} cordon", Fault::SlowEvaluation)).copied().unwrap_or(0)
+}
+
+/// The worker hears of no cordon, and its relays are dropped silently. Like a phone behind a load balancer, the simulated
+/// one waits for its worker's answer. In the control nothing is cut.
+#[test]
+fn a_worker_that_is_cut_off_ends_its_fetches() {
+    assert_within_limit("seconds until 10 phones have fetched", 10, |directory, has_trigger| {
+        let (worker, options) = (NodeId::new(Party::Leader, Role::Worker, 0), Options::default());
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            let is_cut = has_trigger && endpoint.source == worker && get_time().as_secs() >= 10;
+            match is_cut && call.method_name == RelayFetches::NAME {
+                true => std::future::pending().boxed(),
+                false => endpoint.send(Message::Rpc(call)).boxed(),
+            }
+        });
+        scenario.run_for(10);
+        for (party, role) in PARTIES.into_iter().flat_map(|party| [(party, Role::Worker), (party, Role::Coordinator)]) {
+            let mut nodes = scenario.world.topology.list_nodes(party, role);
+            nodes.retain(|node| has_trigger && *node != worker);
+            scenario.cut_links(&[worker], &nodes);
+        }
+        measure_fetch_seconds(&mut scenario, Version(0))
+    });
 }

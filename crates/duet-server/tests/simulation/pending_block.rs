@@ -325,7 +325,7 @@ fn get_helper_status(scenario: &Scenario) -> LedgerStatus {
 }
 
 /// Returns the seconds until 10 phones have fetched rows of `min_version` or a later one, at most 20.
-fn measure_fetch_seconds(scenario: &mut Scenario, min_version: Version) -> u64 {
+pub fn measure_fetch_seconds(scenario: &mut Scenario, min_version: Version) -> u64 {
     let tasks = Vec::from_iter((10..20).map(|index| start_fetch(scenario, index, min_version)));
     let seconds = run_until_condition(scenario, 20, |_| tasks.iter().all(JoinHandle::is_finished));
     assert!(tasks.into_iter().filter_map(FutureExt::now_or_never).all(|result| result.is_ok()));

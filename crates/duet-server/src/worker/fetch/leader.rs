@@ -45,8 +45,16 @@ impl Fetcher {
         self.queue.estimate_delay()
     }
 
-    /// Returns the encoded response to `request`.
+    /// Returns the encoded response to `request`. A worker that is cut off hears of no cordon, so it ends the fetch itself.
     pub(crate) async fn handle_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+        tokio::select! {
+            biased;
+            response = self.route_fetch(request, token) => response,
+            failure = self.network.wait_for_peer_outage() => Err(failure),
+        }
+    }
+
+    async fn route_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         // A load balancer does not know the roles, and a worker that has just begun to serve has no table yet.
         let servers = match self.view.get_role().serves_fetches() && self.tables.get_loaded_version().is_some() {
             true => Vec::new(),

@@ -17,6 +17,7 @@ use duet_transport::{Client, Role, Router, Side};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::Instant;
 
+use crate::Failure;
 use crate::api::{BulkPing, Ping, ProxiedCall};
 use crate::monitor::WorkerMetrics;
 use crate::worker::events::EventQueue;
@@ -125,6 +126,17 @@ impl Network {
     /// Returns the number of connections that this worker has opened to other nodes.
     pub(crate) fn count_connections(&self) -> usize {
         self.client.count_connections()
+    }
+
+    /// Returns the failure of [`Self::check_peer_links`] once there is one.
+    pub(crate) async fn wait_for_peer_outage(&self) -> Failure {
+        let mut routes = self.peer_routes.subscribe();
+        loop {
+            if let Err(failure) = self.check_peer_links() {
+                return failure;
+            }
+            routes.changed().await.expect("the network owns the sender");
+        }
     }
 
     fn get_routes(&self, side: Side) -> &watch::Sender<RouteSelector> {
