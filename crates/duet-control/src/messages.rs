@@ -82,6 +82,9 @@ pub struct WorkerLoad {
     pub connection_count: u32,
     /// Whether no route from the worker to any of its neighbors in the other operator works.
     pub is_cut_off: bool,
+    /// Whether one of those neighbors has just answered the worker. One that has yet to notice an outage reports neither.
+    #[serde(skip)]
+    pub has_peer_answer: bool,
     /// Whether the worker has less memory than [`Rule::AppSupplied`] requires.
     pub lacks_memory_for_wide_rows: bool,
     /// Whether the worker has not been able to store its [`DiskId`](crate::DiskId), so that a restart would change it.

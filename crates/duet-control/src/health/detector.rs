@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use duet_dpf::UPDATE_BATCH_SIZE;
+use duet_protocol::Party;
 
 use super::{CordonPeriod, Fault};
 use crate::{TIMING, WorkerId, WorkerLoad};
@@ -29,6 +30,10 @@ pub struct FailureDetector {
     cordons: BTreeMap<WorkerId, Cordon>,
     /// The duration and the end of each worker's last cordon.
     history: BTreeMap<WorkerId, (Duration, Duration)>,
+    /// The workers whose latest report has [`WorkerLoad::is_cut_off`], with the time of that report.
+    cut_off_workers: BTreeMap<WorkerId, Duration>,
+    /// The first and the last time in the latest unbroken series of reports with [`WorkerLoad::has_peer_answer`].
+    peer_answer_period: Option<(Duration, Duration)>,
 }
 
 struct Sample {
@@ -62,7 +67,7 @@ struct Cordon {
 }
 
 impl FailureDetector {
-    /// Records the times in a report of the worker `id`.
+    /// Records the times and the links in a report of the worker `id`.
     pub fn record_load(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
         let sample = |duration| Sample { duration, time: Some(now) };
         for (fault, milliseconds) in [(Fault::SlowDisk, load.disk_time_ms), (Fault::Stalled, load.stall_ms)] {
@@ -74,6 +79,24 @@ impl FailureDetector {
             Some(duration) if passes.get(&id).is_some_and(|last| last.duration == duration) => {}
             Some(duration) => _ = passes.insert(id, sample(duration)),
             None => _ = passes.remove(&id),
+        }
+        self.record_peer_links(now, id, load);
+    }
+
+    /// Being cut off is evidence against the worker `id` only while the other operator answers another worker.
+    fn record_peer_links(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
+        if !load.is_cut_off {
+            self.cut_off_workers.remove(&id);
+            if load.has_peer_answer {
+                let period = self.peer_answer_period.filter(|(_, time)| now < *time + TIMING.fault_confirmation_time);
+                self.peer_answer_period = Some((period.map_or(now, |(first_time, _)| first_time), now));
+            }
+        } else if let Some(report_time) = self.cut_off_workers.insert(id, now)
+            && let Some((first_time, last_time)) = self.peer_answer_period
+            // After an outage, a worker stays cut off until the pings that it has sent meanwhile have timed out.
+            && last_time >= report_time.max(first_time + TIMING.ping_timeout)
+        {
+            self.record_fault(last_time, id, Fault::PeerUnreachable);
         }
     }
 
@@ -144,6 +167,12 @@ impl FailureDetector {
     /// Starts and ends the cordons that are due. `workers` are the registered ones.
     pub fn update(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
         self.samples.values_mut().for_each(|samples| samples.retain(|id, _| workers.contains(id)));
+        self.cut_off_workers.retain(|id, _| workers.contains(id));
+        // A worker that cannot reach the other operator is of no use, so its broken links count against no worker that can.
+        self.evidence.retain(|accusation, _| {
+            accusation.reporter.is_none_or(|id| !self.cut_off_workers.contains_key(&id))
+                || self.cut_off_workers.contains_key(&accusation.target)
+        });
         // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
         let is_void = |id: &WorkerId, fault| fault == Fault::Unreachable && !workers.contains(id);
         self.cordons.retain(|id, cordon| !is_void(id, cordon.fault));
@@ -173,6 +202,31 @@ impl FailureDetector {
         let mut cordons: Vec<_> = cordons.map(|(id, cordon)| (cordon.fault, cordon.start_time, *id)).collect();
         cordons.sort_unstable();
         cordons.into_iter().take(candidates.len().saturating_sub(min_active_count)).map(|(_, _, id)| id).collect()
+    }
+
+    /// Exempts the unreachable workers that are not cut off from their probe, if none of `candidates` is healthy and one is
+    /// cordoned for being cut off. The wrong side of a split has then remained, and it cannot probe the other.
+    /// The leader waits for the helper, because their sides would miss each other again if both changed.
+    pub fn change_side(&mut self, now: Duration, candidates: &BTreeSet<WorkerId>, party: Party) {
+        let delay = if party == Party::Leader { TIMING.leader_side_change_delay } else { Duration::ZERO };
+        let is_due = |id: &WorkerId| self.is_cordoned_and_cut_off(*id) && now >= self.cordons[id].start_time + delay;
+        let is_peer_answering =
+            self.peer_answer_period.is_some_and(|(_, time)| now < time + TIMING.peer_answer_lifetime);
+        if is_peer_answering
+            && candidates.iter().all(|id| self.cordons.contains_key(id))
+            && candidates.iter().any(is_due)
+        {
+            for (id, cordon) in &mut self.cordons {
+                if cordon.fault == Fault::Unreachable && !self.cut_off_workers.contains_key(id) {
+                    cordon.probe_time = Some(now);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the worker `id` is cordoned for its links to the other operator, and still has no route there.
+    fn is_cordoned_and_cut_off(&self, id: WorkerId) -> bool {
+        self.get_fault(id) == Some(Fault::PeerUnreachable) && self.cut_off_workers.contains_key(&id)
     }
 
     /// Shortens the cordons of `candidates` to the duration of a first one while fewer than `min_active_count` are healthy.
@@ -293,7 +347,7 @@ impl FailureDetector {
         let has_passed = |cordon: &Cordon| cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
         self.cordons
             .iter()
-            .filter(|(id, cordon)| has_passed(cordon) && !accused.contains(id))
+            .filter(|(id, cordon)| has_passed(cordon) && !accused.contains(id) && !self.is_cordoned_and_cut_off(**id))
             .map(|(id, _)| *id)
             .collect()
     }

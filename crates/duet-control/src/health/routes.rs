@@ -126,6 +126,11 @@ impl RouteSelector {
         self.links.entry(id).or_default().answer_time = Some(now);
     }
 
+    /// Returns when `id` last answered a call or a ping.
+    pub fn get_answer_time(&self, id: WorkerId) -> Option<Duration> {
+        self.get_link(id).answer_time
+    }
+
     /// Returns when the link to `id` must be checked if a call that has waited since `start_time` still waits.
     pub fn get_check_time(&self, id: WorkerId, start_time: Duration) -> Duration {
         start_time.max(self.get_link(id).answer_time.unwrap_or_default()) + TIMING.link_check_delay

@@ -113,6 +113,7 @@ impl Scheduler {
         }
         self.health.update(now, &ids);
         let candidates = workers.iter().filter(|(_, worker)| !worker.is_draining).map(|(id, _)| *id).collect();
+        self.health.change_side(now, &candidates, self.party);
         self.health.shorten_cordons(now, &candidates, self.policy.copy_count);
         let enforced = self.select_enforced_cordons(now, &candidates);
         for id in ids {

@@ -301,6 +301,7 @@ impl PrimarySession {
             stall_ms: self.stall_monitor.get_stall_ms(),
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
+            has_peer_answer: self.network.has_peer_answer(),
             lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
             is_disk_id_volatile: self.recorder.is_disk_id_volatile(),
             witness_receipt: self.recorder.get_witness_receipt(),

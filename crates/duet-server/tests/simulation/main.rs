@@ -13,6 +13,7 @@
 mod admin;
 mod changes;
 mod checkers;
+mod cut_off_workers;
 mod disk;
 mod elections;
 mod endpoint;

@@ -48,6 +48,14 @@ impl Network {
             && states.iter().all(|state| matches!(state, LinkState::Late | LinkState::Broken))
     }
 
+    /// Returns whether a neighbor in the other operator has answered within `peer_answer_lifetime`.
+    pub(crate) fn has_peer_answer(&self) -> bool {
+        let neighbors = self.list_neighbors(Side::Peer, |_| true);
+        let routes = self.peer_routes.borrow();
+        let answer_time = neighbors.iter().filter_map(|neighbor| routes.get_answer_time(neighbor.get_id())).max();
+        answer_time.is_some_and(|time| self.get_time() < time + TIMING.peer_answer_lifetime)
+    }
+
     /// Returns whether a neighbor can connect to this worker.
     pub(crate) async fn probe_inbound_link(&self) -> bool {
         let link = (Side::Own, self.identity.id);
