@@ -168,10 +168,11 @@ impl FailureDetector {
     pub fn update(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
         self.samples.values_mut().for_each(|samples| samples.retain(|id, _| workers.contains(id)));
         self.cut_off_workers.retain(|id, _| workers.contains(id));
-        // A worker that cannot reach the other operator is of no use, so its broken links count against no worker that can.
+        // A worker that is cut off accuses no worker that reaches the other operator, and none at all once it is cordoned for it.
         self.evidence.retain(|accusation, _| {
-            accusation.reporter.is_none_or(|id| !self.cut_off_workers.contains_key(&id))
-                || self.cut_off_workers.contains_key(&accusation.target)
+            let Some(id) = accusation.reporter.filter(|id| self.cut_off_workers.contains_key(id)) else { return true };
+            self.cut_off_workers.contains_key(&accusation.target)
+                && self.cordons.get(&id).is_none_or(|cordon| cordon.fault != Fault::PeerUnreachable)
         });
         // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
         let is_void = |id: &WorkerId, fault| fault == Fault::Unreachable && !workers.contains(id);

@@ -32,11 +32,23 @@ fn a_single_worker_without_outbound_links_is_cordoned() {
     });
 }
 
+#[test]
+fn workers_that_are_cordoned_as_cut_off_accuse_nobody_during_an_outage_between_the_operators() {
+    assert_within_limit(WRONG_STATES, 0, |directory, has_trigger| {
+        let (mut scenario, group) = start_blocked_group(directory, 2, &PARTIES);
+        scenario.run_for(15);
+        if has_trigger {
+            scenario.cut_links(&scenario.list_workers(Party::Leader), &scenario.list_workers(Party::Helper));
+        }
+        count_wrong_seconds(&mut scenario, &group, 30)
+    });
+}
+
 /// The control cuts off the smaller side.
 #[test]
 fn a_split_keeps_the_side_that_reaches_the_other_operator() {
     assert_within_limit(WRONG_STATES, 10, |directory, has_trigger| {
-        let mut scenario = start_scenario(directory, 5);
+        let mut scenario = start_scenario(directory);
         let workers = scenario.list_workers(Party::Leader);
         let (isolated, connected) = workers.split_at(if has_trigger { 3 } else { 2 });
         scenario.cut_links(isolated, &[connected, &scenario.list_workers(Party::Helper)].concat());
@@ -48,7 +60,7 @@ fn a_split_keeps_the_side_that_reaches_the_other_operator() {
 #[test]
 fn nobody_is_cordoned_during_or_after_an_outage_between_the_operators() {
     assert_within_limit(WRONG_STATES, 0, |directory, has_trigger| {
-        let mut scenario = start_scenario(directory, 5);
+        let mut scenario = start_scenario(directory);
         let [leader_nodes, helper_nodes] = PARTIES.map(|party| {
             let coordinators = scenario.world.topology.list_nodes(party, Role::Coordinator);
             [scenario.list_workers(party), if has_trigger { coordinators } else { Vec::new() }].concat()
@@ -67,17 +79,20 @@ fn nobody_is_cordoned_during_or_after_an_outage_between_the_operators() {
 #[test]
 fn both_operators_keep_the_same_zone_of_a_split() {
     assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
-        let mut scenario = start_scenario(directory, 5);
-        let [leader_workers, helper_workers] = PARTIES.map(|party| scenario.list_workers(party));
-        let (leader_zones, helper_zones) =
-            (leader_workers.split_at(3), helper_workers.split_at(if has_trigger { 2 } else { 3 }));
-        scenario.cut_links(&[leader_zones.0, helper_zones.0].concat(), &[leader_zones.1, helper_zones.1].concat());
+        let mut scenario = Scenario::start(directory, Options { worker_count: 5, zone_count: 2, ..Options::default() });
+        scenario.run_for(FAULT_START_SECONDS);
+        let is_in_first_zone = |id: &NodeId| {
+            (scenario.world.topology.get_zone(*id) == "zone-0") != (has_trigger && id.get_party() == Party::Helper)
+        };
+        let workers = PARTIES.into_iter().flat_map(|party| scenario.list_workers(party));
+        let (first_zone, second_zone): (Vec<_>, Vec<_>) = workers.partition(is_in_first_zone);
+        scenario.cut_links(&first_zone, &second_zone);
         measure_publication_gap(&mut scenario)
     });
 }
 
-fn start_scenario(directory: &Path, worker_count: usize) -> Scenario {
-    let mut scenario = Scenario::start(directory, Options { worker_count, ..Options::default() });
+fn start_scenario(directory: &Path) -> Scenario {
+    let mut scenario = Scenario::start(directory, Options { worker_count: 5, ..Options::default() });
     scenario.run_for(FAULT_START_SECONDS);
     scenario
 }
@@ -141,7 +156,7 @@ mod known_issues {
     #[should_panic(expected = "seconds without a publication")]
     fn a_split_keeps_a_side_with_disk_space() {
         assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
-            let mut scenario = start_scenario(directory, 5);
+            let mut scenario = start_scenario(directory);
             let workers = scenario.list_workers(Party::Leader);
             let (larger_side, smaller_side) = workers.split_at(3);
             scenario.set_disk_mode(if has_trigger { &larger_side[..2] } else { smaller_side }, DiskMode::Full);

@@ -54,6 +54,7 @@ pub fn assert_within_limit(quantity: &str, limit: u64, measure: impl FnOnce(&Pat
 pub struct Options {
     /// For each operator.
     pub worker_count: usize,
+    pub zone_count: usize,
     pub phone_count: usize,
     pub catalog_rows: u32,
     pub round_deadline: Duration,
@@ -68,6 +69,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             worker_count: 4,
+            zone_count: 0,
             phone_count: 6,
             catalog_rows: 2048,
             round_deadline: Duration::from_secs(4),
@@ -268,7 +270,7 @@ fn create_topology(options: &Options) -> Topology {
         coordinator_count: COORDINATOR_COUNT,
         phone_count: 0,
         pass_duration: options.pass_duration,
-        zone_count: 0,
+        zone_count: options.zone_count,
         ..drawn
     }
 }
