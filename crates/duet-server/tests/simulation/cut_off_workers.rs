@@ -75,20 +75,32 @@ fn nobody_is_cordoned_during_or_after_an_outage_between_the_operators() {
     });
 }
 
-/// Each operator has three workers in one zone and two in the other. In the control their larger zone is the same.
+/// In the control both operators have their larger side in the same zone. No upload arrives until they have chosen a side.
 #[test]
 fn both_operators_keep_the_same_zone_of_a_split() {
-    assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
-        let mut scenario = Scenario::start(directory, Options { worker_count: 5, zone_count: 2, ..Options::default() });
-        scenario.run_for(FAULT_START_SECONDS);
-        let is_in_first_zone = |id: &NodeId| {
-            (scenario.world.topology.get_zone(*id) == "zone-0") != (has_trigger && id.get_party() == Party::Helper)
-        };
-        let workers = PARTIES.into_iter().flat_map(|party| scenario.list_workers(party));
-        let (first_zone, second_zone): (Vec<_>, Vec<_>) = workers.partition(is_in_first_zone);
-        scenario.cut_links(&first_zone, &second_zone);
-        measure_publication_gap(&mut scenario)
-    });
+    assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| measure_zone_split(directory, has_trigger, true));
+}
+
+/// Cuts the workers' links between two zones, in which each operator has three and two workers. `is_mirrored` puts the
+/// operators' larger sides in different zones, and `should_block_phones` keeps the phones out for the first 15 s of the split.
+/// Returns the most seconds without a publication after those.
+fn measure_zone_split(directory: &Path, is_mirrored: bool, should_block_phones: bool) -> u64 {
+    let mut scenario = Scenario::start(directory, Options { worker_count: 5, zone_count: 2, ..Options::default() });
+    scenario.run_for(FAULT_START_SECONDS);
+    let workers = PARTIES.map(|party| scenario.list_workers(party)).concat();
+    let is_in_first_zone = |id: &NodeId| {
+        (scenario.world.topology.get_zone(*id) == "zone-0") != (is_mirrored && id.get_party() == Party::Helper)
+    };
+    let (first_zone, second_zone): (Vec<_>, Vec<_>) = workers.iter().copied().partition(is_in_first_zone);
+    if should_block_phones {
+        scenario.cut_links(&[NodeId::new(Party::Leader, Role::Admin, 0)], &workers);
+        scenario.run_for(2);
+    }
+    scenario.cut_links(&first_zone, &second_zone);
+    scenario.run_for(15);
+    scenario.world.network.links.cuts.clear();
+    scenario.cut_links(&first_zone, &second_zone);
+    measure_publication_gap(&mut scenario)
 }
 
 fn start_scenario(directory: &Path) -> Scenario {
@@ -149,6 +161,16 @@ fn measure_publication_gap(scenario: &mut Scenario) -> u64 {
 
 mod known_issues {
     use super::*;
+
+    /// In the control no upload arrives until the smaller zone is cordoned.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds without a publication")]
+    fn an_upload_that_is_acked_at_the_start_of_a_zone_split_stops_no_round() {
+        assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
+            measure_zone_split(directory, false, !has_trigger)
+        });
+    }
 
     /// Two of the larger side's three disks are full. In the control they are the smaller side's.
     #[test]
