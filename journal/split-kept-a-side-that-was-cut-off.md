@@ -10,7 +10,8 @@ published until the repair. When the network between two zones failed, the opera
 **Fix.** A worker that is cut off accuses no worker that is not, and is [cordoned itself](worker-without-outbound-links.md). If no healthy worker remains then,
 the cordoned workers that reach the other operator return without a probe, which no active worker could answer. The leader waits 10 s for the helper to do that first.
 
-**Cost.** Operators that have kept different zones stop until the helper has changed its side.
+**Cost.** Operators that have kept different zones stop until the helper has changed its side, which took 4 s on real processes. Under load,
+[another bug](zone-split-hides-a-new-segment.md) still stops publication then.
 
 **Tests.** `two_workers_without_outbound_links_are_cordoned_and_no_others`, `a_split_keeps_the_side_that_reaches_the_other_operator`,
 `both_operators_keep_the_same_zone_of_a_split` and `workers_that_are_cordoned_as_cut_off_accuse_nobody_during_an_outage_between_the_operators`.
