@@ -22,20 +22,12 @@ by source address.
 
 ## Every address changes
 
-**Cause.** If every address changed in one rolling restart, the first member to move knew no running peer.
+**Cause.** If every address changes in one rolling restart, the first member to move knows no running peer, and no peer knows its address.
 
-**Fix.** When a member starts to take part, it stores its peers' claimed and configured addresses in the file `addresses`. A starting member asks each silent peer at the stored and configured addresses too.
-It takes only claims from those answers, so the rules above decide as before. A missing or damaged file counts as empty. The configured addresses are needed because a member can learn claims that are all outdated
-before it has made its own.
+**Not fixed.** Each member stored its peers' addresses in a file, and a starting member asked silent peers there too. That made the change work for members that keep their disks, but it
+[let copies of the disks take over the original group](stored-addresses-joined-separate-groups.md), which is worse, so it was undone. An operator keeps one address in each change, or stops all coordinators first.
 
-This also keeps copies of all members, which list only each other, from forming a second group beside the running one that they reach.
-
-**Cost.** One file is written at a start after a change. While a silent peer has another address that drops packets, each round of a starting member takes up to 1 s longer.
-
-**Not fixed.** If the first member to move has an empty disk, nothing that it has names a running peer, and nothing that they have names it. No rule can connect them.
-
-**Test.** `all_addresses_change_in_one_rolling_restart`, `copies_of_all_running_members_wait_until_those_stop` and `damaged_file_of_addresses_is_written_again`.
-`all_addresses_change_in_one_rolling_restart_on_empty_disks` is expected to fail.
+**Test.** `all_addresses_change_in_one_rolling_restart` is expected to fail.
 
 ## A caller does not list the primary
 

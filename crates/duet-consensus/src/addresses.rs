@@ -4,8 +4,6 @@
 //! process claims its index for its address before it takes part, and the claims spread with the reports. The newest claim
 //! of an index wins, and a member that knows it accepts no message that was sent without it.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
@@ -24,10 +22,7 @@ impl AddressEntry {
     }
 }
 
-/// Indices, each with an address at which its member may run. A hint only leads to a process, and is no claim.
-pub(crate) type AddressHints = BTreeSet<(usize, String)>;
-
-/// One process's entries, by index. Its claims are not stored: the peers that the restart rule requires restore them.
+/// One process's entries, by index. It is not stored: the peers that the restart rule requires restore it.
 pub(crate) struct AddressTable {
     configured_addresses: Vec<String>,
     own_index: usize,
@@ -43,13 +38,6 @@ impl AddressTable {
 
     pub(crate) fn list_entries(&self) -> Vec<AddressEntry> {
         self.entries.read().clone()
-    }
-
-    /// Returns the current and the configured address of each peer. A peer that has yet to move runs at the latter afterwards.
-    pub(crate) fn list_hints(&self) -> AddressHints {
-        let current_addresses = self.list_entries().into_iter().map(|entry| entry.address).enumerate();
-        let hints = current_addresses.chain(self.configured_addresses.iter().cloned().enumerate());
-        hints.filter(|(index, _)| *index != self.own_index).collect()
     }
 
     pub(crate) fn get_address(&self, index: usize) -> String {

@@ -1,7 +1,6 @@
 //! A replica's directory, and the offline commands that create a group in it.
 //!
-//! `store/` holds the identity, log and snapshot. The file `recreate` asks for a new group, and `addresses` holds the
-//! peers' addresses at the latest start.
+//! `store/` holds the identity, log and snapshot. The file `recreate` asks for a new group.
 //! Stores that are set aside have the reason and the time in their name. They are never read, and only the newest
 //! are kept.
 
@@ -16,19 +15,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    Options,
-    addresses::AddressHints,
-    is_initialized,
+    Options, is_initialized,
     options::Slot,
-    storage::{
-        Store,
-        record::{self, Corrupt},
-    },
+    storage::{Store, record::Corrupt},
     types::{GroupId, Identity, Membership, NodeId},
 };
 
 const LOCK_FILE: &str = "lock";
-const ADDRESSES_FILE: &str = "addresses";
 pub(crate) const RECREATE_FILE: &str = "recreate";
 pub(crate) const STORE_DIRECTORY: &str = "store";
 const NEW_STORE_DIRECTORY: &str = "store.new";
@@ -188,22 +181,6 @@ impl DataDirectory {
             duet_io::sync_directory(&self.path)?;
         }
         Ok(())
-    }
-
-    /// Returns no hints if the file is missing or unreadable. A member needs them only while addresses change.
-    pub(crate) fn read_address_hints(&self) -> AddressHints {
-        let read =
-            || record::read_file(&self.path.join(ADDRESSES_FILE))?.map(|bytes| record::decode(&bytes)).transpose();
-        let result = read().inspect_err(|error| tracing::warn!(%error, "cannot read the file {ADDRESSES_FILE}"));
-        result.ok().flatten().unwrap_or_default()
-    }
-
-    /// A failure is only logged, for the same reason.
-    pub(crate) fn write_address_hints(&self, hints: &AddressHints) {
-        let path = self.path.join(ADDRESSES_FILE);
-        if let Err(error) = record::encode(hints).and_then(|bytes| record::write_file(&path, &bytes)) {
-            tracing::warn!(%error, "cannot write the file {ADDRESSES_FILE}");
-        }
     }
 
     fn get_store_path(&self) -> PathBuf {

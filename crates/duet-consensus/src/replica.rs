@@ -88,11 +88,10 @@ impl<S: StateMachine> Replica<S> {
     ) -> anyhow::Result<(Self, Router)> {
         let slot = options.get_slot()?;
         let addresses = Arc::new(AddressTable::new(options.addresses.clone(), slot.index));
-        let (directory, store, requests_recovery, address_hints) = spawn_blocking(move || {
+        let (directory, store, requests_recovery) = spawn_blocking(move || {
             let directory = DataDirectory::lock(&options)?;
             let (store, requests_recovery) = (directory.load()?, directory.has_recreate_request()?);
-            let address_hints = directory.read_address_hints();
-            anyhow::Ok((Arc::new(directory), store, requests_recovery, address_hints))
+            anyhow::Ok((Arc::new(directory), store, requests_recovery))
         })
         .await??;
         let phase = store.map_or(Phase::Empty, Phase::Restarting);
@@ -115,7 +114,6 @@ impl<S: StateMachine> Replica<S> {
         let supervisor = Supervisor {
             node: node.clone(),
             directory,
-            address_hints,
             application: state.clone(),
             initial_state,
             compaction_threshold_bytes,

@@ -8,7 +8,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
 
 use crate::{
-    addresses::{AddressEntry, AddressHints, AddressTable},
+    addresses::{AddressEntry, AddressTable},
     network::define_method,
     options::{Slot, get_majority},
     types::{Encoded, GroupId, Identity, LogId, Membership, NodeId},
@@ -102,24 +102,6 @@ pub(crate) async fn collect_replies(
         Some(reply)
     });
     join_all(calls).await
-}
-
-/// Asks each peer that is missing in `reports` at its other addresses, stored or configured, and merges the claims into
-/// `table`. Only [`collect_replies`] returns reports that count.
-pub(crate) async fn discover_claims(
-    client: &Client,
-    table: &AddressTable,
-    stored_hints: &AddressHints,
-    reports: &Reports,
-) {
-    let mut hints = stored_hints | &table.list_hints();
-    hints.retain(|(index, address)| {
-        matches!(reports.0.get(*index), Some(None)) && *address != table.get_address(*index)
-    });
-    let calls = hints.iter().map(|(index, address)| GetReport::new(table, *index, None).send(client, address));
-    for reply in join_all(calls).await.into_iter().flatten() {
-        table.merge_claims(&reply.addresses);
-    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -15,7 +15,6 @@ use tokio::{
 };
 
 use crate::{
-    addresses::AddressHints,
     application::Application,
     blocking::spawn_blocking,
     directory::{DataDirectory, get_unix_time},
@@ -25,7 +24,7 @@ use crate::{
     network::{Network, VOTE_TIMEOUT},
     node::{Node, Phase},
     recovery::{self, decide_recovery},
-    report::{GetReport, ReportReply, Reports, collect_replies, discover_claims},
+    report::{GetReport, ReportReply, Reports, collect_replies},
     restart::{self, Decision},
     storage::Store,
     types::{GroupId, LogId, NodeId},
@@ -41,8 +40,6 @@ const RANDOM_NODE_IDS: std::ops::Range<NodeId> = 256..1 << 53;
 pub(crate) struct Supervisor {
     pub(crate) node: Arc<Node>,
     pub(crate) directory: Arc<DataDirectory>,
-    /// The hints that the directory held when the process started.
-    pub(crate) address_hints: AddressHints,
     pub(crate) application: Arc<dyn Application>,
     /// The serialized state before the first command.
     pub(crate) initial_state: Vec<u8>,
@@ -171,11 +168,6 @@ impl Supervisor {
         let node = &self.node;
         // To start, a member may need the reports of all peers. Once it runs, it needs the links themselves.
         let is_starting = node.get_member().is_none();
-        // This precedes the own claim, so that a process that still runs with this index is found first.
-        if is_starting {
-            let previous_reports = node.reports.read().clone();
-            discover_claims(&node.client, &node.addresses, &self.address_hints, &previous_reports).await;
-        }
         let replies = collect_replies(&node.client, &node.addresses, node.slot, fence, is_starting).await;
         if is_starting {
             self.claim_index(&replies).await;
@@ -244,10 +236,6 @@ impl Supervisor {
 
     async fn start_member(&self, store: Store, term: u64, log_floor: Option<LogId>) -> Result<()> {
         let node = &self.node;
-        let (hints, directory) = (node.addresses.list_hints(), self.directory.clone());
-        if hints != self.address_hints {
-            spawn_blocking(move || directory.write_address_hints(&hints)).await?;
-        }
         let _guard = node.term_lock.lock().await;
         store.log.raise_term(term).await?;
         let network = Network {

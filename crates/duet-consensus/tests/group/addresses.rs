@@ -32,47 +32,64 @@ async fn addresses_change_in_a_rolling_restart_of_any_order() {
     }
 }
 
-/// No peer is at an address in the list of the first member to move, and no peer knows that member's new address.
+/// A restore drill on the same network. The copies list only each other.
 #[tokio::test(flavor = "multi_thread")]
-async fn all_addresses_change_in_one_rolling_restart() {
+async fn copies_with_their_own_list_do_not_replace_a_stopped_member() {
     let mut group = Group::launch(3).await;
-    let result = tokio::time::timeout(Duration::from_secs(45), change_addresses(&mut group, &[0, 1, 2], false)).await;
-    assert!(result.is_ok(), "the first moved member has no primary");
-}
-
-/// The copies list only each other, so without the stored addresses they would elect a second primary.
-#[tokio::test(flavor = "multi_thread")]
-async fn copies_of_all_running_members_wait_until_those_stop() {
-    let mut group = Group::launch(3).await;
-    let mut copies = Vec::new();
-    for index in 0..3 {
-        copies.push(copy_running_member(&mut group, index).await);
-    }
-    let addresses: Vec<_> = copies.iter().map(|copy| group.options[*copy].address.clone()).collect();
-    for &copy in &copies {
-        group.options[copy].addresses.clone_from(&addresses);
+    let copies = copy_all_members(&mut group).await;
+    group.stop(0).await;
+    for copy in copies {
         group.start(copy).await;
     }
-    let is_waiting = |group: &Group, copy: usize| matches!(group.get_status(copy).problem, Some(Problem::Duplicate(_)));
-    group.wait_until("the copies wait", |group| copies.iter().all(|copy| is_waiting(group, *copy))).await;
-    for (index, copy) in copies.into_iter().enumerate() {
-        group.commit(3).await;
-        group.stop(index).await;
-        group.wait_until("the copy is ready", |group| group.get_status(copy).is_ready()).await;
-    }
-    group.wait_for_agreement().await;
+    wait_until_ready(&group, &copies[..1]).await;
+    group.start(0).await;
+    assert_groups_are_separate(&group, [0, 1, 2], copies).await;
+    wait_until_ready(&group, &[0, 1, 2]).await;
 }
 
+/// The old processes have the newer claims, and the restored disk has last run with their addresses.
 #[tokio::test(flavor = "multi_thread")]
-async fn damaged_file_of_addresses_is_written_again() {
+async fn restart_after_a_move_does_not_let_old_processes_replace_members() {
     let mut group = Group::launch(3).await;
-    let path = group.options[0].directory.join("addresses");
-    group.stop(0).await;
-    let expected = std::fs::read(&path).unwrap();
-    std::fs::write(&path, "damaged").unwrap();
-    group.start(0).await;
+    let moved = copy_all_members(&mut group).await;
+    let backup = group.back_up(moved[0]);
+    for index in 0..3 {
+        group.stop(index).await;
+    }
+    for members in [moved, [0, 1, 2]] {
+        for index in members {
+            group.start(index).await;
+        }
+        wait_until_ready(&group, &members).await;
+    }
+    group.stop(moved[0]).await;
+    group.restore(moved[0], &backup);
+    group.start(moved[0]).await;
+    assert_groups_are_separate(&group, [0, 1, 2], moved).await;
+    wait_until_ready(&group, &moved).await;
+}
+
+/// Two members move twice. The one that keeps its address is the first to get the third list.
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_change_continues_with_a_third_list() {
+    let mut group = Group::launch(3).await;
+    let (second, third) = (copy_all_members(&mut group).await, copy_all_members(&mut group).await);
+    let steps = [
+        (second, 0, second[0]),
+        (second, 1, second[1]),
+        (third, 2, 2),
+        (third, second[0], third[0]),
+        (third, second[1], third[1]),
+    ];
+    for (list, index, successor) in steps {
+        group.stop(index).await;
+        let addresses = [list[0], list[1], 2].map(|index| group.options[index].address.clone());
+        group.options[successor].addresses = addresses.into();
+        group.start(successor).await;
+        wait_until_ready(&group, &[successor]).await;
+        group.commit(3).await;
+    }
     group.wait_for_agreement().await;
-    assert_eq!(std::fs::read(&path).unwrap(), expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -173,4 +190,30 @@ async fn copy_running_member(group: &mut Group, index: usize) -> usize {
     group.start(index).await;
     group.wait_for_agreement().await;
     copy
+}
+
+/// Returns stopped copies of the 3 running members, whose lists hold only the copies' addresses.
+async fn copy_all_members(group: &mut Group) -> [usize; 3] {
+    let mut copies = [0; 3];
+    for (index, copy) in copies.iter_mut().enumerate() {
+        *copy = copy_running_member(group, index).await;
+    }
+    let addresses = copies.map(|copy| group.options[copy].address.clone());
+    for copy in copies {
+        group.options[copy].addresses = addresses.to_vec();
+    }
+    copies
+}
+
+async fn wait_until_ready(group: &Group, indices: &[usize]) {
+    let are_ready = |group: &Group| indices.iter().all(|index| group.get_status(*index).is_ready());
+    group.wait_until("the members are ready", are_ready).await;
+}
+
+async fn assert_groups_are_separate(group: &Group, first: [usize; 3], second: [usize; 3]) {
+    let uses_own_list = |index: usize| {
+        group.get_status(index).members.iter().all(|member| group.options[index].addresses.contains(&member.address))
+    };
+    let are_separate = |_: &Group| first.into_iter().chain(second).all(uses_own_list);
+    group.assert_invariant("no member at an address of the other group", are_separate).await;
 }
