@@ -71,7 +71,8 @@ fn one_slow_sync_delays_the_next_election_by_at_most_10_seconds() {
             scenario.run_for(1);
             scenario.world.find_primary(Party::Leader).is_none()
         };
-        (0..60).take_while(has_no_primary).count() as u64
+        // The second in which the primary is elected counts too.
+        (0..60).take_while(has_no_primary).count() as u64 + 1
     });
 }
 
