@@ -11,8 +11,8 @@ use futures::FutureExt;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
-use crate::hung_disks::get_worker_status;
-use crate::pending_block::measure_fetch_seconds;
+use crate::hung_disks::{get_worker_status, run_until_condition};
+use crate::pending_block::create_phone;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
@@ -134,11 +134,11 @@ fn count_cordons_after_slowdown(mut scenario: Scenario, slowdown: u32) -> u64 {
     occurrences.get(&format!("{:?} cordon", Fault::SlowEvaluation)).copied().unwrap_or(0)
 }
 
-/// The worker hears of no cordon, and its relays are dropped silently. Like a phone behind a load balancer, the simulated
-/// one waits for its worker's answer. In the control nothing is cut.
+/// The worker hears of no cordon, and its relays are dropped silently. A phone behind a load balancer has to wait for its answer.
+/// In the control nothing is cut.
 #[test]
 fn a_worker_that_is_cut_off_ends_its_fetches() {
-    assert_within_limit("seconds until 10 phones have fetched", 10, |directory, has_trigger| {
+    assert_within_limit("seconds until the fetch is answered", 10, |directory, has_trigger| {
         let (worker, options) = (NodeId::new(Party::Leader, Role::Worker, 0), Options::default());
         let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
             let is_cut = has_trigger && endpoint.source == worker && get_time().as_secs() >= 10;
@@ -147,12 +147,18 @@ fn a_worker_that_is_cut_off_ends_its_fetches() {
                 false => endpoint.send(Message::Rpc(call)).boxed(),
             }
         });
-        scenario.run_for(10);
+        scenario.run_for(9);
+        let process = scenario.world.nodes[&NodeId::new(Party::Leader, Role::Admin, 0)].process.as_ref().unwrap();
+        let fetch = create_phone(&scenario, 10).send_fetch(worker.get_address(), Duration::from_millis(1100));
+        let fetch = process.runtime.spawn(fetch);
+        scenario.run_for(1);
         for (party, role) in PARTIES.into_iter().flat_map(|party| [(party, Role::Worker), (party, Role::Coordinator)]) {
             let mut nodes = scenario.world.topology.list_nodes(party, role);
             nodes.retain(|node| has_trigger && *node != worker);
             scenario.cut_links(&[worker], &nodes);
         }
-        measure_fetch_seconds(&mut scenario, Version(0))
+        let seconds = run_until_condition(&mut scenario, 30, |_| fetch.is_finished());
+        assert!(fetch.now_or_never().is_none_or(|answer| answer.unwrap().is_ok() != has_trigger));
+        seconds
     });
 }

@@ -325,7 +325,7 @@ fn get_helper_status(scenario: &Scenario) -> LedgerStatus {
 }
 
 /// Returns the seconds until 10 phones have fetched rows of `min_version` or a later one, at most 20.
-pub fn measure_fetch_seconds(scenario: &mut Scenario, min_version: Version) -> u64 {
+fn measure_fetch_seconds(scenario: &mut Scenario, min_version: Version) -> u64 {
     let tasks = Vec::from_iter((10..20).map(|index| start_fetch(scenario, index, min_version)));
     let seconds = run_until_condition(scenario, 20, |_| tasks.iter().all(JoinHandle::is_finished));
     assert!(tasks.into_iter().filter_map(FutureExt::now_or_never).all(|result| result.is_ok()));
@@ -337,7 +337,7 @@ fn start_fetch(scenario: &Scenario, phone_index: usize, min_version: Version) ->
     process.runtime.spawn(create_phone(scenario, phone_index).fetch_once(min_version))
 }
 
-fn create_phone(Scenario { world, .. }: &Scenario, index: usize) -> Phone {
+pub fn create_phone(Scenario { world, .. }: &Scenario, index: usize) -> Phone {
     Phone {
         topology: world.topology.clone(),
         endpoint: world.network.create_endpoint(NodeId::new(Party::Leader, Role::Admin, 0)),

@@ -84,6 +84,18 @@ impl Phone {
         self.fetch_rows(&device, &keys, min_version).await
     }
 
+    /// Sends one fetch to the worker at `address` after `delay`, and waits for its answer.
+    pub async fn send_fetch(self, address: String, delay: Duration) -> Result<Bytes, Option<ErrorCode>> {
+        let start = sleep(delay);
+        let (device, keys, rng) =
+            (self.create_device(), self.get_sealing_keys().await, &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
+        let deployment = &self.topology.deployment;
+        let (shares, _) = generate_fetch(deployment.get_catalog(), &[0], rng).unwrap();
+        let (request, _) = Request::seal_fetch(deployment, &keys, &device.key, Version(0), shares, rng).unwrap();
+        start.await;
+        self.call(address, FETCH_PATH, device.token, Some(request.as_bytes().clone())).await
+    }
+
     fn create_device(&self) -> Device {
         // Phone 6 belongs to the account of phone 0.
         let account = if self.index == 6 { 0 } else { self.index };
