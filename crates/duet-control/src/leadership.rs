@@ -3,7 +3,12 @@
 //! Every coordinator measures its [`Fitness`] in the same way, whether or not it is the primary, and learns that of the
 //! others. An [`Impairment`] is a shortfall against the best of them, so a fault that all share is none. Leadership moves
 //! only to a coordinator with fewer impairments, and moving it changes no measurement, so it cannot move in a circle.
+//!
+//! Workers test their bulk connections only while they have no session, so [`Impairment::RegistrationsBlocked`] is not
+//! counted with the others. It moves leadership only to a coordinator that has no more of those, and that most workers
+//! can register with.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,6 +22,10 @@ use crate::TIMING;
 const MIN_WORKER_SHARE: f64 = 0.75;
 /// A late write or a stall is an impairment if another coordinator's is this many times shorter.
 const MIN_SLOWDOWN: u32 = 4;
+/// The delay of a handover for [`Impairment::RegistrationsBlocked`] in a small operator.
+const BLOCKED_HANDOVER_DELAY: Duration = Duration::from_secs(2);
+/// A further such handover within this time also waits for the timeout of a registration, so it ends no slow one.
+const BLOCKED_HANDOVER_PERIOD: Duration = Duration::from_secs(120);
 
 /// How well one coordinator could serve as the primary.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +38,8 @@ pub struct Fitness {
     pub has_enough_workers: bool,
     /// Whether `copy_count` of the active ones have disk space.
     pub has_enough_space: bool,
+    /// Whether most of the active ones have no session, and have recently exchanged a bulk check-in with it.
+    pub has_waiting_workers: bool,
     /// Whether it has recently exchanged a check-in with the other operator's primary.
     pub reaches_peer: bool,
     /// The same for any coordinator of the other operator. It decides when no coordinator reaches that primary.
@@ -63,6 +74,8 @@ pub enum Impairment {
     WorkersUnreachable,
     #[error("has no link to any node")]
     Isolated,
+    #[error("has no bulk connection from the workers that wait to register")]
+    RegistrationsBlocked,
 }
 
 /// The decision to give up the leadership.
@@ -81,6 +94,12 @@ pub struct Leadership {
     copy_count: usize,
     /// When each worker last checked in, and its condition then.
     workers: BTreeMap<String, (Duration, WorkerCondition)>,
+    /// When each active worker without a session last completed a bulk check-in.
+    waiting_workers: BTreeMap<String, Duration>,
+    /// When a registration last arrived.
+    registration_time: Option<Duration>,
+    /// When this coordinator last handed over for [`Impairment::RegistrationsBlocked`].
+    blocked_handover_time: Option<Duration>,
     peer_time: Option<Duration>,
     peer_operator_time: Option<Duration>,
     /// When any node was last heard.
@@ -99,6 +118,9 @@ impl Leadership {
             address,
             copy_count,
             workers: BTreeMap::new(),
+            waiting_workers: BTreeMap::new(),
+            registration_time: None,
+            blocked_handover_time: None,
             peer_time: None,
             peer_operator_time: None,
             contact_time: Duration::ZERO,
@@ -111,6 +133,16 @@ impl Leadership {
     pub fn handle_worker_contact(&mut self, now: Duration, address: String, condition: WorkerCondition) {
         self.workers.insert(address, (now, condition));
         self.contact_time = now;
+    }
+
+    /// Records that the active worker at `address` has no session, and that its bulk connection passes full-size packets.
+    pub fn handle_bulk_contact(&mut self, now: Duration, address: String) {
+        self.waiting_workers.insert(address, now);
+    }
+
+    /// Records that a worker's registration has arrived.
+    pub fn handle_registration(&mut self, now: Duration) {
+        self.registration_time = Some(now);
     }
 
     /// Records that the link to a coordinator of the other operator works in both directions.
@@ -131,12 +163,15 @@ impl Leadership {
     pub fn handle_tick(&mut self, now: Duration, stall_ms: u32, write_latency: Duration, is_eligible: bool) {
         let window_start = now.saturating_sub(TIMING.fitness_window);
         self.workers.retain(|_, (time, _)| *time > window_start);
+        self.waiting_workers.retain(|_, time| *time > window_start);
+        self.registration_time.take_if(|time| *time <= window_start);
         self.coordinators.retain(|_, (time, _)| *time > window_start);
         let active = self.workers.values().map(|(_, condition)| condition).filter(|condition| condition.is_active);
         let fitness = Fitness {
             is_eligible,
             worker_count: self.workers.len() as u32,
             has_enough_workers: active.clone().count() >= self.copy_count,
+            has_waiting_workers: 2 * self.waiting_workers.len() > active.clone().count(),
             has_enough_space: active.filter(|condition| condition.has_space).count() >= self.copy_count,
             reaches_peer: self.peer_time > Some(window_start),
             reaches_peer_operator: self.peer_operator_time > Some(window_start),
@@ -164,16 +199,22 @@ impl Leadership {
         let since = earlier.filter(|(cause, _)| *cause == handover.cause).map_or(now, |(_, time)| time);
         // Each handover makes all workers register again, which can keep the next primary from answering check-ins.
         let worker_count = self.coordinators.values().map(|(_, fitness)| fitness.worker_count).max().unwrap_or(0);
+        let registration_delay = TIMING.handover_delay_per_worker * worker_count;
         let delay = match (handover.cause, self.party) {
             (Impairment::Isolated, _) => TIMING.fitness_interval,
             // If both ends of the link moved, they could meet another broken link, and then move back.
             (Impairment::PeerUnreachable, Party::Helper) => TIMING.helper_handover_delay,
-            (Impairment::WorkersUnreachable, _) => {
-                TIMING.handover_delay + TIMING.handover_delay_per_worker * worker_count
+            (Impairment::WorkersUnreachable, _) => TIMING.handover_delay + registration_delay,
+            (Impairment::RegistrationsBlocked, _) => {
+                let is_repeated = self.blocked_handover_time.is_some_and(|time| now < time + BLOCKED_HANDOVER_PERIOD);
+                registration_delay + if is_repeated { TIMING.session_call_timeout } else { BLOCKED_HANDOVER_DELAY }
             }
             _ => TIMING.handover_delay,
         };
         if now >= since + delay {
+            if handover.cause == Impairment::RegistrationsBlocked {
+                self.blocked_handover_time = Some(now);
+            }
             return Some(handover);
         }
         self.cause_since = Some((handover.cause, since));
@@ -188,10 +229,16 @@ impl Leadership {
         }
         let own_impairments = self.compare(&self.get_fitness());
         let candidates = self.coordinators.iter().filter(|(_, (_, fitness))| fitness.is_eligible);
-        let (count, address) =
-            candidates.map(|(address, (_, fitness))| (self.compare(fitness).len(), address)).min()?;
-        (count < own_impairments.len())
-            .then(|| Handover { successor: Some(address.clone()), cause: own_impairments[0] })
+        let (count, lacks_waiting_workers, address) = candidates
+            .map(|(address, (_, fitness))| (self.compare(fitness).len(), !fitness.has_waiting_workers, address))
+            .min()?;
+        let is_blocked = !lacks_waiting_workers && self.waiting_workers.is_empty() && self.registration_time.is_none();
+        let cause = match count.cmp(&own_impairments.len()) {
+            Ordering::Less => own_impairments[0],
+            Ordering::Equal if is_blocked => Impairment::RegistrationsBlocked,
+            _ => return None,
+        };
+        Some(Handover { successor: Some(address.clone()), cause })
     }
 
     fn compare(&self, fitness: &Fitness) -> Vec<Impairment> {

@@ -8,12 +8,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use duet_control::{ClockEstimate, TIMING, WorkerCondition};
-use duet_transport::{Client, Side};
+use duet_transport::{Client, Padding, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::api::CheckIn;
+use crate::api::{BulkCheckIn, CheckIn};
 
 /// A clock that is further from the agreed time is logged. It is far below the leeway of a token.
 const MAX_SILENT_SKEW: Duration = Duration::from_secs(60);
@@ -85,7 +85,7 @@ pub(crate) async fn run_check_ins(
             result.map(|unix_time_ms| clock.record_reading(coordinator, unix_time_ms)).is_ok()
         };
         let calls = join_all(coordinators.iter().map(String::as_str).zip(were_answered).map(check_in));
-        let interval = TIMING.check_in_interval.max(TIMING.check_in_spacing * count_workers() as u32);
+        let interval = compute_interval(count_workers());
         (were_answered, ()) = tokio::join!(calls, sleep(interval.mul_f64(rand::random_range(0.5..1.5))));
         // In a large operator a failure would be reported long after the coordinator has recovered.
         if interval > TIMING.fitness_window {
@@ -93,4 +93,46 @@ pub(crate) async fn run_check_ins(
         }
         clock.log_skew();
     }
+}
+
+/// Shows each of `coordinators` whether the worker at `address` could register with it, whenever `is_waiting`.
+pub(crate) async fn run_bulk_check_ins(
+    client: Client,
+    address: String,
+    coordinators: Vec<String>,
+    count_workers: impl Fn() -> usize,
+    is_waiting: impl Fn() -> bool,
+) -> Result<()> {
+    let (client, address, count_workers, is_waiting) = (&client, &address, &count_workers, &is_waiting);
+    let check_in = |coordinator, was_answered: bool| {
+        let request = BulkCheckIn { address: address.clone(), was_answered, padding: Padding::new(!was_answered) };
+        client.call(Side::Own, coordinator, request, TIMING.session_call_timeout)
+    };
+    let run_loop = |coordinator| async move {
+        // A worker that has never registered has no directory, so it learns the operator's size from the coordinator.
+        let mut reported_count = 0;
+        loop {
+            if !is_waiting() {
+                sleep(TIMING.check_in_interval).await;
+                continue;
+            }
+            let interval = compute_interval(count_workers().max(reported_count));
+            sleep(interval.mul_f64(rand::random())).await;
+            if is_waiting()
+                && let Ok((_, worker_count)) = check_in(coordinator, false).await
+            {
+                reported_count = worker_count as usize;
+                _ = check_in(coordinator, true).await;
+            }
+            sleep(interval / 2).await;
+        }
+    };
+    sleep(TIMING.session_outage_delay).await;
+    join_all(coordinators.iter().map(String::as_str).map(run_loop)).await;
+    Ok(())
+}
+
+/// Returns the mean time between a worker's check-ins in an operator of `worker_count` workers.
+fn compute_interval(worker_count: usize) -> Duration {
+    TIMING.check_in_interval.max(TIMING.check_in_spacing * worker_count as u32)
 }

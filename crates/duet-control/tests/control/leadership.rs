@@ -232,6 +232,50 @@ fn leadership_settles_under_any_lasting_faults() {
     }
 }
 
+/// Returns the seconds at which a primary hands over in 30 s. The follower receives the bulk check-ins of `waiting_count`
+/// workers. Each second `update_primary` is called.
+fn list_blocked_handovers(
+    waiting_count: usize,
+    follower_latency: Duration,
+    update_primary: impl Fn(&mut Leadership, Duration),
+) -> Vec<u64> {
+    let [mut primary, mut follower] =
+        ["primary", "follower"].map(|address| Leadership::new(Party::Leader, address.into(), COPY_COUNT));
+    let is_handover_due = |&now: &Duration| {
+        for id in 0..WORKER_COUNT {
+            primary.handle_worker_contact(now, id.to_string(), USABLE);
+            follower.handle_worker_contact(now, id.to_string(), USABLE);
+        }
+        (0..waiting_count).for_each(|id| follower.handle_bulk_contact(now, id.to_string()));
+        if now.subsec_nanos() == 0 {
+            update_primary(&mut primary, now);
+        }
+        follower.handle_tick(now, 0, follower_latency, true);
+        primary.handle_fitness(now, "follower".into(), follower.get_fitness());
+        primary.handle_tick(now, 0, Duration::ZERO, true);
+        primary.poll_handover(now, true).is_some()
+    };
+    (1..300).map(|tick| TIMING.tick_interval * tick).filter(is_handover_due).map(|time| time.as_secs()).collect()
+}
+
+#[test]
+fn a_repeated_handover_for_blocked_registrations_waits_for_their_timeout() {
+    assert_eq!(list_blocked_handovers(WORKER_COUNT, Duration::ZERO, |_, _| {}), [2, 12, 22]);
+}
+
+#[test]
+fn a_primary_stays_while_any_registration_or_bulk_check_in_arrives() {
+    assert_eq!(list_blocked_handovers(WORKER_COUNT, Duration::ZERO, Leadership::handle_registration), [0; 0]);
+    let check_in = |primary: &mut Leadership, now| primary.handle_bulk_contact(now, "0".into());
+    assert_eq!(list_blocked_handovers(WORKER_COUNT, Duration::ZERO, check_in), [0; 0]);
+}
+
+#[test]
+fn blocked_registrations_cause_no_handover_that_could_be_reversed() {
+    assert_eq!(list_blocked_handovers(WORKER_COUNT / 2, Duration::ZERO, |_, _| {}), [0; 0]);
+    assert_eq!(list_blocked_handovers(WORKER_COUNT, SLOW_DISK, |_, _| {}), [0; 0]);
+}
+
 mod known_issues {
     use super::*;
 

@@ -77,7 +77,7 @@ use self::storage::store::{BlobStore, DiskLimits};
 use self::utilization::{UtilizationMeter, create_meter};
 use self::view::{View, wait_for_value};
 use crate::api::{CountBitFlips, Forward, SetMemoryFault};
-use crate::check_in::{Clock, run_check_ins};
+use crate::check_in::{Clock, run_bulk_check_ins, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
@@ -332,6 +332,14 @@ impl Worker {
             shared.clock.clone(),
             move || view.get_directory(Side::Own).members.len(),
             move || WorkerCondition { is_active: *state.borrow() == WorkerState::Active, has_space: store.has_space() },
+        ));
+        let [directory_view, session_view] = [(); 2].map(|()| shared.view.clone());
+        loops.spawn(run_bulk_check_ins(
+            shared.client.clone(),
+            identity.info.address.clone(),
+            identity.deployment.get_profile(identity.party).coordinators.clone(),
+            move || directory_view.get_directory(Side::Own).members.len(),
+            move || session_view.is_disconnected() && session_view.get_state() == WorkerState::Active,
         ));
         loops.spawn(page_store.run());
         loops.spawn(network.run_probes());

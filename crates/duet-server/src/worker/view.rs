@@ -13,6 +13,9 @@ use tokio::time::Instant;
 
 use crate::Failure;
 
+/// The reason for which a worker without a session refuses uploads.
+const DISCONNECTED_REASON: &str = "the ledger is unreachable";
+
 /// Phones are told of a worker that has timed out for this long, which outlasts their requests to it.
 const DEPARTURE_NOTICE_DURATION: Duration = Duration::from_secs(60);
 
@@ -95,9 +98,15 @@ impl View {
             if let Some(status) = status {
                 let status = Arc::make_mut(status);
                 status.is_synchronized = false;
-                status.refusal = Some((ErrorCode::Unavailable, "the ledger is unreachable".into()));
+                status.refusal = Some((ErrorCode::Unavailable, DISCONNECTED_REASON.into()));
             }
         });
+    }
+
+    /// Returns whether no primary has sent a status since this worker started, or since [`Self::set_disconnected`].
+    pub(crate) fn is_disconnected(&self) -> bool {
+        let Ok(status) = self.get_status() else { return true };
+        status.refusal.as_ref().is_some_and(|(_, reason)| reason == DISCONNECTED_REASON)
     }
 
     /// Waits for at most `timeout` while sealed rounds leave no room for uploads.

@@ -1,12 +1,14 @@
 //! Workers that run, but are out of service, full, or unreachable for the other operator.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use duet_control::WorkerInfo;
 use duet_protocol::Party;
 use duet_transport::{Role, RpcError, Side};
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
@@ -17,6 +19,7 @@ use crate::system::get_time;
 use crate::topology::NodeId;
 
 const ACK_DELAY: &str = "seconds without a new upload";
+const PRIMARY_CHANGES: &str = "changes of the primary";
 
 /// The control stops the drained workers.
 #[test]
@@ -57,6 +60,95 @@ fn a_round_does_not_wait_for_workers_of_the_other_operator_whose_links_are_broke
     });
 }
 
+/// The control has only the election.
+#[test]
+fn a_new_primary_hands_over_if_no_worker_can_register() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory);
+        let primary = force_election(&mut scenario);
+        blocked_addresses.lock().extend(has_trigger.then(|| primary.get_address()));
+        measure_max_upload_wait(&mut scenario)
+    });
+}
+
+/// The control has only the election.
+#[test]
+fn a_primary_stays_if_no_worker_can_register_with_any_coordinator() {
+    assert_within_limit(PRIMARY_CHANGES, 0, |directory, has_trigger| {
+        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory);
+        force_election(&mut scenario);
+        let coordinators = scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator);
+        blocked_addresses.lock().extend(coordinators.iter().filter(|_| has_trigger).map(|id| id.get_address()));
+        count_primary_changes(&mut scenario, 40, |_, _| {})
+    });
+}
+
+/// The primary is cut from one worker. Of the others, one is usable, and one alternates every 3 s. In the control it stays usable.
+#[test]
+fn a_disk_that_fills_repeatedly_moves_the_leadership_at_most_once() {
+    assert_within_limit(PRIMARY_CHANGES, 1, |directory, has_trigger| {
+        let (mut scenario, workers) = start_four_workers(directory);
+        scenario.set_disk_mode(&workers[3..], DiskMode::Full);
+        scenario.cut_links(&[scenario.world.find_primary(Party::Leader).unwrap()], &workers[..1]);
+        count_primary_changes(&mut scenario, 48, |scenario, second| {
+            let is_full = has_trigger && second % 6 >= 3;
+            scenario.set_disk_mode(&workers[1..2], if is_full { DiskMode::Full } else { DiskMode::Healthy });
+        })
+    });
+}
+
+/// As above, but the drain of the worker that the primary lacks is cancelled too.
+#[test]
+fn drains_that_are_cancelled_repeatedly_move_the_leadership_at_most_once() {
+    assert_within_limit(PRIMARY_CHANGES, 1, |directory, has_trigger| {
+        let (mut scenario, workers) = start_four_workers(directory);
+        scenario.cut_links(&[scenario.world.find_primary(Party::Leader).unwrap()], &workers[..1]);
+        count_primary_changes(&mut scenario, 48, |scenario, second| {
+            let drained = if has_trigger { &workers[second as usize / 3 % 3..][..2] } else { &[] };
+            scenario.world.settings[Party::Leader as usize].lock().draining_addresses =
+                drained.iter().map(|worker| worker.get_address()).collect();
+        })
+    });
+}
+
+/// Returns a running scenario, and a list of the addresses to which the workers' bulk calls are dropped.
+fn start_with_bulk_filter(directory: &Path) -> (Scenario, Arc<Mutex<Vec<String>>>) {
+    let blocked_addresses = Arc::<Mutex<Vec<String>>>::default();
+    let addresses = blocked_addresses.clone();
+    let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+        if call.is_bulk && addresses.lock().contains(&call.address) {
+            return futures::future::pending().boxed();
+        }
+        endpoint.send(Message::Rpc(call)).boxed()
+    });
+    scenario.run_for(10);
+    (scenario, blocked_addresses)
+}
+
+/// Stops the leader's primary, and returns its successor before any worker has registered with that.
+fn force_election(scenario: &mut Scenario) -> NodeId {
+    let primary = scenario.world.find_primary(Party::Leader).unwrap();
+    set_down(scenario, &[primary], true);
+    loop {
+        scenario.run_until(get_time() + Duration::from_nanos(1));
+        if let Some(successor) = scenario.world.find_primary(Party::Leader) {
+            return successor;
+        }
+    }
+}
+
+/// Runs for `seconds`, calls `update` before each, and returns how often the leader's primary changed.
+fn count_primary_changes(scenario: &mut Scenario, seconds: u64, update: impl Fn(&mut Scenario, u64)) -> u64 {
+    let mut primaries = Vec::from_iter(scenario.world.find_primary(Party::Leader));
+    for second in 0..seconds {
+        update(scenario, second);
+        scenario.run_for(1);
+        primaries.extend(scenario.world.find_primary(Party::Leader));
+    }
+    primaries.dedup();
+    primaries.len() as u64 - 1
+}
+
 fn start_four_workers(directory: &Path) -> (Scenario, Vec<NodeId>) {
     let mut scenario = Scenario::start(directory, Options::default());
     scenario.run_for(10);
@@ -72,10 +164,15 @@ fn measure_handover_with_disks(directory: &Path, mode: DiskMode) -> u64 {
     measure_handover(&mut scenario, workers[0])
 }
 
-/// Cuts the leader's primary from `worker`, and returns the longest wait for an upload. The primary may change only once.
+/// Cuts the leader's primary from `worker`, and then does as [`measure_max_upload_wait`].
 fn measure_handover(scenario: &mut Scenario, worker: NodeId) -> u64 {
+    scenario.cut_links(&[scenario.world.find_primary(Party::Leader).unwrap()], &[worker]);
+    measure_max_upload_wait(scenario)
+}
+
+/// Returns the longest of 20 waits for an upload. The leader's primary may change only once.
+fn measure_max_upload_wait(scenario: &mut Scenario) -> u64 {
     let mut primaries = vec![scenario.world.find_primary(Party::Leader).unwrap()];
-    scenario.cut_links(&primaries, &[worker]);
     let measure_wait = |_| {
         let wait_seconds = measure_upload_wait(scenario);
         primaries.extend(scenario.world.find_primary(Party::Leader));
