@@ -64,7 +64,7 @@ fn a_round_does_not_wait_for_workers_of_the_other_operator_whose_links_are_broke
 #[test]
 fn a_new_primary_hands_over_if_no_worker_can_register() {
     assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
-        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory);
+        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory, 4, 4);
         let primary = force_election(&mut scenario);
         blocked_addresses.lock().extend(has_trigger.then(|| primary.get_address()));
         measure_max_upload_wait(&mut scenario)
@@ -75,7 +75,7 @@ fn a_new_primary_hands_over_if_no_worker_can_register() {
 #[test]
 fn a_primary_stays_if_no_worker_can_register_with_any_coordinator() {
     assert_within_limit(PRIMARY_CHANGES, 0, |directory, has_trigger| {
-        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory);
+        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory, 4, 4);
         force_election(&mut scenario);
         let coordinators = scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator);
         blocked_addresses.lock().extend(coordinators.iter().filter(|_| has_trigger).map(|id| id.get_address()));
@@ -111,12 +111,19 @@ fn drains_that_are_cancelled_repeatedly_move_the_leadership_at_most_once() {
     });
 }
 
-/// Returns a running scenario, and a list of the addresses to which the workers' bulk calls are dropped.
-fn start_with_bulk_filter(directory: &Path) -> (Scenario, Arc<Mutex<Vec<String>>>) {
+/// Returns a running scenario, and a list of the addresses to which the bulk calls of the leader's first
+/// `blocked_count` workers are dropped.
+fn start_with_bulk_filter(
+    directory: &Path,
+    worker_count: usize,
+    blocked_count: usize,
+) -> (Scenario, Arc<Mutex<Vec<String>>>) {
     let blocked_addresses = Arc::<Mutex<Vec<String>>>::default();
     let addresses = blocked_addresses.clone();
-    let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
-        if call.is_bulk && addresses.lock().contains(&call.address) {
+    let blocked = Vec::from_iter((0..blocked_count).map(|index| NodeId::new(Party::Leader, Role::Worker, index)));
+    let options = Options { worker_count, ..Options::default() };
+    let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+        if call.is_bulk && blocked.contains(&endpoint.source) && addresses.lock().contains(&call.address) {
             return futures::future::pending().boxed();
         }
         endpoint.send(Message::Rpc(call)).boxed()
@@ -211,6 +218,19 @@ fn start_with_blocked_workers(directory: &Path, worker_count: usize, blocked_cou
 
 mod known_issues {
     use super::*;
+
+    /// The control has only the election.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds without a new upload")]
+    fn a_new_primary_hands_over_if_one_of_two_workers_cannot_register() {
+        assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+            let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory, 2, 1);
+            let primary = force_election(&mut scenario);
+            blocked_addresses.lock().extend(has_trigger.then(|| primary.get_address()));
+            measure_max_upload_wait(&mut scenario)
+        });
+    }
 
     /// Only a primary ends a cordon. In the control the disk is repaired before the cut.
     #[test]
