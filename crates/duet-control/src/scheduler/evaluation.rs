@@ -213,6 +213,7 @@ impl Evaluation {
         let late_workers = Vec::from_iter(waits.filter(is_late).map(|(worker, _)| worker));
         work.timeout_count += u32::from(!late_workers.is_empty());
         for &worker in &late_workers {
+            self.deadline.record_late_worker();
             // These limits can rest on old waits or on none. The repetition measures current ones for the next round.
             if awaited_workers.contains(&worker) || only_evaluator == Some(worker) {
                 self.deadline.clear_earlier_waits();

@@ -19,12 +19,17 @@ pub(super) struct EvaluationDeadline {
     waits: BTreeMap<WorkerId, Duration>,
     /// The same in the last round that had a wait for the worker.
     earlier_waits: BTreeMap<WorkerId, Duration>,
+    /// Whether a worker was late in this round. The repetition then shows whether `earlier_waits` are still typical.
+    has_late_worker: bool,
 }
 
 impl EvaluationDeadline {
     /// Begins the next round, and forgets the workers that do not satisfy `is_active`.
     pub(super) fn start_round(&mut self, is_active: impl Fn(WorkerId) -> bool) {
         self.start_times.clear();
+        if std::mem::take(&mut self.has_late_worker) && !self.waits.is_empty() {
+            self.clear_earlier_waits();
+        }
         self.earlier_waits.append(&mut self.waits);
         self.earlier_waits.retain(|worker, _| is_active(*worker));
     }
@@ -43,6 +48,11 @@ impl EvaluationDeadline {
             let wait = self.waits.entry(worker).or_default();
             *wait = now.saturating_sub(start_time).max(*wait);
         }
+    }
+
+    /// Lets only this round's waits set the next round's limit, so that passes that have become long cordon no worker.
+    pub(super) fn record_late_worker(&mut self) {
+        self.has_late_worker = true;
     }
 
     /// Forgets the waits of earlier rounds.

@@ -100,6 +100,25 @@ fn a_worker_that_is_late_in_two_consecutive_rounds_is_cordoned() {
     }
 }
 
+/// Workers 1 and 2 are fast in rounds 1 and 2. From then on, a batch takes about 4 s on any worker.
+#[test]
+fn a_worker_is_not_late_again_if_the_repetition_took_as_long() {
+    let mut harness = Harness::new(1);
+    (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
+    let cases = [(0, SETTLING_MS, vec![]), (1, 200, vec![]), (2, 200, vec![]), (0, 4000, vec![0]), (0, 4000, vec![])];
+    for (round, (claimant, duration_ms, expected_discards)) in (0..).map(Round).zip(cases) {
+        let segment = harness.pair.get_chain().get_batches()[&round][0].segment;
+        harness.report_event(claimant, AggregationEvent::Claimed(segment, 32));
+        let commands = harness.run_for(duration_ms);
+        assert_eq!(list_discards(&commands), expected_discards, "round {round}");
+        let repeater = list_assignments(&commands).into_iter().map(|(number, _)| number).find(|n| *n != claimant);
+        harness.run_for(if repeater.is_some() { 2000 } else { 0 });
+        harness.report_event(repeater.unwrap_or(claimant), AggregationEvent::Evaluated(round, 0));
+        harness.pair.publish_version();
+        harness.pair.fill_round();
+    }
+}
+
 /// Leaves one repair of a sealed list unanswered, and every repetition of it. Returns the number of further workers that
 /// get it in time.
 fn count_repeated_list_repairs(worker_count: u64) -> usize {
