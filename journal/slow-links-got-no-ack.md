@@ -22,3 +22,5 @@ The limits on memory and on requests are unchanged. On a link that has shown lon
 
 **Still open.** The phone's limit on silence grows with the delays that it has seen. A retransmission that takes over three times the longest of them, plus 4.5 s, still ends the attempt.
 A longer fixed limit would make every paused worker cost as much, so none was tried. `an_upload_outlasts_a_retransmission_before_its_first_pong` is expected to fail.
+A second such tester met that limit without packet loss, in 12 of 12 retries after a refusal at 12 to 16 kbit/s. The phone's TCP acks queue behind its own body, so the worker's TCP
+times out. That cost about 105 KB and 45 s. Counting the worker's TCP acks as a sign of life was not tried.
