@@ -86,7 +86,10 @@ impl FailureDetector {
     /// Being cut off is evidence against the worker `id` only while the other operator answers another worker.
     fn record_peer_links(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
         if !load.is_cut_off {
-            self.cut_off_workers.remove(&id);
+            // Separate outages must not add up to one that persists.
+            if self.cut_off_workers.remove(&id).is_some() {
+                self.evidence.remove(&Accusation { target: id, fault: Fault::PeerUnreachable, reporter: None });
+            }
             if load.has_peer_answer {
                 let period = self.peer_answer_period.filter(|(_, time)| now < *time + TIMING.fault_confirmation_time);
                 self.peer_answer_period = Some((period.map_or(now, |(first_time, _)| first_time), now));

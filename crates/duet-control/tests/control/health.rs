@@ -56,6 +56,20 @@ fn create_load(disk_time_ms: u32, stall_ms: u32) -> WorkerLoad {
     WorkerLoad { disk_time_ms, stall_ms, ..WorkerLoad::default() }
 }
 
+/// Worker 0 notices the end of each outage a second after the others.
+#[test]
+fn separate_short_outages_between_the_operators_cordon_nobody() {
+    let mut harness = Harness::new(4);
+    let create_load = |is_cut_off| WorkerLoad { is_cut_off, has_peer_answer: !is_cut_off, ..WorkerLoad::default() };
+    for _ in 0..10 {
+        harness.run_with_loads(SECOND, |number| create_load(number == 0));
+        harness.run_with_loads(2 * SECOND, |_| create_load(false));
+        assert_eq!(harness.list_faults(), []);
+    }
+    harness.run_with_loads(4 * SECOND, |number| create_load(number == 0));
+    assert_eq!(harness.list_faults(), [(0, Fault::PeerUnreachable)]);
+}
+
 #[test]
 fn a_time_far_above_the_peers_cordons_a_worker_once_it_persists() {
     let mut harness = Harness::new(5);

@@ -161,6 +161,43 @@ fn measure_publication_gap(scenario: &mut Scenario) -> u64 {
 
 mod known_issues {
     use super::*;
+    use crate::publication::set_down;
+
+    /// The helper loses 14 of 16 workers. The trigger also stops its coordinators, so the leader's directory stays old.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "healthy workers that are cordoned")]
+    fn the_loss_of_most_of_the_other_operators_nodes_cordons_nobody() {
+        assert_within_limit("healthy workers that are cordoned", 0, |directory, has_trigger| {
+            let mut scenario = Scenario::start(directory, Options { worker_count: 16, ..Options::default() });
+            scenario.run_for(FAULT_START_SECONDS);
+            let mut nodes = scenario.list_workers(Party::Helper).split_off(2);
+            if has_trigger {
+                nodes.extend(scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator));
+            }
+            set_down(&mut scenario, &nodes, true);
+            scenario.run_for(20);
+            let workers = scenario.list_workers(Party::Leader);
+            workers.into_iter().filter(|worker| scenario.get_cordon(*worker).is_some()).count() as u64
+        });
+    }
+
+    /// The trigger stops the primary a second after two workers have lost their outbound links.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "seconds with a wrong set of cordons")]
+    fn a_new_primary_cordons_workers_without_outbound_links_in_time() {
+        assert_within_limit(WRONG_STATES, 8, |directory, has_trigger| {
+            let (mut scenario, group) = start_blocked_group(directory, 2, &PARTIES);
+            scenario.run_for(1);
+            if has_trigger {
+                let primary = scenario.world.find_primary(Party::Leader).unwrap();
+                set_down(&mut scenario, &[primary], true);
+            }
+            scenario.run_for(4);
+            4 + count_wrong_seconds(&mut scenario, &group, 30)
+        });
+    }
 
     /// In the control no upload arrives until the smaller zone is cordoned.
     #[test]
