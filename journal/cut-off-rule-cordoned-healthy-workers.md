@@ -12,5 +12,8 @@ together with its quorum gave up to 14 cordons at the leader. Acks fell by at mo
 **Still open.** No fix was tried for the second case, in which the primary sees the same reports as for a worker without outbound links. A new primary also
 starts the rule's 7 s again, which left 14.5 s between publications.
 
+A reviewer that is a language model found by reading that the fix also ends the evidence when a new neighbor's link is still unchecked, or a route through a proxy returns.
+Such a change every 3 s prevents the cordon. Requiring an answer too was not tried. `a_worker_that_is_cut_off_is_cordoned_while_its_neighbors_change` is expected to fail.
+
 **Tests.** `separate_short_outages_between_the_operators_cordon_nobody`. `the_loss_of_most_of_the_other_operators_nodes_cordons_nobody` and
 `a_new_primary_cordons_workers_without_outbound_links_in_time` are expected to fail.

@@ -353,3 +353,23 @@ fn a_split_keeps_its_larger_side_although_one_of_its_workers_reports_nothing() {
     }
     assert_eq!([0, 1, 2, 3, 4].map(|id| detector.get_fault(WorkerId(id)).is_some()), [true, true, false, false, false]);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Worker 0 never gets an answer. Every 3 s it has a new neighbor, whose link counts as working until it is checked.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the worker that is cut off is not cordoned")]
+    fn a_worker_that_is_cut_off_is_cordoned_while_its_neighbors_change() {
+        let mut harness = Harness::new(4);
+        for is_cut_off in [true, false].repeat(10) {
+            harness.run_with_loads(3 * SECOND / 2, |number| WorkerLoad {
+                is_cut_off: is_cut_off && number == 0,
+                has_peer_answer: number != 0,
+                ..WorkerLoad::default()
+            });
+        }
+        assert_eq!(harness.list_faults(), [(0, Fault::PeerUnreachable)], "the worker that is cut off is not cordoned");
+    }
+}
