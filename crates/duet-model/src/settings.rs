@@ -53,10 +53,13 @@ pub struct Settings {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
-    /// The SDK's rule. The [`Guard`](crate::Guard) reverses changes that this rule does not make.
+    /// The SDK's rating rule, which minimizes the error of predicted ratings. It is the rule of every file that names none.
+    #[serde(alias = "rating")]
     BuiltIn,
     /// The app computes its own updates. Their bounds are unknown, so there is no guard.
     AppSupplied,
+    /// The SDK's ranking rule, which learns which tracks the same listeners choose.
+    Ranking,
 }
 
 impl std::fmt::Display for Rule {
@@ -132,6 +135,8 @@ impl Settings {
         require(unit.is_power_of_two() && unit <= MAX_UNIT, "unit", unit.into(), "1, 2, 4, 8, 16, 32 or 64")?;
         if let Some(noise) = &self.noise {
             noise.validate()?;
+            let requirement = "absent with rule=ranking: the differential-privacy mode needs the rating rule";
+            require(self.rule != Rule::Ranking, "noise_multiplier", noise.noise_multiplier, requirement)?;
         }
         if u64::from(max_round_size) * (u64::from(max_staleness) + 1) > MAX_UPLOADS_IN_FLIGHT {
             return Err(Error::PossibleOverflow { max_round_size, max_staleness });
@@ -206,6 +211,7 @@ mod tests {
             ("unit", Settings { unit: 12, ..Settings::default() }),
             ("unit", Settings { unit: 128, ..Settings::default() }),
             ("noise_multiplier", Settings { noise: noise(0.0, 10), ..Settings::default() }),
+            ("noise_multiplier", Settings { noise: noise(1.0, 10), rule: Rule::Ranking, ..Settings::default() }),
             ("max_session_count", Settings { noise: noise(1.0, 0), ..Settings::default() }),
         ] {
             let message = settings.validate(1_000, 16).unwrap_err().to_string();

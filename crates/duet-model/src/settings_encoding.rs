@@ -1,7 +1,7 @@
 //! The canonical encoding of [`Settings`], which the deployment ID hashes.
 //!
 //! It is the Borsh encoding of the fields in order, with two exceptions that keep the IDs of deployments from before
-//! `rule` and `unit` were settings. The built-in rule and [`MAX_UNIT`] are omitted. Other values precede `noise`, in that
+//! `rule` and `unit` were settings. The rating rule and [`MAX_UNIT`] are omitted. Other values precede `noise`, in that
 //! order, under tags that no `Option` starts with.
 
 use std::io::{self, Read, Write};
@@ -12,13 +12,16 @@ use crate::{MAX_UNIT, Rule, Settings};
 
 const UNIT_TAG: u8 = 2;
 const APP_RULE_TAG: u8 = 3;
+const RANKING_RULE_TAG: u8 = 4;
 
 impl BorshSerialize for Settings {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { rating_mean, rating_deviation, min_rating, max_rating, rounds_per_epoch, unit, noise, rule } = self;
         (rating_mean, rating_deviation, min_rating, max_rating, rounds_per_epoch).serialize(writer)?;
-        if *rule == Rule::AppSupplied {
-            APP_RULE_TAG.serialize(writer)?;
+        match rule {
+            Rule::BuiltIn => {}
+            Rule::AppSupplied => APP_RULE_TAG.serialize(writer)?,
+            Rule::Ranking => RANKING_RULE_TAG.serialize(writer)?,
         }
         if *unit != MAX_UNIT {
             (UNIT_TAG, unit).serialize(writer)?;
@@ -33,6 +36,7 @@ impl BorshDeserialize for Settings {
             BorshDeserialize::deserialize_reader(reader)?;
         let (rule, tag) = match tag {
             APP_RULE_TAG => (Rule::AppSupplied, u8::deserialize_reader(reader)?),
+            RANKING_RULE_TAG => (Rule::Ranking, u8::deserialize_reader(reader)?),
             tag => (Rule::BuiltIn, tag),
         };
         let (unit, noise) = match tag {
@@ -65,7 +69,7 @@ mod tests {
     #[test]
     fn every_value_has_exactly_one_encoding() {
         for (noise, unit) in NOISES.iter().flat_map(|noise| [1, 8, 64].map(|unit| (noise.clone(), unit))) {
-            for rule in [Rule::BuiltIn, Rule::AppSupplied] {
+            for rule in [Rule::BuiltIn, Rule::AppSupplied, Rule::Ranking] {
                 let settings = Settings { unit, noise: noise.clone(), rule, ..Settings::default() };
                 assert_eq!(borsh::from_slice::<Settings>(&borsh::to_vec(&settings).unwrap()).unwrap(), settings);
             }

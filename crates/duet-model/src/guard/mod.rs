@@ -31,7 +31,7 @@ impl Guard {
     /// Returns the guard of a deployment, or `None` if its app supplies the rule. An upload in round `n` was trained with
     /// `settings`, on one of the `max_staleness` versions up to `n`.
     pub fn from_settings(settings: &Settings, max_staleness: u32) -> Option<Self> {
-        (settings.rule == Rule::BuiltIn).then(|| Self {
+        (settings.rule != Rule::AppSupplied).then(|| Self {
             limits: Limits::from_settings(settings),
             bounds: RuleBounds::from_settings(settings),
             max_staleness: max_staleness.max(1).into(),
