@@ -9,9 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Call, Reply};
 use crate::PrimaryClient;
-use crate::api::ExecuteCalls;
+use crate::api::{Call, ExecuteCalls, Reply};
 
 pub(crate) struct Forwarder {
     primary: Arc<PrimaryClient>,

@@ -4,13 +4,11 @@
 //!
 //! A gateway holds no state. A worker may change its gateway, or call the primary itself, between any two calls.
 
-mod batch;
 mod forwarder;
 mod uplink;
 
 use std::time::Duration;
 
-pub use batch::{Call, Replies, Reply};
 use duet_control::{Member, WorkerDirectory};
 pub(crate) use forwarder::Forwarder;
 pub(crate) use uplink::Uplink;

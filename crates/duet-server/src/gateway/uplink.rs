@@ -9,10 +9,9 @@ use duet_transport::RpcError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::batch::ForwardedMethod;
 use super::{Forwarder, list_gateways};
 use crate::PrimaryClient;
-use crate::api::Forward;
+use crate::api::{Forward, ForwardedMethod};
 use crate::primary::retry_call;
 use crate::worker::Network;
 

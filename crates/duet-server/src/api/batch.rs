@@ -5,10 +5,21 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::WorkerCommand;
+use duet_transport::RpcError;
 
-use crate::api::{
-    ConfirmVersion, GetOpeningSeed, GetVersion, LocateBlob, PollCommands, PrimaryMethod, Register, Report, Submit,
-};
+use super::archive::GetVersion;
+use super::blobs::LocateBlob;
+use super::cosigning::ConfirmVersion;
+use super::ingest::Submit;
+use super::method::{PrimaryMethod, WORKER, define_methods};
+use super::sessions::{GetOpeningSeed, PollCommands, Register, Report};
+
+define_methods! {
+    /// Passes a call to the primary in this worker's next batch.
+    Worker Forward { call: Call } -> Result<Reply, RpcError>, callers: [WORKER];
+    /// Executes a gateway's batch. A [`PollCommands`] call in it is answered at once.
+    Primary ExecuteCalls { calls: Vec<Call> } -> Replies, callers: [WORKER];
+}
 
 /// A call that a gateway can forward.
 pub(crate) trait ForwardedMethod: PrimaryMethod {

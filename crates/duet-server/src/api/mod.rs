@@ -1,0 +1,35 @@
+//! Every call between nodes, with who may make it.
+//!
+//! Only a primary executes a [`PrimaryMethod`]. Other coordinators answer `None`.
+
+mod admin;
+mod archive;
+mod batch;
+mod blobs;
+mod coordinators;
+mod cosigning;
+mod fetch;
+mod ingest;
+mod links;
+mod method;
+mod outcomes;
+mod sessions;
+mod status;
+mod sums;
+
+pub use admin::*;
+pub use archive::*;
+pub use batch::*;
+pub use blobs::*;
+pub use coordinators::*;
+pub use cosigning::*;
+pub use fetch::*;
+pub use ingest::*;
+pub use links::*;
+pub use method::*;
+pub use outcomes::*;
+pub use sessions::*;
+pub use status::*;
+pub use sums::*;
+
+pub use crate::record_page::RecordPage;
