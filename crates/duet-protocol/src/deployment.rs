@@ -1,5 +1,6 @@
 //! The public files that the two operators exchange, and the deployment that they define together.
 
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,7 +8,7 @@ use duet_dpf::{Catalog, TILE_ROWS};
 use serde::{Deserialize, Serialize};
 
 use crate::record::VerifiedHeaders;
-use crate::{Digest, Domain, Error, IssuerKey, Party, PublicKey, hash_value};
+use crate::{Digest, Domain, Error, IssuerKey, ParameterOptions, Party, PublicKey, hash_value};
 
 /// The format version of a [`Profile`].
 pub const PROFILE_VERSION: u32 = 1;
@@ -19,7 +20,7 @@ const MAX_STALENESS_LIMIT: u32 = 64;
 
 /// The settings that both operators must choose identically. The deployment ID hashes their first values, and
 /// only the [`MutableParameters`](crate::MutableParameters) can change later.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// The number of rows in the table, reserved rows included.
@@ -40,6 +41,47 @@ pub struct Parameters {
     /// The settings of the phones' training rule.
     #[serde(default = "duet_model::Settings::create_with_max_unit")]
     pub learning: duet_model::Settings,
+    /// The settings that have a default.
+    #[serde(default, skip_serializing_if = "ParameterOptions::is_empty")]
+    pub options: ParameterOptions,
+}
+
+impl BorshSerialize for Parameters {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            catalog_rows,
+            seed,
+            min_round_size,
+            max_round_size,
+            max_staleness,
+            initial_model_hash,
+            learning,
+            options,
+        } = self;
+        options.write_with_field(*catalog_rows, writer)?;
+        BorshSerialize::serialize(
+            &(seed, min_round_size, max_round_size, max_staleness, initial_model_hash, learning),
+            writer,
+        )
+    }
+}
+
+impl BorshDeserialize for Parameters {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (options, catalog_rows) = ParameterOptions::read_with_field(reader)?;
+        let (seed, min_round_size, max_round_size, max_staleness, initial_model_hash, learning) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            catalog_rows,
+            seed,
+            min_round_size,
+            max_round_size,
+            max_staleness,
+            initial_model_hash,
+            learning,
+            options,
+        })
+    }
 }
 
 impl Parameters {
@@ -53,6 +95,7 @@ impl Parameters {
             max_staleness: Self::get_default_staleness(),
             initial_model_hash: None,
             learning: duet_model::Settings::default(),
+            options: ParameterOptions::default(),
         }
     }
 

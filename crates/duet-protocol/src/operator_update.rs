@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
-use std::io;
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +10,7 @@ use duet_dpf::Row;
 use duet_model::{Rule, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Error, Parameters, UploadId, Version, hash_value};
+use crate::{Digest, Domain, Error, ParameterOptions, Parameters, UploadId, Version, hash_value};
 
 /// The first byte of an encoded [`UpdatePart`].
 const PART_FORMAT_VERSION: u8 = 1;
@@ -48,7 +48,7 @@ impl OperatorChanges {
 }
 
 /// The [`Parameters`] that the operators can change together while a deployment runs.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MutableParameters {
     /// See [`Parameters::min_round_size`].
     pub min_round_size: u32,
@@ -62,6 +62,27 @@ pub struct MutableParameters {
     pub rating_deviation: f64,
     /// See [`Settings::rule`].
     pub rule: Rule,
+    /// The settings that have a default.
+    #[serde(default, skip_serializing_if = "ParameterOptions::is_empty")]
+    pub options: ParameterOptions,
+}
+
+impl BorshSerialize for MutableParameters {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule, options } =
+            self;
+        options.write_with_field(*min_round_size, writer)?;
+        BorshSerialize::serialize(&(max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule), writer)
+    }
+}
+
+impl BorshDeserialize for MutableParameters {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (options, min_round_size) = ParameterOptions::read_with_field(reader)?;
+        let (max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule, options })
+    }
 }
 
 // Neither encoding can represent NaN.
@@ -75,19 +96,20 @@ impl Hash for MutableParameters {
 
 impl From<&Parameters> for MutableParameters {
     fn from(parameters: &Parameters) -> Self {
-        let Parameters { min_round_size, max_round_size, .. } = *parameters;
+        let Parameters { min_round_size, max_round_size, options, .. } = *parameters;
         let Settings { rounds_per_epoch, rating_mean, rating_deviation, rule, .. } = parameters.learning;
-        Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule }
+        Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule, options }
     }
 }
 
 impl std::fmt::Display for MutableParameters {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule } = self;
+        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule, options } =
+            self;
         write!(
             formatter,
             "min_round_size={min_round_size}, max_round_size={max_round_size}, rounds_per_epoch={rounds_per_epoch}, \
-             rating_mean={rating_mean}, rating_deviation={rating_deviation}, rule={rule}"
+             rating_mean={rating_mean}, rating_deviation={rating_deviation}, rule={rule}{options}"
         )
     }
 }
@@ -106,10 +128,17 @@ impl Parameters {
 
     /// Returns these parameters with the values in `changed`, if there are any.
     pub fn apply_changes(&self, changed: Option<MutableParameters>) -> Self {
-        let MutableParameters { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule } =
-            changed.unwrap_or_else(|| self.into());
+        let MutableParameters {
+            min_round_size,
+            max_round_size,
+            rounds_per_epoch,
+            rating_mean,
+            rating_deviation,
+            rule,
+            options,
+        } = changed.unwrap_or_else(|| self.into());
         let learning = Settings { rounds_per_epoch, rating_mean, rating_deviation, rule, ..self.learning.clone() };
-        Self { min_round_size, max_round_size, learning, ..self.clone() }
+        Self { min_round_size, max_round_size, learning, options, ..self.clone() }
     }
 }
 

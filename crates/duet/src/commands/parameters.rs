@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use duet_model::Rule;
-use duet_protocol::MutableParameters;
+use duet_protocol::{MutableParameters, ParameterOptions};
 use duet_server::CosignedChange;
 
 use crate::approval::{create_approval, report_outcome};
@@ -17,6 +17,14 @@ use crate::runtime;
 #[command(after_help = "Examples:\n  duet parameters --config leader/duet.toml\n  \
     duet parameters --min-round-size 2000 --max-round-size 50000 --config leader/duet.toml")]
 pub struct Arguments {
+    #[command(flatten)]
+    values: NewValues,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+struct NewValues {
     /// No round is sealed with fewer distinct devices
     #[arg(long, value_name = "UPLOADS")]
     min_round_size: Option<u32>,
@@ -35,17 +43,23 @@ pub struct Arguments {
     /// Which training rule the phones run: built_in, or app_supplied, which turns the plausibility guard off
     #[arg(long, value_parser = parse_rule)]
     rule: Option<Rule>,
-    #[command(flatten)]
-    config: ConfigArgument,
 }
 
-impl Arguments {
-    fn has_values(&self) -> bool {
-        let Self { min_round_size, max_round_size, rounds_per_epoch, rating_mean, rating_deviation, rule, config: _ } =
-            self;
-        min_round_size.or(*max_round_size).or(*rounds_per_epoch).is_some()
-            || rating_mean.or(*rating_deviation).is_some()
-            || rule.is_some()
+impl NewValues {
+    fn apply_to(&self, current: MutableParameters) -> MutableParameters {
+        MutableParameters {
+            min_round_size: self.min_round_size.unwrap_or(current.min_round_size),
+            max_round_size: self.max_round_size.unwrap_or(current.max_round_size),
+            rounds_per_epoch: self.rounds_per_epoch.unwrap_or(current.rounds_per_epoch),
+            rating_mean: self.rating_mean.unwrap_or(current.rating_mean),
+            rating_deviation: self.rating_deviation.unwrap_or(current.rating_deviation),
+            rule: self.rule.unwrap_or(current.rule),
+            options: self.get_options().merge(current.options),
+        }
+    }
+
+    fn get_options(&self) -> ParameterOptions {
+        ParameterOptions::default()
     }
 }
 
@@ -58,17 +72,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let admin = arguments.config.open_admin()?;
         let status = admin.get_synchronized_status().await?.changes;
         let current = status.parameters;
-        let parameters = MutableParameters {
-            min_round_size: arguments.min_round_size.unwrap_or(current.min_round_size),
-            max_round_size: arguments.max_round_size.unwrap_or(current.max_round_size),
-            rounds_per_epoch: arguments.rounds_per_epoch.unwrap_or(current.rounds_per_epoch),
-            rating_mean: arguments.rating_mean.unwrap_or(current.rating_mean),
-            rating_deviation: arguments.rating_deviation.unwrap_or(current.rating_deviation),
-            rule: arguments.rule.unwrap_or(current.rule),
-        };
+        let parameters = arguments.values.apply_to(current);
         // Even values that are in force conflict with a pending or agreed change, which may replace them.
         let approval = create_approval(&status, CosignedChange::SetParameters(parameters));
-        if parameters == current && (approval.is_ok() || !arguments.has_values()) {
+        if parameters == current && (approval.is_ok() || arguments.values == NewValues::default()) {
             println!("In force: {current}.");
             return Ok(());
         }
