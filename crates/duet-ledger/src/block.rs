@@ -123,7 +123,7 @@ impl BlockBody {
     pub(crate) fn compute_hash(&self) -> Digest {
         match self.rules {
             Rules::V1 => hash_value(Domain::BlockBody, &v1::BlockBody::from(self.clone())),
-            Rules::V2 | Rules::V3 => hash_value(Domain::VersionedBlockBody, self),
+            _ => hash_value(Domain::VersionedBlockBody, self),
         }
     }
 }

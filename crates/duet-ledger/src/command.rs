@@ -21,8 +21,6 @@ pub enum Command {
     Commit(Box<CosignedHeader>),
     /// Replaces the chain with the other operator's, which is longer or has another last block, and drops the pending block.
     Adopt(Box<Checkpoint>),
-    /// Changes the operator's settings without a revision. Only logs of formats 1 and 2 hold it.
-    Configure(Change),
     /// Adds records from the other operator that an adopted checkpoint omitted.
     Backfill(Vec<Arc<SignedVersion>>),
     /// Applies the primary's retention from now on. What an earlier one has deleted stays deleted.

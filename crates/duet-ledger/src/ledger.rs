@@ -12,13 +12,12 @@
 //! The primary logs only commands that [`Ledger::validate`] accepts. Such a command can fail later only because another
 //! one got ahead of it. Any other failure shows that this replica no longer computes what was signed.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use duet_protocol::{BlockHeader, CosignedHeader, Deployment, Party, Signature, Signed, SigningKey};
+use duet_protocol::{BlockHeader, CosignedHeader, Deployment, Party, Signed, SigningKey};
 use parking_lot::Mutex;
 
-use crate::format::{Snapshot, Stored, v1};
+use crate::format::{Format1State, Snapshot, Stored};
 use crate::{
     AckedBlock, Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError,
     LedgerSnapshot, LogEntry, Policy, Proposal, RoundAge, Rules, Settings,
@@ -31,17 +30,13 @@ pub struct Ledger {
     identity_key: SigningKey,
     chain: Chain,
     pending: Option<Arc<(Proposal, Block)>>,
-    settings: Settings,
+    pub(crate) settings: Settings,
     round_age: RoundAge,
     confirmed_block: Option<AckedBlock>,
     /// The block that [`Ledger::validate`] executed last, so that a primary executes each block once, and without
     /// excluding readers.
     validated_block: Arc<Mutex<Option<Block>>>,
-    /// The helper's signatures of the blocks that entries of format 1 have committed.
-    format_1_signatures: HashSet<Signature>,
-    /// A commit of format 1 that fits no known block, with the chain's height then. It was either repeated from before
-    /// the snapshot, or shows that the pending block diverges.
-    unmatched_commit: Option<(u64, Signature)>,
+    pub(crate) format_1: Format1State,
 }
 
 impl Ledger {
@@ -56,8 +51,7 @@ impl Ledger {
             round_age: RoundAge::default(),
             confirmed_block: None,
             validated_block: Arc::default(),
-            format_1_signatures: HashSet::new(),
-            unmatched_commit: None,
+            format_1: Format1State::default(),
         }
     }
 
@@ -122,10 +116,7 @@ impl Ledger {
             Command::Commit(head) => self.match_pending(head).map(drop),
             Command::Adopt(checkpoint) => self.check_checkpoint(checkpoint),
             Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
-            Command::Configure(_)
-            | Command::ChangeSetting(..)
-            | Command::MergeSettings(_)
-            | Command::ConfirmWithdrawal(_) => Ok(()),
+            Command::ChangeSetting(..) | Command::MergeSettings(_) | Command::ConfirmWithdrawal(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
             Command::BackfillModels(models) => self.chain.check_models(models),
             Command::SetRetention(_)
@@ -141,13 +132,14 @@ impl Ledger {
     /// Applies an entry that Raft has committed. An entry that fails changes nothing.
     pub fn apply(&mut self, entry: impl Into<LogEntry>) -> Result<(), LedgerError> {
         let (entry, height) = (entry.into(), self.chain.get_height() + 1);
-        let is_legacy = !matches!(entry.0, Stored::Format3(_));
+        let is_legacy = matches!(entry.0, Stored::Format1(_) | Stored::Format2(_));
         let (result, is_divergence) = match entry.0 {
             _ if entry.get_author().is_some_and(|author| author != self.party) => {
                 (Err(LedgerError::WrongParty(self.party)), true)
             }
             Stored::Format1(command) => self.apply_format_1(command),
-            Stored::Format2(command) | Stored::Format3(command) => (self.apply_command(command), true),
+            Stored::Format2(command) | Stored::Format3(command) => (self.apply_format_3(command), true),
+            Stored::Current(command) => (self.apply_command(command), true),
         };
         if is_legacy {
             self.settings.set_legacy_revisions(self.chain.get_height());
@@ -163,7 +155,7 @@ impl Ledger {
         let pending = self.pending.as_ref().map(|pending| (pending.0.body.clone(), Some(pending.1.header.clone())));
         let (checkpoint, settings) = (self.chain.get_checkpoint().clone(), self.settings.clone());
         let retention = self.chain.get_retention_record().clone();
-        LedgerSnapshot(Stored::Format3(Snapshot {
+        LedgerSnapshot(Stored::Current(Snapshot {
             checkpoint,
             pending,
             settings,
@@ -185,11 +177,11 @@ impl Ledger {
             header.map_or(Ok(()), |header| check_header(&pending.1, &header)).map(|()| pending)
         });
         (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
-        (self.round_age, self.confirmed_block, self.unmatched_commit) = (round_age, confirmed_block, None);
+        (self.round_age, self.confirmed_block, self.format_1.unmatched_commit) = (round_age, confirmed_block, None);
         Ok(())
     }
 
-    fn apply_command(&mut self, command: Command) -> Result<(), LedgerError> {
+    pub(crate) fn apply_command(&mut self, command: Command) -> Result<(), LedgerError> {
         match command {
             Command::Propose(body) => {
                 self.check_no_pending()?;
@@ -217,7 +209,6 @@ impl Ledger {
                 self.pending = None;
             }
             Command::ConfirmBlock(block) => self.confirmed_block = Some(block),
-            Command::Configure(change) => self.settings.apply_legacy_change(change),
             Command::ChangeSetting(change, term_id) => self.settings.apply_change(change, term_id),
             Command::MergeSettings(settings) => self.settings.merge(&settings),
             Command::ConfirmWithdrawal(stored) => self.settings.confirm_withdrawal(&stored),
@@ -237,44 +228,6 @@ impl Ledger {
             Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }
         Ok(())
-    }
-
-    /// Returns the result of `command`, and whether a failure shows a divergence. Format 1 was logged without
-    /// validation, so its logs also hold whatever a faulty peer sent.
-    fn apply_format_1(&mut self, command: v1::Command) -> (Result<(), LedgerError>, bool) {
-        self.format_1_signatures.extend(self.chain.get_head().map(|head| head.helper_signature));
-        let height = self.chain.get_height();
-        self.unmatched_commit.take_if(|(commit_height, _)| *commit_height != height);
-        let (command, is_divergence) = match command {
-            v1::Command::Propose(body) => {
-                // The leader went on to the next block, so an unmatched commit was for the pending one.
-                if let Some(((_, signature), pending)) = self.unmatched_commit.zip(self.pending.as_ref())
-                    && let Err(error) = self.match_pending(&pending.0.attach_signature(signature))
-                {
-                    return (Err(error), true);
-                }
-                (Command::Propose(body.into()), true)
-            }
-            v1::Command::Append(body, header) => {
-                // A proposal was logged only once the chain had the block before it.
-                let skips_block = header.value.height > self.chain.get_height() + 1;
-                (Command::Append(Box::new(Proposal { body: body.into(), header: *header })), skips_block)
-            }
-            v1::Command::Commit(signature) => {
-                let Some(pending) = &self.pending else { return (Err(LedgerError::NoBlockPending), false) };
-                // A signature was verified before it was logged, so it is for the pending block or an earlier one.
-                // Ignoring it leaves the state of a leader that stopped before its commit.
-                let head = pending.0.attach_signature(signature);
-                let result = self.apply_command(Command::Commit(Box::new(head)));
-                if result.is_err() && !self.format_1_signatures.contains(&signature) {
-                    self.unmatched_commit = Some((height, signature));
-                }
-                return (result, false);
-            }
-            v1::Command::Adopt(checkpoint) => (Command::Adopt(Box::new((*checkpoint).into())), false),
-            v1::Command::Configure(change) => (Command::Configure(change), true),
-        };
-        (self.apply_command(command), is_divergence)
     }
 
     fn sign_block(&self, block: Block, body: BlockBody) -> Arc<(Proposal, Block)> {

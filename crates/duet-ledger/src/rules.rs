@@ -21,11 +21,13 @@ pub enum Rules {
     /// An upload that was trained before a co-signed change enters no round after it. A block names its primary's
     /// term, and the state lists the terms' last acked blocks. No change puts the maximum round size below the minimum.
     /// The noise of a round depends on its list.
-    #[default]
     V3 = 3,
+    /// The state records since when the open round has had an upload.
+    #[default]
+    V4 = 4,
 }
 
 impl Rules {
     /// The rules of new blocks.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 }

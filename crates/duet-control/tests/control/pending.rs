@@ -84,7 +84,9 @@ fn approve_restore(pair: &mut LedgerPair) -> BlockBody {
     let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(5))].into() };
     let approval = Arc::new(Approval { sequence_number: 0, change });
     for ledger in [&mut pair.leader, &mut pair.helper] {
-        ledger.apply(Command::Configure(Change::SetApproval(Some(approval.clone())))).unwrap();
+        ledger
+            .apply(Command::ChangeSetting(Change::SetApproval(Some(approval.clone())), duet_ledger::TermId(1)))
+            .unwrap();
     }
     let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch: 0 };
     let endorsement =
@@ -102,7 +104,7 @@ fn a_withdrawal_succeeds_only_if_it_keeps_the_change_from_being_signed() {
 
     let mut helper = pair.helper.clone();
     check_withdrawal(&helper).unwrap();
-    helper.apply(Command::Configure(Change::SetApproval(None))).unwrap();
+    helper.apply(Command::ChangeSetting(Change::SetApproval(None), duet_ledger::TermId(1))).unwrap();
     assert_eq!((check_withdrawal(&helper), check_agreement(&helper, &body)), (Ok(()), Err(Objection::Unapproved)));
 
     pair.cosign_pending_block();
@@ -123,7 +125,7 @@ fn a_pause_forbids_uploads_and_seals_unless_a_change_waits() {
         bodies.each_ref().map(|body| check_pause(&pair.helper, body, pair.helper.get_settings().is_paused).is_ok())
     };
     assert_eq!(check_bodies(&pair), [true; 3]);
-    pair.helper.apply(Command::Configure(Change::SetPaused(true))).unwrap();
+    pair.helper.apply(Command::ChangeSetting(Change::SetPaused(true), duet_ledger::TermId(1))).unwrap();
     assert_eq!(check_bodies(&pair), [false, false, true]);
     pair.commit_block(bodies[2].clone());
     assert_eq!(check_bodies(&pair), [false, true, true]);
@@ -226,7 +228,7 @@ mod known_issues {
         let body = BlockBody { rules: body.rules, ..approve_restore(&mut pair) };
         let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(6))].into() };
         let approval = Arc::new(Approval { sequence_number: 0, change: change.clone() });
-        pair.helper.apply(Command::Configure(Change::SetApproval(Some(approval)))).unwrap();
+        pair.helper.apply(Command::ChangeSetting(Change::SetApproval(Some(approval)), duet_ledger::TermId(1))).unwrap();
         pair.commit_block(body);
         let agreed = Err(WithdrawalError::Agreed(change));
         assert_ne!(check_withdrawal(&pair.helper), agreed, "a change that was never agreed counts as agreed");

@@ -39,7 +39,7 @@ impl Summary {
 
     /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
     pub(super) fn seal_change_round(&mut self) {
-        let Summary { rules, counters, extension, extension_v3 } = self;
+        let Summary { rules, counters, extension, extension_v3, .. } = self;
         if let Some(ScheduledChange { approval, round: round @ None }) = &mut extension.changes.scheduled
             && counters.open_upload_count == 0
             && !counters.are_rounds_full()

@@ -141,6 +141,9 @@ impl Execution<'_> {
             summary.extension_v3.min_base_version = self.chain.find_recent_change_version().unwrap_or_default();
             summary.extension_v3.first_round = summary.counters.open_round;
         }
+        if summary.rules < Rules::V4 && rules >= Rules::V4 {
+            summary.extension_v4.first_upload_epoch = summary.counters.epoch;
+        }
         summary.rules = summary.rules.max(rules);
     }
 
@@ -290,6 +293,9 @@ impl Execution<'_> {
         let round = self.delta.summary.counters.open_round;
         self.uploads.insert(upload.id, round);
         self.devices.insert((round, upload.device));
+        if self.has_rules(Rules::V4) && self.delta.summary.counters.open_upload_count == 0 {
+            self.delta.summary.extension_v4.first_upload_epoch = self.delta.summary.counters.epoch;
+        }
         self.delta.summary.counters.open_upload_count += 1;
         self.seal_if_at_least(self.round_size);
         round

@@ -18,6 +18,7 @@ pub(crate) struct Summary {
     pub(super) counters: Counters,
     pub(super) extension: Extension,
     pub(super) extension_v3: ExtensionV3,
+    pub(super) extension_v4: ExtensionV4,
 }
 
 /// The whole summary under [`Rules::V1`].
@@ -55,6 +56,13 @@ pub(super) struct ExtensionV3 {
     pub(super) first_round: Round,
 }
 
+/// What [`Rules::V4`] adds. Under earlier rules it keeps its default value, and is neither stored nor hashed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct ExtensionV4 {
+    /// The epoch of the open round's first upload, or of the upgrade if that is later.
+    pub(super) first_upload_epoch: u64,
+}
+
 /// The first version that was published in one hour of the ledger's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HourMark {
@@ -71,15 +79,19 @@ impl Default for Summary {
 
 impl From<Counters> for Summary {
     fn from(counters: Counters) -> Self {
-        Self { rules: Rules::V1, counters, extension: Extension::default(), extension_v3: ExtensionV3::default() }
+        let (extension, extension_v3, extension_v4) = Default::default();
+        Self { rules: Rules::V1, counters, extension, extension_v3, extension_v4 }
     }
 }
 
 impl BorshSerialize for Summary {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, counters, extension, extension_v3 } = self;
+        let Self { rules, counters, extension, extension_v3, extension_v4 } = self;
         (rules, counters, extension).serialize(writer)?;
-        if *rules >= Rules::V3 { extension_v3.serialize(writer) } else { Ok(()) }
+        if *rules >= Rules::V3 {
+            extension_v3.serialize(writer)?;
+        }
+        if *rules >= Rules::V4 { extension_v4.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -88,7 +100,9 @@ impl BorshDeserialize for Summary {
         let (rules, counters, extension) = BorshDeserialize::deserialize_reader(reader)?;
         let extension_v3 =
             if rules >= Rules::V3 { ExtensionV3::deserialize_reader(reader)? } else { ExtensionV3::default() };
-        Ok(Self { rules, counters, extension, extension_v3 })
+        let extension_v4 =
+            if rules >= Rules::V4 { ExtensionV4::deserialize_reader(reader)? } else { ExtensionV4::default() };
+        Ok(Self { rules, counters, extension, extension_v3, extension_v4 })
     }
 }
 

@@ -1,28 +1,34 @@
 //! The stored formats of log entries and snapshots. Each holds its checkpoints in the same format.
 //!
 //! A value starts with [`VERSION_MARKER`] and its format version. Format 1 has neither, and starts with a lower byte.
+//! The submodules freeze the layouts of the released formats. From format 2 on, the encoding of a block or a checkpoint
+//! depends on its rules alone.
 
+mod replay;
 pub(crate) mod v1;
 mod v2;
+mod v3;
+mod v3_retention;
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, Party};
+use duet_protocol::{BlockHeader, Party, decode, encode};
+pub(crate) use replay::Format1State;
 
 use crate::chain::RetentionRecord;
 use crate::{AckedBlock, BlockBody, Checkpoint, Command, RoundAge, Settings};
 
 const VERSION_MARKER: u8 = 0xff;
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 /// A command in the Raft log, in the format of any release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LogEntry(pub(crate) Stored<v1::Command, Command, Command>);
+pub struct LogEntry(pub(crate) Stored<v1::Command, v3::Command, v3::Command, Command>);
 
 /// The serializable form of a [`Ledger`](crate::Ledger), in the format of any release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, v2::Snapshot, Snapshot>);
+pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, v2::Snapshot, v3::Snapshot, Snapshot>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Snapshot {
@@ -36,10 +42,11 @@ pub(crate) struct Snapshot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Stored<Format1, Format2, Format3> {
+pub(crate) enum Stored<Format1, Format2, Format3, Current> {
     Format1(Format1),
     Format2(Format2),
     Format3(Format3),
+    Current(Current),
 }
 
 impl LogEntry {
@@ -49,7 +56,10 @@ impl LogEntry {
             Stored::Format1(v1::Command::Propose(_) | v1::Command::Commit(_)) => Some(Party::Leader),
             Stored::Format1(v1::Command::Append(..)) => Some(Party::Helper),
             Stored::Format1(_) => None,
-            Stored::Format2(command) | Stored::Format3(command) => match command {
+            Stored::Format2(command) | Stored::Format3(command) => {
+                Self::from(command.clone().into_current()?).get_author()
+            }
+            Stored::Current(command) => match command {
                 Command::Propose(_) | Command::Commit(_) => Some(Party::Leader),
                 Command::Append(_) => Some(Party::Helper),
                 _ => None,
@@ -62,6 +72,9 @@ impl LogEntry {
         match &self.0 {
             Stored::Format1(command) => !matches!(command, v1::Command::Propose(_) | v1::Command::Configure(_)),
             Stored::Format2(command) | Stored::Format3(command) => {
+                command.clone().into_current().is_some_and(|command| Self::from(command).has_cosigned_block())
+            }
+            Stored::Current(command) => {
                 matches!(
                     command,
                     Command::Append(_)
@@ -77,7 +90,7 @@ impl LogEntry {
 
 impl From<Command> for LogEntry {
     fn from(command: Command) -> Self {
-        Self(Stored::Format3(command))
+        Self(Stored::Current(command))
     }
 }
 
@@ -86,25 +99,27 @@ impl LedgerSnapshot {
         match self.0 {
             Stored::Format1(snapshot) => snapshot.into(),
             Stored::Format2(snapshot) => snapshot.into(),
-            Stored::Format3(snapshot) => snapshot,
+            Stored::Format3(snapshot) => snapshot.into(),
+            Stored::Current(snapshot) => snapshot,
         }
     }
 }
 
-impl<Format1: BorshSerialize, Format2: BorshSerialize, Format3: BorshSerialize> BorshSerialize
-    for Stored<Format1, Format2, Format3>
+impl<Format1: BorshSerialize, Format2: BorshSerialize, Format3: BorshSerialize, Current: BorshSerialize> BorshSerialize
+    for Stored<Format1, Format2, Format3, Current>
 {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Format1(value) => value.serialize(writer),
             Self::Format2(value) => (VERSION_MARKER, 2u8, value).serialize(writer),
-            Self::Format3(value) => (VERSION_MARKER, FORMAT_VERSION, value).serialize(writer),
+            Self::Format3(value) => (VERSION_MARKER, 3u8, value).serialize(writer),
+            Self::Current(value) => (VERSION_MARKER, FORMAT_VERSION, value).serialize(writer),
         }
     }
 }
 
-impl<Format1: BorshDeserialize, Format2: BorshDeserialize, Format3: BorshDeserialize> BorshDeserialize
-    for Stored<Format1, Format2, Format3>
+impl<Format1: BorshDeserialize, Format2: BorshDeserialize, Format3: BorshDeserialize, Current: BorshDeserialize>
+    BorshDeserialize for Stored<Format1, Format2, Format3, Current>
 {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = u8::deserialize_reader(reader)?;
@@ -113,11 +128,17 @@ impl<Format1: BorshDeserialize, Format2: BorshDeserialize, Format3: BorshDeseria
         }
         match u8::deserialize_reader(reader)? {
             2 => Format2::deserialize_reader(reader).map(Self::Format2),
-            FORMAT_VERSION => Format3::deserialize_reader(reader).map(Self::Format3),
+            3 => Format3::deserialize_reader(reader).map(Self::Format3),
+            FORMAT_VERSION => Current::deserialize_reader(reader).map(Self::Current),
             version => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!("the ledger's format version is {version}, expected 1 to {FORMAT_VERSION}"),
             )),
         }
     }
+}
+
+/// Converts a frozen `value` to today's type with the same encoding.
+fn transcode<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
+    decode(&encode(value)).expect("both types have the same encoding")
 }

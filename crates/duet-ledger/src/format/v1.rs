@@ -8,8 +8,9 @@ use duet_protocol::{
     BlockHeader, CosignedHeader, Digest, Round, SealingKeyId, Signature, Signed, SignedVersion, UploadId, Version,
 };
 
+use super::v3::Change;
 use crate::chain::Counters;
-use crate::{Attestation, Batch, Change, Manifest, Publication, Rules, Submission};
+use crate::{Attestation, Batch, Manifest, Publication, Rules, Submission};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {

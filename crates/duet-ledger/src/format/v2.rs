@@ -1,4 +1,4 @@
-//! Format 2. Its commands are a subset of today's, and the encoding of a block or a state depends on its rules alone.
+//! Format 2, whose commands are in [`super::v3`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

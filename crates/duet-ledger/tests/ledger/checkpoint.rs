@@ -15,17 +15,18 @@ use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
+pub type ExtensionV4 = (u64,);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
-/// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is `()` under earlier rules.
+/// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointFields<T = ExtensionV3> {
+pub struct CheckpointFields<T = (ExtensionV3, ExtensionV4)> {
     pub head: Option<CosignedHeader>,
     pub rules: Rules,
     pub counters: (u64, Round, u32, Version, Digest),
     pub running_hashes: [BTreeMap<u64, Digest>; 2],
     pub extension: (Round, [u32; 2], Digest, ChangeState),
-    pub extension_v3: T,
+    pub later_extensions: T,
     batches: BTreeMap<Round, Vec<Batch>>,
     pub segments: BTreeMap<u64, Vec<Digest>>,
     lists: BTreeMap<Round, Vec<UploadId>>,
@@ -65,9 +66,9 @@ fn a_removed_added_or_reordered_element_is_refused() {
         ("history", |fields| fields.history.get_mut(&Version(1)).unwrap().record.list.upload_count += 1),
         ("history", |fields| _ = fields.history.insert(Version(0), fields.history[&Version(1)].clone())),
         ("hour marks", |fields| fields.hour_marks.clear()),
-        ("summary", |fields| fields.extension_v3.0 = Version(1)),
-        ("summary", |fields| fields.extension_v3.1.clear()),
-        ("summary", |fields| fields.extension_v3.2 = Round(4)),
+        ("summary", |fields| fields.later_extensions.0.0 = Version(1)),
+        ("summary", |fields| fields.later_extensions.0.1.clear()),
+        ("summary", |fields| fields.later_extensions.0.2 = Round(4)),
         ("manifests", |fields| fields.manifests.get_mut(&Version(3)).unwrap().serving_shards.push(Digest::default())),
         ("lists", |fields| _ = fields.history.remove(&Version(2))),
         ("lists", |fields| _ = fields.lists.pop_first()),
@@ -102,7 +103,7 @@ fn a_return_to_earlier_rules_is_refused() {
     let bytes = encode(pair.get_chain().get_checkpoint());
     let fields: CheckpointFields = decode(&bytes).unwrap();
     let start = (&fields.head, fields.rules, fields.counters, &fields.running_hashes, &fields.extension);
-    let rest = &bytes[encode(&(start, &fields.extension_v3)).len()..];
+    let rest = &bytes[encode(&(start, &fields.later_extensions)).len()..];
     for rules in [Rules::V1, Rules::V2] {
         let altered = [&encode(&(start.0, rules, start.2, start.3, start.4)), rest].concat();
         let error = decode::<Checkpoint>(&altered).unwrap().verify(&pair.keys.deployment).unwrap_err();

@@ -132,7 +132,7 @@ fn a_snapshot_holds_the_pending_block_and_the_settings() {
     for change in
         [Change::SetPaused(true), rotation, set_draining("a", true), set_draining("b", true), set_draining("a", false)]
     {
-        pair.leader.apply(Command::Configure(change)).unwrap();
+        pair.leader.apply(Command::ChangeSetting(change, duet_ledger::TermId(1))).unwrap();
     }
     let restored = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
     assert_eq!(restored.get_pending().unwrap().0, *proposal);

@@ -38,7 +38,8 @@ fn read_recording(rules: Rules) -> Recording {
 }
 
 fn list_recordings() -> impl Iterator<Item = Recording> {
-    (1..=Rules::LATEST as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()))
+    let commands = borsh::from_slice(include_bytes!("../recordings/format-3.bin")).unwrap();
+    [Rules::V1, Rules::V2, Rules::V3].into_iter().map(read_recording).chain([commands])
 }
 
 /// Returns parameters that do not depend on today's defaults.
@@ -124,7 +125,8 @@ fn a_replica_that_executes_blocks_differently_stops() {
         let mut ledger = keys.create_ledger(party, &Policy::new(4));
         assert!(replay_entries(&mut ledger, &log.entries).is_err(), "{party:?}");
         assert_eq!(ledger.get_chain().get_height(), 0);
-        for (_, snapshot) in &log.snapshots {
+        // The first entry of format-3.bin is no block, and a snapshot without a block holds no signature.
+        for (_, snapshot) in log.snapshots.iter().filter(|(entry_count, _)| *entry_count > 1) {
             let result = ledger.restore_snapshot(borsh::from_slice(snapshot).unwrap());
             assert!(matches!(result, Err(LedgerError::Diverged { .. })), "{party:?}: {result:?}");
         }
@@ -175,10 +177,10 @@ fn a_validated_command_that_another_got_ahead_of_stops_nothing() {
 
 #[test]
 fn a_later_format_is_refused_by_its_version() {
-    let mut bytes = borsh::to_vec(&LogEntry::from(Command::Configure(Change::SetPaused(true)))).unwrap();
+    let mut bytes = borsh::to_vec(&LogEntry::from(Command::MergeSettings(Box::default()))).unwrap();
     bytes[1] += 1;
     let error = borsh::from_slice::<LogEntry>(&bytes).unwrap_err();
-    assert_eq!(error.to_string(), "the ledger's format version is 4, expected 1 to 3");
+    assert_eq!(error.to_string(), "the ledger's format version is 5, expected 1 to 4");
 }
 
 #[test]
@@ -384,140 +386,4 @@ mod known_issues {
         let result = replay_entries(&mut keys.create_ledger(Party::Helper, &Policy::new(4)), &log.entries[..1]);
         assert!(result.is_err(), "the helper continues before a block that it signed");
     }
-}
-
-#[test]
-#[ignore = "writes a recording"]
-fn record_the_commands_of_format_3() {
-    use duet_ledger::{Approval, Eviction, MissingVersions};
-    use duet_protocol::{Day, SealingKeyId, hash_bytes};
-
-    fn record(pair: &mut LedgerPair, logs: &mut [Log; 2], party: Party, command: Command) {
-        let ledger = if party == Party::Leader { &mut pair.leader } else { &mut pair.helper };
-        let (log, is_block) = (
-            &mut logs[party as usize],
-            matches!(
-                command,
-                Command::Propose(_)
-                    | Command::Commit(_)
-                    | Command::Append(_)
-                    | Command::SetPeerKeptVersions(_)
-                    | Command::ConfirmBlock(_)
-            ),
-        );
-        log.entries.push((borsh::to_vec(&LogEntry::from(command.clone())).unwrap(), true));
-        ledger.apply(command).unwrap();
-        if !is_block && log.entries.len() % 2 == 0 || log.entries.len() == 1 {
-            log.snapshots.push((log.entries.len() as u32, borsh::to_vec(&ledger.take_snapshot()).unwrap()));
-        }
-    }
-    let (mut pair, mut logs) = (create_empty_pair(), [Log::default(), Log::default()]);
-    for (party, count) in [(Party::Leader, 2), (Party::Helper, 12)] {
-        let policy = Policy {
-            retained_models: count,
-            retained_lists: count,
-            retained_list_days: 0,
-            retained_hourly_models: 0,
-            retained_daily_models: 0,
-            ..Policy::new(4)
-        };
-        record(&mut pair, &mut logs, party, Command::SetRetention(policy.get_retention()));
-    }
-    let mut height = 0;
-    let last_header = loop {
-        height += 1;
-        let mut body = BlockBody { publication: pair.create_publication(), term_id: TermId(1), ..pair.create_body() };
-        if height > 1 {
-            let base_version = pair.get_chain().get_next_version().0 - 1;
-            let uploads = Vec::from_iter((0..4).map(|number| create_upload(4 * height + number, base_version)));
-            body.submissions = vec![pair.create_submission(&uploads)];
-        }
-        body.agreement = (height == 9).then(|| sign_agreement(&pair, create_restore(), Party::Helper));
-        record(&mut pair, &mut logs, Party::Leader, Command::Propose(body));
-        let proposal = pair.leader.get_pending().unwrap().0.clone();
-        let helper_key = pair.keys.get_identity_key(Party::Helper);
-        let head = proposal.attach_signature(helper_key.sign(pair.keys.deployment.get_id(), &proposal.header.value));
-        if height == 24 {
-            break head;
-        }
-        record(&mut pair, &mut logs, Party::Leader, Command::Commit(Box::new(head)));
-        if height == 13 {
-            let checkpoint = pair.get_chain().export_checkpoint();
-            record(&mut pair, &mut logs, Party::Helper, Command::Adopt(Box::new(checkpoint)));
-            let next_version = pair.get_chain().get_next_version();
-            let records = pair.get_chain().list_records(Version(0)..next_version);
-            record(&mut pair, &mut logs, Party::Helper, Command::Backfill(records));
-            let models = pair.get_chain().list_unknown_models(next_version, &Default::default());
-            record(&mut pair, &mut logs, Party::Helper, Command::BackfillModels(models));
-        } else if !(10..13).contains(&height) {
-            record(&mut pair, &mut logs, Party::Helper, Command::Append(Box::new(proposal)));
-        }
-        if let Some(block) = pair.helper.get_chain().get_acked_blocks().get_latest() {
-            record(&mut pair, &mut logs, Party::Helper, Command::ConfirmBlock(block));
-        }
-        for party in PARTIES {
-            let (own, peer) =
-                if party == Party::Leader { (&pair.leader, &pair.helper) } else { (&pair.helper, &pair.leader) };
-            let (settings, chain) = (own.get_settings().clone(), own.get_chain());
-            let set = |change| Command::ChangeSetting(change, TermId(1 + height / 16));
-            let approval = Approval { sequence_number: chain.get_change_count(), change: create_restore() };
-            let mut commands = vec![Command::SetPeerKeptVersions(peer.get_chain().get_kept_versions().clone())];
-            commands.extend(match height {
-                1 => vec![set(Change::SetDraining { address: "a".into(), is_draining: true })],
-                2 | 7 | 19 => vec![set(Change::SetApproval(Some(approval.into())))],
-                3 | 8 | 20 => {
-                    let mut settings = settings;
-                    settings.add_witnesses(height..height + 3, 2);
-                    vec![Command::MergeSettings(Box::new(settings))]
-                }
-                4 => vec![set(Change::SetApproval(None))],
-                5 => vec![Command::ConfirmWithdrawal(Box::new(settings))],
-                6 => vec![set(Change::RotateSealingKey(SealingKeyId([1; 16]))), set(Change::DeleteSealingKeys(Day(7)))],
-                14 if party == Party::Leader => vec![Command::SetRoundAge(
-                    borsh::from_slice(&borsh::to_vec(&(chain.get_open_round(), 5000u64)).unwrap()).unwrap(),
-                )],
-                15 => {
-                    let (lists, mut models) = chain.list_missing_candidates();
-                    vec![Command::SetMissing(MissingVersions {
-                        list_end: Version(lists.start.0 + 2),
-                        models: models.next().into_iter().collect(),
-                    })]
-                }
-                17 => vec![Command::ConfirmLists(Version(chain.get_listed_versions().start.0 + 1))],
-                18 if party == Party::Leader => {
-                    let end = Version(chain.find_evictable_versions().unwrap().start.0 + 3);
-                    vec![Command::SetEviction(Eviction { end, worker_count: 3, is_suspended: false })]
-                }
-                21 => vec![set(Change::SetPaused(true))],
-                22 => {
-                    let models = chain.list_missing_candidates().1.take(1).collect();
-                    vec![Command::SetMissing(MissingVersions { models, ..chain.get_missing_versions().clone() })]
-                }
-                _ => Vec::new(),
-            });
-            commands.into_iter().for_each(|command| record(&mut pair, &mut logs, party, command));
-        }
-    };
-    for (ledger, log) in [&pair.leader, &pair.helper].into_iter().zip(&mut logs) {
-        log.snapshots.push((log.entries.len() as u32, borsh::to_vec(&ledger.take_snapshot()).unwrap()));
-        let chain = ledger.get_chain();
-        println!(
-            "{} snapshots; next {:?} listed {:?} models {:?} {:?} {:?} unconfirmed {:?}",
-            log.snapshots.len(),
-            chain.get_next_version(),
-            chain.get_listed_versions(),
-            Vec::from_iter(chain.list_retained_models().map(|model| model.version.0)),
-            chain.get_missing_versions(),
-            chain.get_eviction(),
-            chain.get_unconfirmed_lists()
-        );
-    }
-    let (directory, settings) =
-        (format!("{}/tests/recordings", env!("CARGO_MANIFEST_DIR")), pair.leader.get_settings());
-    std::fs::write(format!("{directory}/format-3.bin"), borsh::to_vec(&Recording { last_header, logs }).unwrap())
-        .unwrap();
-    let receipt = settings.derive_witness_receipt(20);
-    assert!(receipt.is_some());
-    let content = borsh::to_vec(&(pair.get_chain().get_acked_blocks(), settings, 20u64, receipt)).unwrap();
-    std::fs::write(format!("{directory}/ledger-record-v1"), [&content[..], &hash_bytes(&content).0].concat()).unwrap();
 }

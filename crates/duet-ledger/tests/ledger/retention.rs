@@ -386,7 +386,7 @@ fn missing_versions_are_not_listed_or_required_and_not_garbage() {
 fn a_deletion_of_keys_survives_a_snapshot_and_an_earlier_day() {
     let mut pair = create_pair(Policy::new(2));
     for day in [105, 101] {
-        pair.leader.apply(Command::Configure(Change::DeleteSealingKeys(Day(day)))).unwrap();
+        pair.leader.apply(Command::ChangeSetting(Change::DeleteSealingKeys(Day(day)), duet_ledger::TermId(1))).unwrap();
     }
     let ledger = pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader);
     assert_eq!(ledger.get_settings().first_key_expiry, Day(105));

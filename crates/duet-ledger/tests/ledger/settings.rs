@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use duet_ledger::{Approval, Change, Command, CosignedChange, Ledger, Settings, TermId};
-use duet_protocol::{Day, MutableParameters, SealingKeyId};
+use duet_ledger::{Approval, Change, Command, CosignedChange, Ledger, LogEntry, Settings, TermId};
+use duet_protocol::{Day, MutableParameters, SealingKeyId, decode, encode};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -13,6 +13,12 @@ use crate::fixture::LedgerPair;
 fn merge_settings(ledger: &mut Ledger, settings: &Settings) {
     ledger.apply(Command::MergeSettings(Box::new(settings.clone()))).unwrap();
     assert!(ledger.get_settings().covers(settings));
+}
+
+/// Returns the entry with which a release without revisions logged `change`.
+fn create_format_2_entry(change: Change) -> LogEntry {
+    const CONFIGURE_PREFIX: [u8; 3] = [0xff, 2, 4];
+    decode(&encode(&(CONFIGURE_PREFIX, change))).unwrap()
 }
 
 fn get_values(ledger: &Ledger) -> (bool, SealingKeyId, Vec<String>, Day) {
@@ -71,11 +77,11 @@ fn a_restored_ledger_merges_to_the_values_of_one_that_was_never_lost() {
 #[test]
 fn settings_of_an_earlier_release_come_back_unless_they_were_changed() {
     let mut backup = LedgerPair::with_initial_version(2).leader;
-    backup.apply(Command::Configure(create_drain(0, true))).unwrap();
-    backup.apply(Command::Configure(Change::RotateSealingKey(SealingKeyId([1; 16])))).unwrap();
+    backup.apply(create_format_2_entry(create_drain(0, true))).unwrap();
+    backup.apply(create_format_2_entry(Change::RotateSealingKey(SealingKeyId([1; 16])))).unwrap();
     let mut ledger = backup.clone();
     for change in [Change::SetPaused(true), create_drain(1, true), Change::RotateSealingKey(SealingKeyId([2; 16]))] {
-        ledger.apply(Command::Configure(change)).unwrap();
+        ledger.apply(create_format_2_entry(change)).unwrap();
     }
     ledger.apply(Command::ChangeSetting(create_drain(0, false), TermId(1))).unwrap();
     merge_settings(&mut backup, ledger.get_settings());
@@ -98,9 +104,9 @@ fn ended_drains_take_bounded_space_and_do_not_return() {
 #[test]
 fn a_setting_that_an_earlier_release_has_reset_outlasts_a_restore() {
     let mut backup = LedgerPair::with_initial_version(2).leader;
-    backup.apply(Command::Configure(Change::SetPaused(true))).unwrap();
+    backup.apply(create_format_2_entry(Change::SetPaused(true))).unwrap();
     let mut ledger = backup.clone();
-    ledger.apply(Command::Configure(Change::SetPaused(false))).unwrap();
+    ledger.apply(create_format_2_entry(Change::SetPaused(false))).unwrap();
     merge_settings(&mut backup, ledger.get_settings());
     assert!(get_values(&backup) == get_values(&ledger), "the restore undoes the change");
 }

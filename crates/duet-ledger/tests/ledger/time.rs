@@ -8,7 +8,7 @@ use duet_ledger::{
 };
 use duet_protocol::{Domain, decode, encode, hash_value};
 
-use crate::checkpoint::{CheckpointFields, ExtensionV3};
+use crate::checkpoint::{CheckpointFields, ExtensionV3, ExtensionV4};
 use crate::fixture::{LedgerPair, PARTIES};
 
 pub const EPOCHS_PER_DAY: u64 = 24 * EPOCHS_PER_HOUR;
@@ -20,6 +20,7 @@ pub fn skip_epochs(pair: &mut LedgerPair, epoch_count: u64) {
     let checkpoint = match rules {
         Rules::V1 | Rules::V2 => sign_later_checkpoint::<()>(pair, epoch_count),
         Rules::V3 => sign_later_checkpoint::<ExtensionV3>(pair, epoch_count),
+        Rules::V4 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4)>(pair, epoch_count),
     };
     for ledger in [&mut pair.leader, &mut pair.helper] {
         ledger.apply(Command::Adopt(Box::new(checkpoint.clone()))).unwrap();
@@ -32,7 +33,7 @@ fn sign_later_checkpoint<T: BorshSerialize + BorshDeserialize>(pair: &LedgerPair
     fields.counters.0 += epoch_count - 1;
     fields.segments.clear();
     fields.running_hashes[1].clear();
-    let summary = (fields.rules, fields.counters, &fields.running_hashes, &fields.extension, &fields.extension_v3);
+    let summary = (fields.rules, fields.counters, &fields.running_hashes, &fields.extension, &fields.later_extensions);
     let head = fields.head.as_mut().unwrap();
     (head.header.height, head.header.state_hash) =
         (head.header.height + 1, hash_value(Domain::VersionedLedgerState, &summary));

@@ -87,7 +87,11 @@ impl Upgrade {
         for (party, replica) in PARTIES.into_iter().zip([&leader, &helper]) {
             let is_withdrawn = (fault, party) == (Fault::WithdrawalAfterSignature, Party::Leader);
             if fault != Fault::MissingApproval(party) && !is_withdrawn {
-                commit_command(replica, Command::Configure(Change::SetApproval(Some(approval.clone())))).await;
+                commit_command(
+                    replica,
+                    Command::ChangeSetting(Change::SetApproval(Some(approval.clone())), duet_ledger::TermId(1)),
+                )
+                .await;
             }
         }
 

@@ -1,0 +1,122 @@
+//! Format 3, which releases 0.3.0 and 0.4.0 wrote. The commands of format 2 are a prefix of its commands.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, SignedVersion, Version};
+
+use super::transcode;
+use super::v3_retention::{Eviction, KeptVersions, MissingVersions, RetentionPolicy, RetentionRecord};
+use crate::settings::Revision;
+use crate::{AckedBlock, Approval, BlockBody, Checkpoint, Proposal, RoundAge, SignedModel, TermId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Command {
+    Propose(BlockBody),
+    Append(Box<Proposal>),
+    Commit(Box<CosignedHeader>),
+    Adopt(Box<Checkpoint>),
+    /// Only logs of format 2 hold it.
+    Configure(Change),
+    Backfill(Vec<Arc<SignedVersion>>),
+    SetRetention(RetentionPolicy),
+    SetMissing(MissingVersions),
+    ChangeSetting(Change, TermId),
+    MergeSettings(Box<Settings>),
+    SetRoundAge(RoundAge),
+    ConfirmLists(Version),
+    SetPeerKeptVersions(KeptVersions),
+    BackfillModels(Vec<SignedModel>),
+    SetEviction(Eviction),
+    ConfirmWithdrawal(Box<Settings>),
+    ConfirmBlock(AckedBlock),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Change {
+    SetPaused(bool),
+    RotateSealingKey(SealingKeyId),
+    SetDraining { address: String, is_draining: bool },
+    SetApproval(Option<Arc<Approval>>),
+    DeleteSealingKeys(Day),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Snapshot {
+    checkpoint: Checkpoint,
+    pending: Option<(BlockBody, Option<BlockHeader>)>,
+    settings: Settings,
+    round_age: RoundAge,
+    retention: RetentionRecord,
+    confirmed_block: Option<AckedBlock>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settings {
+    is_paused: bool,
+    sealing_key_id: SealingKeyId,
+    draining_addresses: BTreeSet<String>,
+    approval: Option<Arc<Approval>>,
+    witness_sets: Vec<WitnessSet>,
+    first_key_expiry: Day,
+    revisions: BTreeMap<SettingKey, Revision>,
+    version_vector: BTreeMap<TermId, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+enum SettingKey {
+    Pause,
+    SealingKey,
+    Approval,
+    Drain(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct WitnessSet {
+    revision: Option<Revision>,
+    sequence_number: u64,
+    worker_ids: BTreeSet<u64>,
+    quorum_size: u32,
+}
+
+impl Command {
+    /// Returns today's command with the same effect, or `None` if there is none.
+    pub(super) fn into_current(self) -> Option<crate::Command> {
+        use crate::Command as Current;
+        Some(match self {
+            Self::Propose(body) => Current::Propose(body),
+            Self::Append(proposal) => Current::Append(proposal),
+            Self::Commit(head) => Current::Commit(head),
+            Self::Adopt(checkpoint) => Current::Adopt(checkpoint),
+            Self::Backfill(versions) => Current::Backfill(versions),
+            Self::BackfillModels(models) => Current::BackfillModels(models),
+            Self::SetRoundAge(age) => Current::SetRoundAge(age),
+            Self::ConfirmBlock(block) => Current::ConfirmBlock(block),
+
+            Self::SetRetention(policy) => Current::SetRetention(transcode(&policy)),
+            Self::SetMissing(missing) => Current::SetMissing(transcode(&missing)),
+            Self::ConfirmLists(start) => Current::ConfirmLists(start),
+            Self::SetPeerKeptVersions(kept) => Current::SetPeerKeptVersions(transcode(&kept)),
+            Self::SetEviction(eviction) => Current::SetEviction(transcode(&eviction)),
+
+            Self::Configure(_) => return None,
+            Self::ChangeSetting(change, term_id) => Current::ChangeSetting(transcode(&change), term_id),
+            Self::MergeSettings(settings) => Current::MergeSettings(transcode(&settings)),
+            Self::ConfirmWithdrawal(settings) => Current::ConfirmWithdrawal(transcode(&settings)),
+        })
+    }
+}
+
+impl From<Snapshot> for super::Snapshot {
+    fn from(Snapshot { checkpoint, pending, settings, round_age, retention, confirmed_block }: Snapshot) -> Self {
+        Self {
+            checkpoint,
+            pending,
+            settings: transcode(&settings),
+            round_age,
+            retention: retention.into(),
+            confirmed_block,
+        }
+    }
+}
