@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Day, SealingKeyId, encode, hash_bytes};
+use duet_protocol::{Day, SealingKeyId, hash_bytes};
 
 use self::witnesses::WitnessSet;
 pub use self::witnesses::WitnessSetId;
@@ -30,7 +30,9 @@ impl TermId {
 
     /// Returns an ID that no term has, and that depends only on `value`.
     fn derive_from(value: &impl BorshSerialize) -> Self {
-        Self(u64::from_le_bytes(hash_bytes(&encode(value)).truncate()))
+        // These IDs are stored, so their input keeps the version byte with which they were first derived.
+        let input = borsh::to_vec(&(2u8, value)).expect("settings have a Borsh encoding");
+        Self(u64::from_le_bytes(hash_bytes(&input).truncate()))
     }
 }
 

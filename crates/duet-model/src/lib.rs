@@ -7,6 +7,7 @@
 
 mod calibration;
 mod cover;
+mod device_counts;
 mod differential_privacy;
 mod disclosure;
 mod guard;
@@ -23,6 +24,7 @@ mod settings;
 mod settings_encoding;
 
 pub use cover::select_cover_rows;
+pub use device_counts::{DeviceCounts, DeviceLimits};
 pub use differential_privacy::NoiseSettings;
 pub use guard::{Findings, Guard, GuardState, RoundCheck};
 pub use linear::{Vector, add_scaled, dot};
@@ -30,7 +32,7 @@ pub use listener::Listener;
 pub use mark::{ConfirmedRate, Mark};
 #[cfg(feature = "noise")]
 pub use noise::NoiseSampler;
-pub use participation::{Participation, PendingUpdate};
+pub use participation::*;
 pub use row::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT, Row,
     SATURATION, Track, convert_to_max_unit, generate_initial_rows,

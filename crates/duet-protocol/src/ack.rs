@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{check_length, read_wire_version};
+use crate::codec::{WIRE_VERSION, check_length, read_wire_version};
 use crate::merkle::{MerkleTree, compute_root};
 use crate::{CosignedHeader, Deployment, Digest, Domain, Error, Round, UploadId, VersionRecord, encode, hash_value};
 
@@ -64,10 +64,10 @@ impl Ack {
     /// Decodes the output of [`Ack::encode`] of any release, and rejects every other byte string.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Error> {
         check_length("the ack", ACK_BYTES, bytes.len())?;
-        // Apps and auditors keep acks, whose layout is the same in wire version 1.
-        match bytes.strip_prefix(&[1]) {
-            Some(rest) => bytes = rest,
-            None => read_wire_version(&mut bytes)?,
+        // Apps and auditors keep acks, whose layout is the same in every wire version.
+        match bytes {
+            [1..WIRE_VERSION, rest @ ..] => bytes = rest,
+            _ => read_wire_version(&mut bytes)?,
         }
         let ack = <Self as BorshDeserialize>::deserialize(&mut bytes)?;
         if bytes.iter().any(|&byte| byte != 0) {

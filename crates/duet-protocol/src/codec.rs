@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Error;
 
 /// The first byte of every message.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// Encodes `value` behind the version byte.
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {

@@ -15,6 +15,10 @@ pub const FETCH_PATH: &str = "/v2/fetch";
 pub const UPLOAD_PATH: &str = "/v2/upload";
 /// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: an encoded [`Ack`](crate::Ack).
 pub const OUTCOME_PATH: &str = "/v2/outcome";
+/// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: the helper's encoded signed expiry.
+pub const EXPIRY_PATH: &str = "/v2/expiry";
+/// `POST` an encoded listing query with a bearer token.
+pub const LAST_LISTING_PATH: &str = "/v2/last-listing";
 /// `GET` with `/N` or `/latest` appended: a [`SignedVersion`](crate::SignedVersion) in JSON.
 pub const VERSIONS_PATH: &str = "/v2/versions";
 /// `GET` with `/N` appended: the list of round N, as [`encode_list`](crate::encode_list) writes it.
@@ -32,6 +36,8 @@ pub const TREE_HEADER: &str = "duet-tree";
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
 /// The start of the common name of every operator's certificate authority.
 pub const AUTHORITY_NAME_PREFIX: &str = "Duet ";
+/// When a device returns after [`ErrorCode::DeviceLimit`]. The end of an epoch depends on the traffic, so it is not known.
+pub const DEVICE_LIMIT_WINDOW: Window = Window { start_seconds: 3600, width_seconds: 3600 };
 
 /// The query string of [`SERVICE_PATH`].
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -163,6 +169,10 @@ pub enum ErrorCode {
     UnknownTree,
     /// The request is sealed to an HPKE key that has expired. As an upload it is in no round now, and cannot be sent again.
     KeyExpired,
+    /// The update has values that its training rule cannot produce, and failed the range check.
+    OutOfRange,
+    /// The device has reached its limit of listed uploads, or of failed range checks, in this epoch.
+    DeviceLimit,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -180,8 +190,8 @@ impl ErrorCode {
             Self::Expired | Self::ListsDeleted | Self::KeyExpired => 410,
             Self::TooLarge => 413,
             Self::WrongDeployment => 421,
-            Self::InvalidProof => 422,
-            Self::Overloaded => 429,
+            Self::InvalidProof | Self::OutOfRange => 422,
+            Self::Overloaded | Self::DeviceLimit => 429,
             Self::Unrecognized => 500,
             Self::DiskFull | Self::Unavailable => 503,
             Self::NoVerdict => 504,
@@ -191,7 +201,9 @@ impl ErrorCode {
     /// Returns what the code means for an upload.
     pub fn get_outcome(self) -> Outcome {
         match self {
-            Self::Malformed | Self::TooLarge | Self::InvalidProof | Self::Expired => Outcome::Rejected,
+            Self::Malformed | Self::TooLarge | Self::InvalidProof | Self::OutOfRange | Self::Expired => {
+                Outcome::Rejected
+            }
             Self::NoVerdict | Self::ListsDeleted | Self::KeyExpired | Self::Unrecognized => Outcome::Unknown,
             _ => Outcome::Refused,
         }
@@ -200,6 +212,7 @@ impl ErrorCode {
     /// Returns the value of the `Retry-After` header, or `None` if waiting does not help.
     pub fn get_retry_after_seconds(self) -> Option<u32> {
         match self {
+            Self::DeviceLimit => Some(DEVICE_LIMIT_WINDOW.start_seconds),
             Self::DiskFull => Some(5),
             Self::SlowRequest
             | Self::DeviceBusy
@@ -230,7 +243,7 @@ pub struct Problem {
     pub code: ErrorCode,
     /// What the problem means for an upload.
     pub outcome: Outcome,
-    /// When to repeat a fetch that was refused under load. `Retry-After` holds the start of this window.
+    /// When to repeat a fetch that was refused under load, or an upload of a device at its limit. `Retry-After` holds the start of this window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_window: Option<Window>,
     /// With [`ErrorCode::DeviceBusy`], the value for [`BUSY_ROUND_HEADER`].

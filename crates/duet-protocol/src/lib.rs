@@ -4,6 +4,7 @@
 //! [`Ack`]. Both rest on a [`CosignedHeader`], which the phone checks against the keys pinned in its [`Deployment`].
 
 mod ack;
+mod check_settings;
 mod codec;
 mod deployment;
 mod error;
@@ -39,7 +40,7 @@ pub use issuer::{IssuerKey, join_tokens, select_token};
 pub use noise::NoiseContext;
 pub use operator::{OperatorSecret, WorkerSecrets};
 pub use operator_update::{MutableParameters, OperatorChanges, OperatorUpdate, UpdateOrigin, UpdatePart};
-pub use outcome::OutcomeQuery;
+pub use outcome::*;
 pub use parameter_options::ParameterOptions;
 pub use record::{BlockHeader, CosignedHeader, ListSummary, SignedVersion, VersionRecord, decode_list, encode_list};
 pub use request::{LegacyUpload, Request, RequestHeader, RequestKind};

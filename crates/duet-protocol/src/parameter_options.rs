@@ -68,10 +68,10 @@ define_options! {
     5 => retained_list_days: u32,
     /// Whether the range check covers all lanes of every row.
     6 => checks_every_row: bool,
-    /// The most uploads of one device that are listed in an epoch.
-    7 => max_device_listings: u32,
-    /// The most uploads of one device that may fail the range check in an epoch.
-    8 => max_device_failures: u32,
+    /// The most uploads of one device that are listed in an epoch, or 0 for no limit.
+    7 => max_device_listings: u8,
+    /// The most uploads of one device that may fail the range check in an epoch, or 0 for no limit.
+    8 => max_device_failures: u8,
 }
 
 impl ParameterOptions {

@@ -87,14 +87,16 @@ impl Request {
         Ok((request, mask_secret))
     }
 
-    /// Fails if `prefix` starts with the header of a request for another deployment.
+    /// Fails if `prefix` starts with another wire version, or with the header of a request for another deployment.
     ///
-    /// This precedes every check of the length, which depends on the deployment: a request that is valid elsewhere
-    /// must not be called malformed.
-    pub fn check_deployment(deployment: &Deployment, mut prefix: &[u8]) -> Result<(), Error> {
-        let header = read_wire_version(&mut prefix).ok().and_then(|_| RequestHeader::deserialize(&mut prefix).ok());
+    /// This precedes every check of the length, which depends on both: a request that is valid elsewhere must not be
+    /// called malformed.
+    pub fn check_prefix(deployment: &Deployment, mut prefix: &[u8]) -> Result<(), Error> {
+        if !prefix.is_empty() {
+            read_wire_version(&mut prefix)?;
+        }
         let expected = deployment.get_id();
-        match header.map(|header| header.deployment_id) {
+        match RequestHeader::deserialize(&mut prefix).ok().map(|header| header.deployment_id) {
             Some(actual) if actual != expected => Err(Error::WrongDeployment { expected, actual }),
             _ => Ok(()),
         }
@@ -102,12 +104,14 @@ impl Request {
 
     /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
-        Self::check_deployment(deployment, &bytes)?;
-        if !bytes.is_empty() {
-            read_wire_version(&mut &bytes[..])?;
-        }
+        Self::check_prefix(deployment, &bytes)?;
         let request = Self::parse(Layout::new(deployment.get_catalog(), kind), bytes)?;
         if request.header.kind == kind { Ok(request) } else { Err(Error::WrongKind) }
+    }
+
+    /// Checks the length of an upload of wire version 2, which 0.3.0 or 0.4.0 has checked and stored.
+    pub fn decode_version_2_upload(catalog: &Catalog, bytes: Bytes) -> Result<Self, Error> {
+        Self::parse(Layout::new(catalog, RequestKind::Upload), bytes)
     }
 
     /// Returns the encoding.

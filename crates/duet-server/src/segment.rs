@@ -5,9 +5,8 @@ use bytes::Bytes;
 use duet_ledger::{MAX_SEGMENT_UPLOADS, SegmentId};
 use duet_protocol::{Deployment, LegacyUpload, Party, Payload, Request, RequestKind, SealingKeyId, hash_bytes};
 
-const FORMAT_VERSION: u8 = 2;
-/// The same layout, with uploads of version 1.
-const LEGACY_FORMAT_VERSION: u8 = 1;
+/// Every version has the same layout, and holds uploads of the wire version with its number.
+const FORMAT_VERSION: u8 = 3;
 /// The version byte, the epoch and the nonce.
 const PREFIX_BYTES: usize = 1 + 8 + 16;
 
@@ -20,7 +19,7 @@ pub struct Segment {
     pub bytes: Payload,
 }
 
-/// An upload in a stored segment of either version.
+/// An upload in a stored segment of any version.
 pub(crate) enum StoredUpload {
     Current(Request),
     Legacy(LegacyUpload),
@@ -48,9 +47,9 @@ impl Segment {
 
     /// Returns the encoding of each upload.
     pub fn split_uploads(&self, deployment: &Deployment) -> Result<Vec<Bytes>> {
-        let upload_bytes = match self.is_legacy() {
-            true => LegacyUpload::get_length(deployment.get_catalog()),
-            false => Request::get_length(deployment.get_catalog(), RequestKind::Upload),
+        let upload_bytes = match self.bytes.first() {
+            Some(1) => LegacyUpload::get_length(deployment.get_catalog()),
+            _ => Request::get_length(deployment.get_catalog(), RequestKind::Upload),
         };
         let body = self.bytes.get(PREFIX_BYTES..).unwrap_or_default();
         ensure!(
@@ -63,14 +62,11 @@ impl Segment {
 
     /// Decodes one element of [`Self::split_uploads`].
     pub(crate) fn decode_upload(&self, deployment: &Deployment, bytes: Bytes) -> Result<StoredUpload> {
-        Ok(match self.is_legacy() {
-            true => StoredUpload::Legacy(LegacyUpload::decode(deployment.get_catalog(), bytes)?),
-            false => StoredUpload::Current(Request::decode(deployment, RequestKind::Upload, bytes)?),
+        Ok(match self.bytes.first() {
+            Some(1) => StoredUpload::Legacy(LegacyUpload::decode(deployment.get_catalog(), bytes)?),
+            Some(2) => StoredUpload::Current(Request::decode_version_2_upload(deployment.get_catalog(), bytes)?),
+            _ => StoredUpload::Current(Request::decode(deployment, RequestKind::Upload, bytes)?),
         })
-    }
-
-    fn is_legacy(&self) -> bool {
-        self.bytes.first() == Some(&LEGACY_FORMAT_VERSION)
     }
 }
 

@@ -53,7 +53,11 @@ fn change_to_any_byte_invalidates_an_ack() {
         let bytes = ack.encode();
         assert_eq!(verify(&bytes, list[20]).unwrap(), Round(2));
         assert!(matches!(verify(&bytes, list[0]), Err(Error::NotIncluded(_))));
-        for offset in 0..ACK_BYTES {
+        for version in 0..=u8::MAX {
+            let is_valid = verify(&[&[version], &bytes[1..]].concat(), list[20]).is_ok();
+            assert_eq!(is_valid, (1..=WIRE_VERSION).contains(&version), "wire version {version}");
+        }
+        for offset in 1..ACK_BYTES {
             assert!(verify(&flip_bit(&bytes, 8 * offset + offset % 8), list[20]).is_err(), "offset {offset}");
         }
     }

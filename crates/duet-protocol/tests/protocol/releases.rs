@@ -1,4 +1,4 @@
-//! The records and the acks that auditors and apps saved from release 0.2.2 still verify. Never replace these files.
+//! The records and the acks that auditors and apps saved from earlier releases still verify. Never replace these files.
 
 use duet_protocol::*;
 
@@ -25,5 +25,14 @@ fn saved_acks_verify() {
     for bytes in [include_bytes!("../releases/0.2.2/block-ack.bin"), include_bytes!("../releases/0.2.2/list-ack.bin")] {
         let ack = Ack::decode(bytes).unwrap();
         assert_eq!(ack.verify(&read_deployment(), ack.proof.uploads[0]).unwrap(), Round(0));
+    }
+}
+
+#[test]
+fn saved_acks_of_wire_version_2_verify() {
+    let deployment = serde_json::from_str(include_str!("../releases/0.4.0/deployment.json")).unwrap();
+    for bytes in [include_bytes!("../releases/0.4.0/block-ack.bin"), include_bytes!("../releases/0.4.0/list-ack.bin")] {
+        let ack = Ack::decode(bytes).unwrap();
+        assert_eq!((bytes[0], ack.verify(&deployment, ack.proof.uploads[0]).unwrap()), (2, Round(0)));
     }
 }

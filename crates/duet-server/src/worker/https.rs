@@ -14,8 +14,8 @@ use bytes::Bytes;
 use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
-    BUSY_ROUND_HEADER, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo,
-    ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
+    BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH,
+    ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode};
 use duet_transport::Side;
@@ -102,13 +102,7 @@ impl PhoneApi {
             .route(SERVICE_PATH, get(get_service))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(get_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list))
-            .merge(self.operator_updates.create_router())
-            .route("/v1/service", get(get_service))
-            .route("/v1/versions/latest", get(get_folded_version))
-            .route(
-                "/v1/{*path}",
-                post(|| request_upgrade(ErrorCode::NotFound)).get(|| request_upgrade(ErrorCode::Malformed)),
-            );
+            .merge(self.operator_updates.create_router());
         if self.identity.party == Party::Leader {
             router = router
                 .route(OUTCOME_PATH, post(post_outcome_query))
@@ -257,8 +251,11 @@ async fn post_request(
         api.pacer.record_upload();
     }
     result.map(|(response, _)| response).map_err(|failure| ProblemResponse {
-        retry_window: ((kind, failure.code) == (RequestKind::Fetch, ErrorCode::Overloaded))
-            .then(|| api.pacer.refuse_fetch()),
+        retry_window: match (kind, failure.code) {
+            (RequestKind::Fetch, ErrorCode::Overloaded) => Some(api.pacer.refuse_fetch()),
+            (_, ErrorCode::DeviceLimit) => Some(DEVICE_LIMIT_WINDOW),
+            _ => None,
+        },
         has_upload: awaits_capacity(kind, &failure) && known_device.is_some_and(|device| trees.has_upload(device)),
         open_round: open_round.filter(|_| failure.code == ErrorCode::DeviceBusy),
         failure,
@@ -281,23 +278,6 @@ async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Re
     let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
     let _read_permit = api.admission.admit_public_read().await?;
     Ok(api.ingest.handle_outcome_query(query, token).await?.encode())
-}
-
-/// Answers a request of wire version 1.
-///
-/// An SDK of that version repeats every failed read of the service or of the latest version, and shows none of their
-/// errors, so those two reads succeed. Of the codes that it knows, only `not_found` ends its retries and keeps its
-/// outbox. An auditor takes that code for a missing record, so other reads get `malformed`.
-async fn request_upgrade(code: ErrorCode) -> Failure {
-    let detail = "this deployment no longer accepts wire version 1 (Duet 0.2.2 and earlier): \
-        upgrade the Duet SDK or the duet command. The phone's state and its outbox stay valid";
-    Failure::new(code, detail)
-}
-
-/// Returns the latest version in the form that an SDK of wire version 1 can verify. See [`request_upgrade`].
-async fn get_folded_version(state: ApiState) -> Result<Json<SignedVersion>, Failure> {
-    let Json(SignedVersion { record, header }) = get_version(state, Path("latest".into())).await?;
-    Ok(Json(SignedVersion { record: record.fold_optional_fields(), header }))
 }
 
 async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceInfo>, Failure> {

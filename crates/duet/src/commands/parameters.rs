@@ -43,6 +43,15 @@ struct NewValues {
     /// Which training rule the phones run: built_in, or app_supplied, which turns the plausibility guard off
     #[arg(long, value_parser = parse_rule)]
     rule: Option<Rule>,
+    /// Whether the range check covers all lanes of every row, and not only those of the popular rows and a secret sample
+    #[arg(long, value_name = "BOOL")]
+    checks_every_row: Option<bool>,
+    /// The most uploads of one device that are listed in an epoch, up to 255; 0 is no limit
+    #[arg(long, value_name = "UPLOADS")]
+    max_device_listings: Option<u8>,
+    /// The most uploads of one device that may fail the range check in an epoch, up to 255; 0 is no limit
+    #[arg(long, value_name = "UPLOADS")]
+    max_device_failures: Option<u8>,
 }
 
 impl NewValues {
@@ -59,7 +68,12 @@ impl NewValues {
     }
 
     fn get_options(&self) -> ParameterOptions {
-        ParameterOptions::default()
+        ParameterOptions {
+            checks_every_row: self.checks_every_row,
+            max_device_listings: self.max_device_listings,
+            max_device_failures: self.max_device_failures,
+            ..ParameterOptions::default()
+        }
     }
 }
 

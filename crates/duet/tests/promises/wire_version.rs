@@ -1,8 +1,8 @@
-//! What a client of wire version 1 is told, and how much a phone receives in version 2.
+//! What a client of an earlier wire version is told, and how much a phone receives.
 
-use duet_client::{ConnectionOptions, ErrorCode};
-use duet_protocol::http::{SERVICE_PATH, ServiceInfo};
-use duet_protocol::{ACK_BYTES, FetchResponse, Party, SignedVersion, Version};
+use duet_client::{ConnectionOptions, ErrorCode, Outcome};
+use duet_protocol::http::{FETCH_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
+use duet_protocol::{ACK_BYTES, FetchResponse, OutcomeQuery, Party, Request, RequestKind};
 
 use crate::raw_http::RawRequest;
 use crate::support::TestCluster;
@@ -11,28 +11,33 @@ async fn read_body(cluster: &TestCluster, path: &str) -> Vec<u8> {
     RawRequest::start(cluster, Party::Leader, &format!("GET {path}"), &[]).await.read_response().await.1
 }
 
+/// An SDK of wire version 2 reports `unsupported_version` as `OutdatedSdk`. A rejection would empty its outbox.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_old_sdk_reaches_an_upgrade_instruction_that_it_does_not_retry() {
+async fn a_body_of_an_earlier_wire_version_is_refused_whatever_its_length() {
     let cluster = TestCluster::start(2, |_| {}).await;
-    let deployment = cluster.nodes.get_deployment();
-    cluster.complete_round(0, &[]).await;
-    cluster.wait_until_loaded(Version(1)).await;
-
-    // It makes these two reads before its fetch, and repeats them until they succeed.
-    let service: ServiceInfo = serde_json::from_slice(&read_body(&cluster, "/v1/service").await).unwrap();
-    service.sealing_keys.verify(deployment).unwrap();
-    let latest: SignedVersion = serde_json::from_slice(&read_body(&cluster, "/v1/versions/latest").await).unwrap();
-    let record = latest.verify(deployment).unwrap();
-    assert_eq!((record.version, record.serving_hash), (Version(1), None));
-
-    for (method, path, length) in [("POST", "fetch", 20_000), ("POST", "upload", 120_000), ("GET", "lists/0", 0)] {
-        let (target, headers) = (format!("{method} /v1/{path}"), [("content-length", length.to_string())]);
-        let mut request = RawRequest::start(&cluster, Party::Leader, &target, &headers).await;
-        request.write(&vec![1; length]).await;
-        let problem = request.read_problem().await;
-        assert_eq!(problem.code, if method == "POST" { ErrorCode::NotFound } else { ErrorCode::Malformed });
-        assert!(problem.detail.contains("upgrade the Duet SDK"), "{problem:?}");
+    let (device, catalog) = (cluster.create_device(), cluster.nodes.get_deployment().get_catalog());
+    let upload = cluster.create_upload(&device, 0).await;
+    for (path, expected_length) in [
+        (FETCH_PATH, Request::get_length(catalog, RequestKind::Fetch)),
+        (UPLOAD_PATH, Request::get_length(catalog, RequestKind::Upload)),
+        (OUTCOME_PATH, OutcomeQuery::ENCODED_BYTES),
+    ] {
+        for length in [expected_length / 2, expected_length, expected_length + 1] {
+            let mut body = [&[2], &upload.request.as_bytes()[1..]].concat();
+            body.resize(length, 0);
+            let mut request = RawRequest::start_post(&cluster, path, &device.token, length).await;
+            request.write(&body).await;
+            let problem = request.read_problem().await;
+            assert_eq!(
+                (problem.code, problem.outcome),
+                (ErrorCode::UnsupportedVersion, Outcome::Refused),
+                "{problem:?}"
+            );
+        }
     }
+    let problem = RawRequest::start(&cluster, Party::Leader, "GET /v1/service", &[]).await.read_problem().await;
+    assert_eq!(problem.code, ErrorCode::NotFound);
+    cluster.complete_round(0, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -75,7 +75,7 @@ impl BufferPool {
                 Ok(None) => return Ok(Bytes::from_owner(buffer)),
                 Ok(Some(Ok(chunk))) if length + chunk.len() <= max_bytes => buffer.bytes.extend_from_slice(&chunk),
                 Ok(Some(Ok(chunk))) => {
-                    Request::check_deployment(deployment, &[&buffer.bytes, &chunk[..]].concat())?;
+                    Request::check_prefix(deployment, &[&buffer.bytes, &chunk[..]].concat())?;
                     return Err(create_size_failure());
                 }
                 Ok(Some(Err(_))) => return Err(create_failure("ended")),
@@ -107,7 +107,7 @@ mod tests {
     use std::convert::Infallible;
 
     use duet_protocol::http::Outcome;
-    use duet_protocol::{Party, RequestKind};
+    use duet_protocol::{Party, RequestKind, WIRE_VERSION};
     use futures::{Stream, stream};
 
     use super::*;
@@ -115,8 +115,12 @@ mod tests {
 
     const MAX_BYTES: usize = 1000;
 
+    fn get_byte(index: usize) -> u8 {
+        WIRE_VERSION.wrapping_add(index as u8)
+    }
+
     fn create_chunks(length: usize) -> impl Stream<Item = Result<Vec<u8>, Infallible>> + use<> {
-        stream::iter((0..length).map(|index| Ok(vec![index as u8])))
+        stream::iter((0..length).map(|index| Ok(vec![get_byte(index)])))
     }
 
     #[tokio::test]
@@ -126,8 +130,8 @@ mod tests {
         assert_eq!(read(MAX_BYTES + 1).await.unwrap_err().code, ErrorCode::TooLarge);
         let idle_address = pool.idle_buffers.lock()[&MAX_BYTES][0].as_ptr();
         let (short, full) = (read(2).await.unwrap(), read(MAX_BYTES).await.unwrap());
-        assert_eq!((&short[..], short.as_ptr()), (&[0, 1][..], idle_address));
-        assert_eq!(full, Vec::from_iter((0..MAX_BYTES).map(|index| index as u8)));
+        assert_eq!((&short[..], short.as_ptr()), (&[0, 1].map(get_byte)[..], idle_address));
+        assert_eq!(full, Vec::from_iter((0..MAX_BYTES).map(get_byte)));
         drop((short, full));
         assert_eq!(pool.idle_buffers.lock()[&MAX_BYTES].len(), 1);
     }
