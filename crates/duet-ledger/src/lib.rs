@@ -28,7 +28,7 @@ pub use block::{
 };
 pub use chain::{
     Chain, Checkpoint, Eviction, KeptVersions, MissingVersions, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange,
-    SealedRound, SignedModel, compute_min_round_size,
+    SealedRound, SignedModel, compute_min_round_size, compute_released_round_size,
 };
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;

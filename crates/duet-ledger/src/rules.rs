@@ -22,7 +22,7 @@ pub enum Rules {
     /// term, and the state lists the terms' last acked blocks. No change puts the maximum round size below the minimum.
     /// The noise of a round depends on its list.
     V3 = 3,
-    /// The state records since when the open round has had an upload.
+    /// An agreed `min_round_size` applies to an open round that has waited for a day.
     #[default]
     V4 = 4,
 }

@@ -128,9 +128,10 @@ impl Execution<'_> {
     /// Moves the state to `rules` if they are later than its own.
     fn upgrade_rules(&mut self, rules: Rules) {
         let (state, summary) = (&self.chain.state, &mut self.delta.summary);
+        let batch_end = || state.batches.keys().next_back().map_or(Round(0), |round| Round(round.0 + 1));
         if summary.rules < Rules::V2 && rules >= Rules::V2 {
             let extension = &mut summary.extension;
-            extension.legacy_end = state.batches.keys().next_back().map_or(Round(0), |round| Round(round.0 + 1));
+            extension.legacy_end = batch_end();
             // Both operators hold exactly these lists, whatever else they retain.
             let sealed_lists = self.chain.index.sealed_rounds.values().map(|sealed| &sealed.list);
             for list in state.lists.values().chain(sealed_lists) {
@@ -143,6 +144,7 @@ impl Execution<'_> {
         }
         if summary.rules < Rules::V4 && rules >= Rules::V4 {
             summary.extension_v4.first_upload_epoch = summary.counters.epoch;
+            summary.extension_v4.unchecked_end = batch_end();
         }
         summary.rules = summary.rules.max(rules);
     }

@@ -20,7 +20,7 @@ pub(crate) use execution::Delta;
 use retention::Retention;
 pub(crate) use retention::RetentionRecord;
 pub use retention::{Eviction, KeptVersions, MissingVersions, RetainedModel, SignedModel};
-pub use round_size::compute_min_round_size;
+pub use round_size::{compute_min_round_size, compute_released_round_size};
 pub(crate) use summary::Counters;
 
 use crate::{AckedBlocks, Batch, Block, Manifest, Policy, Rules, SegmentId};
@@ -125,6 +125,14 @@ impl Chain {
     pub fn holds_legacy_uploads(&self, round: Round) -> bool {
         let summary = &self.state.summary;
         self.state.batches.contains_key(&round) && (summary.rules == Rules::V1 || round < summary.extension.legacy_end)
+    }
+
+    /// Returns whether `round` is unpublished and holds an upload that was listed before [`Rules::V4`], and so without a
+    /// range check.
+    pub fn holds_unchecked_uploads(&self, round: Round) -> bool {
+        let summary = &self.state.summary;
+        self.state.batches.contains_key(&round)
+            && (summary.rules < Rules::V4 || round < summary.extension_v4.unchecked_end)
     }
 
     /// Returns what selects the noise of `round`, if it is sealed and unpublished. An upgrade does not change the result.

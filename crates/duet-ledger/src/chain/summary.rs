@@ -8,7 +8,9 @@ use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
 
 use super::MAX_UNPUBLISHED_ROUNDS;
 use super::changes::ChangeState;
-use super::round_size::{RoundSizes, compute_max_recent_size, compute_min_round_size};
+use super::round_size::{
+    RELEASE_EPOCH_COUNT, RoundSizes, compute_max_recent_size, compute_min_round_size, compute_released_round_size,
+};
 use crate::{AckedBlocks, Batch, CosignedChange, EPOCHS_PER_HOUR, Rules, ScheduledChange};
 
 /// It commits to the rest of the state, which is too large to hash for each block.
@@ -61,6 +63,8 @@ pub(super) struct ExtensionV3 {
 pub(super) struct ExtensionV4 {
     /// The epoch of the open round's first upload, or of the upgrade if that is later.
     pub(super) first_upload_epoch: u64,
+    /// The round after the last one that took an upload under earlier rules and was unpublished at the upgrade.
+    pub(super) unchecked_end: Round,
 }
 
 /// The first version that was published in one hour of the ledger's time.
@@ -121,16 +125,25 @@ impl Summary {
 
     pub(super) fn clamp_round_size(&self, first_parameters: &Parameters, mut round_size: u32) -> u32 {
         let parameters = first_parameters.apply_changes(self.extension.changes.parameters);
-        let min_round_size = compute_min_round_size(&parameters, self.extension.round_sizes.get_recent_size());
+        let mut min_round_size = compute_min_round_size(&parameters, self.extension.round_sizes.get_recent_size());
         // The round before a change must not raise the minimum above the change's maximum.
         if self.rules >= Rules::V3
             && let Some(ScheduledChange { approval, round: None }) = &self.extension.changes.scheduled
             && let CosignedChange::SetParameters(changed) = approval.change
         {
             round_size = round_size.min(compute_max_recent_size(&first_parameters.apply_changes(Some(changed))));
+            if self.has_open_round_waited() {
+                min_round_size = min_round_size.min(compute_released_round_size(&parameters, changed.min_round_size));
+            }
         }
         // A maximum that was lowered under earlier rules can be below the minimum.
         round_size.max(min_round_size).min(parameters.max_round_size)
+    }
+
+    fn has_open_round_waited(&self) -> bool {
+        self.rules >= Rules::V4
+            && self.counters.open_upload_count > 0
+            && self.counters.epoch >= self.extension_v4.first_upload_epoch.saturating_add(RELEASE_EPOCH_COUNT)
     }
 }
 

@@ -10,7 +10,7 @@ use duet_ledger::{
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
-use crate::time::skip_epochs;
+use crate::time::{EPOCHS_PER_DAY, skip_epochs};
 
 pub fn create_restore() -> CosignedChange {
     CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(5))].into() }
@@ -243,19 +243,22 @@ fn an_operator_has_one_valid_approval_at_a_time() {
     pair.helper.validate(&approve(0, create_restore())).expect("a retry succeeds");
 }
 
+#[test]
+fn both_operators_can_move_an_acked_upload_out_of_a_round_below_its_minimum() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    assert_eq!(pair.submit_uploads(&[create_upload(0, 0)]), [Verdict::Included(Round(0))]);
+    let change = create_size_change(&pair, 1, 1);
+    assert!(commit_change(&mut pair, change));
+    skip_epochs(&mut pair, EPOCHS_PER_DAY);
+    let mut proposer = Proposer::<()>::new(pair.policy.clone(), Duration::ZERO);
+    let body = proposer.poll_block(Duration::ZERO, pair.get_chain(), None, true).unwrap().body;
+    pair.commit_block(body);
+    let sealed = pair.helper.get_chain().get_sealed_round(Round(0)).expect("the acked upload waits without limit");
+    assert_eq!((sealed.summary.upload_count, pair.get_chain().get_parameters().min_round_size), (1, 1));
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the acked upload waits without limit")]
-    fn both_operators_can_move_an_acked_upload_out_of_a_round_below_its_minimum() {
-        let mut pair = LedgerPair::with_initial_version(2);
-        assert_eq!(pair.submit_uploads(&[create_upload(0, 0)]), [Verdict::Included(Round(0))]);
-        let change = create_size_change(&pair, 1, 1);
-        assert!(commit_change(&mut pair, change));
-        assert!(request_seal(&mut pair), "the acked upload waits without limit");
-    }
 
     #[test]
     #[ignore = "known issue"]

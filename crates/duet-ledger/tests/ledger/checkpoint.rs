@@ -15,7 +15,7 @@ use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
-pub type ExtensionV4 = (u64,);
+pub type ExtensionV4 = (u64, Round);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add.

@@ -205,6 +205,20 @@ fn both_operators_know_which_rounds_hold_legacy_uploads() {
 }
 
 #[test]
+fn both_operators_know_which_rounds_hold_unchecked_uploads() {
+    let mut pair = LedgerPair::new(Keys::new(2, 4), Policy::new(2));
+    pair.commit_block(BlockBody { rules: Rules::V3, publication: pair.create_publication(), ..pair.create_body() });
+    // The earlier rules start round 0, which the first block of the upgrade seals.
+    for (rules, numbers) in [(Rules::V3, 0..1), (Rules::LATEST, 1..3)] {
+        let submissions = vec![pair.create_submission(&Vec::from_iter(numbers.map(|number| create_upload(number, 0))))];
+        pair.commit_block(BlockBody { rules, submissions, ..pair.create_body() });
+        for ledger in [&pair.helper, &pair.keys.restore_ledger(Party::Leader, &pair.policy, &pair.leader)] {
+            assert_eq!([0, 1].map(|round| ledger.get_chain().holds_unchecked_uploads(Round(round))), [true, false]);
+        }
+    }
+}
+
+#[test]
 fn only_rounds_that_were_sealed_before_the_upgrade_keep_their_earlier_noise() {
     for rules in [Rules::V1, Rules::V2] {
         let mut pair = LedgerPair::new(Keys::new(2, 4), Policy::new(2));

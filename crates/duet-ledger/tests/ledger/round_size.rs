@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use duet_ledger::{BlockBody, Command, LedgerError, Policy, Proposer, Rules};
+use duet_ledger::{BlockBody, Command, CosignedChange, LedgerError, Policy, Proposer, Rules};
+use duet_model::Rule;
 use duet_protocol::{Parameters, Party, Round};
 
-use crate::changes::{create_size_change, sign_agreement};
+use crate::changes::{create_restore, create_size_change, sign_agreement};
 use crate::fixture::{Keys, LedgerPair, create_upload};
 use crate::replay::read_recorded_parameters;
 use crate::time::{EPOCHS_PER_DAY, skip_epochs};
@@ -155,5 +156,58 @@ fn the_round_before_a_lowered_maximum_does_not_raise_the_minimum_above_it() {
         let body = BlockBody { agreement, ..create_body(&pair, Rules::LATEST, 200_000) };
         assert_eq!(add_uploads(&mut pair, body, 12_000), Some(10_000));
         assert_eq!(pair.get_chain().get_parameters().max_round_size, 2500);
+    }
+}
+
+/// Publishes the sealed round, lists one upload in the next, and agrees on `change`.
+fn open_round_before_change(pair: &mut LedgerPair, change: CosignedChange) {
+    let rules = pair.get_chain().get_rules();
+    assert_eq!(add_uploads(pair, create_body(pair, rules, 200_000), 1), None);
+    let agreement = Some(sign_agreement(pair, change, Party::Helper));
+    pair.commit_block(BlockBody { agreement, ..create_body(pair, rules, 200_000) });
+    assert!(pair.get_chain().get_scheduled_change().is_some());
+}
+
+#[test]
+fn an_agreed_minimum_replaces_the_recent_one_a_day_after_the_rounds_first_upload() {
+    let mut pair = create_pair(1000, Rules::LATEST);
+    // The time for which the round is empty does not count.
+    skip_epochs(&mut pair, EPOCHS_PER_DAY);
+    let change = create_size_change(&pair, 1200, 200_000);
+    open_round_before_change(&mut pair, change);
+    skip_epochs(&mut pair, EPOCHS_PER_DAY - 1);
+    assert_eq!(pair.get_chain().get_min_round_size(), 2000);
+    pair.advance_epoch();
+    let body = BlockBody { seal: Some(Round(1)), ..create_body(&pair, Rules::LATEST, 200_000) };
+    assert_eq!(add_uploads(&mut pair, body.clone(), 1198), None);
+    assert_eq!(add_uploads(&mut pair, body, 1), Some(1200));
+    assert_eq!(pair.get_chain().get_min_round_size(), 1750, "a later round is released too");
+}
+
+#[test]
+fn a_released_round_has_the_safe_minimum_of_its_signal_share() {
+    for (rule, min_round_size, expected) in
+        [(Rule::BuiltIn, 999, 5), (Rule::BuiltIn, 5000, 1000), (Rule::Ranking, 3999, 1000), (Rule::Ranking, 5000, 4000)]
+    {
+        let mut parameters = Parameters { min_round_size, max_round_size: 200_000, ..read_recorded_parameters() };
+        parameters.learning.rule = rule;
+        let mut pair = LedgerPair::new(Keys::with_parameters(parameters), Policy::new(USUAL_SIZE));
+        pair.publish_version();
+        let change = create_size_change(&pair, 5, 200_000);
+        open_round_before_change(&mut pair, change);
+        assert_eq!(pair.get_chain().get_min_round_size(), min_round_size);
+        skip_epochs(&mut pair, EPOCHS_PER_DAY);
+        assert_eq!(pair.get_chain().get_min_round_size(), expected, "{rule:?}, min_round_size={min_round_size}");
+    }
+}
+
+#[test]
+fn neither_a_restore_nor_a_higher_minimum_nor_a_change_under_earlier_rules_alters_the_open_rounds_minimum() {
+    for (rules, min_round_size) in [(Rules::LATEST, None), (Rules::LATEST, Some(3000)), (Rules::V3, Some(1000))] {
+        let mut pair = create_pair(1000, rules);
+        let change = min_round_size.map_or_else(create_restore, |size| create_size_change(&pair, size, 200_000));
+        open_round_before_change(&mut pair, change);
+        skip_epochs(&mut pair, EPOCHS_PER_DAY);
+        assert_eq!(pair.get_chain().get_min_round_size(), 2000, "{rules:?}, {min_round_size:?}");
     }
 }
