@@ -223,6 +223,10 @@ pub struct BaseShard {
     pub rule: Rule,
     /// The `rounds_per_epoch` in force.
     pub rounds_per_epoch: u32,
+    /// The `checks_every_row` in force.
+    pub checks_every_row: bool,
+    /// Whether the round has an upload that was acked without a range check.
+    pub has_unchecked_uploads: bool,
     /// The hash of the shard's part of the preceding version's reversal.
     pub reversal_hash: Option<Digest>,
     /// The sequence number of the round's restore, and the hash of the shard's part of it.

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use duet_model::{COUNT_LANE, Guard, GuardState, LANE_COUNT, Row, Settings};
+use duet_model::{COUNT_LANE, Guard, GuardOptions, GuardState, LANE_COUNT, Row, Settings};
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -11,7 +11,13 @@ const SHARD_ROW_COUNT: usize = 4096;
 const SHARD_COUNT: u64 = 2_000_000_u64.div_ceil(SHARD_ROW_COUNT as u64);
 
 fn main() {
-    let guard = Guard::from_settings(&Settings::default(), 16).expect("the built-in rule has a guard");
+    let options = GuardOptions {
+        catalog_rows: 2_000_000,
+        max_staleness: 16,
+        checks_every_row: false,
+        has_unchecked_uploads: false,
+    };
+    let guard = Guard::from_settings(&Settings::default(), options).expect("the built-in rule has a guard");
     let mut rng = ChaCha12Rng::seed_from_u64(1);
     let draw_sum = |_| {
         // This is about the noise of 20 first contributions.

@@ -11,6 +11,7 @@ mod device_counts;
 mod differential_privacy;
 mod disclosure;
 mod guard;
+mod limits;
 mod linear;
 mod listener;
 mod mark;
@@ -26,7 +27,10 @@ mod settings_encoding;
 pub use cover::select_cover_rows;
 pub use device_counts::{DeviceCounts, DeviceLimits};
 pub use differential_privacy::NoiseSettings;
-pub use guard::{Findings, Guard, GuardState, RoundCheck};
+pub use guard::{
+    CheckPeriod, Findings, Guard, GuardOptions, GuardState, MAX_FULLY_CHECKED_ROWS, RoundCheck, is_every_row_checked,
+};
+pub use limits::UploadLimits;
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;
 pub use mark::{ConfirmedRate, Mark};

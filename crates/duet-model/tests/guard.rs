@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use duet_model::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, Findings, Guard, GuardState, LANE_COUNT, Mark, NoiseSettings, Row,
-    Rule, Settings, Track,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, CheckPeriod, DIMENSION, Findings, Guard, GuardOptions, GuardState,
+    LANE_COUNT, MAX_FULLY_CHECKED_ROWS, Mark, NoiseSettings, Row, Rule, Settings,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -15,6 +15,16 @@ const ROUND_SIZE: u32 = 1_000;
 const FIRST_ROUND: u64 = 500;
 const MAX_STALENESS: u32 = 4;
 const ZERO: Row = [0; LANE_COUNT];
+const GARBAGE: Row = [-1 << 20; LANE_COUNT];
+/// A catalog in which one row in 64 is selected by its popularity.
+const LARGE_CATALOG: GuardOptions = GuardOptions {
+    catalog_rows: 1 << 21,
+    max_staleness: MAX_STALENESS,
+    checks_every_row: false,
+    has_unchecked_uploads: false,
+};
+/// The guard tests every row of such a round.
+const UNCHECKED_ROUND: GuardOptions = GuardOptions { has_unchecked_uploads: true, ..LARGE_CATALOG };
 
 /// Rows that change as they do in a shard.
 #[derive(Clone)]
@@ -28,7 +38,11 @@ struct Model {
 
 impl Model {
     fn new(settings: &Settings, round: u64, row_count: usize) -> Self {
-        let guard = Guard::from_settings(settings, MAX_STALENESS).unwrap();
+        Self::with_options(settings, UNCHECKED_ROUND, round, row_count)
+    }
+
+    fn with_options(settings: &Settings, options: GuardOptions, round: u64, row_count: usize) -> Self {
+        let guard = Guard::from_settings(settings, options).unwrap();
         Self { guard, round, rows: vec![ZERO; row_count], state: GuardState::default(), findings: Findings::default() }
     }
 
@@ -48,6 +62,22 @@ impl Model {
             versions.extend(self.findings.suspects.keys().map(|version| version - first_round));
         }
         versions
+    }
+
+    /// Returns the public checked rows of the latest version, as a worker reads them.
+    fn list_checked_rows(&self) -> Vec<u32> {
+        let period = CheckPeriod::from_version(self.round);
+        let indices =
+            GuardState::decode_checked_rows(&self.state.encode()).unwrap().remove(&period).unwrap_or_default();
+        assert_eq!(indices, self.state.get_checked_rows(period));
+        indices
+    }
+
+    /// Returns the rows that the next round would reverse if each had garbage.
+    fn list_reversible_rows(&self) -> Vec<u32> {
+        let mut model = self.clone();
+        model.run_round(ROUND_SIZE, &vec![GARBAGE; self.rows.len()]);
+        model.findings.reversals.iter().map(|(index, _)| *index).collect()
     }
 
     /// Returns the rate in the mark of the only row.
@@ -91,42 +121,133 @@ fn create_sum(count: i32, embedding: i32, bias: i32) -> Row {
 
 #[test]
 fn only_an_app_supplied_rule_has_no_guard() {
-    assert!(Guard::from_settings(&Settings::create_with_max_unit(), 1).is_some());
-    assert!(Guard::from_settings(&Settings { rule: Rule::AppSupplied, ..Settings::default() }, 1).is_none());
+    for (rule, expected) in [(Rule::BuiltIn, true), (Rule::Ranking, true), (Rule::AppSupplied, false)] {
+        assert_eq!(Guard::from_settings(&Settings { rule, ..Settings::default() }, LARGE_CATALOG).is_some(), expected);
+    }
+}
+
+/// The sum has 10 contributions, and the limits allow for 128 more.
+#[test]
+fn each_limit_fails_at_once_and_only_when_it_is_exceeded() {
+    for (rule, options, max_norm) in
+        [(Rule::BuiltIn, LARGE_CATALOG, 102), (Rule::Ranking, LARGE_CATALOG, 8), (Rule::BuiltIn, UNCHECKED_ROUND, 248)]
+    {
+        for (lanes, limit, step) in [
+            (COUNT_LANE..COUNT_LANE + 1, -128, -1),
+            (COUNT_LANE..COUNT_LANE + 1, 138, 1),
+            (ACTIVITY_LANE..ACTIVITY_LANE + 1, -128, -1),
+            (ACTIVITY_LANE..ACTIVITY_LANE + 1, ROUND_SIZE as i32 + 128, 1),
+            (BIAS_LANE..BIAS_LANE + 1, 138 * 31, 1),
+            (7..8, -138 * max_norm, -1),
+            (0..DIMENSION, 138 * max_norm / 8, 1),
+        ] {
+            for (value, expected) in [(limit, false), (limit + step, true)] {
+                let mut model = Model::with_options(&Settings { rule, ..Settings::default() }, options, FIRST_ROUND, 1);
+                let mut sum = create_sum(10, 0, 0);
+                sum[lanes.clone()].fill(value);
+                assert_eq!(model.list_failures(&[sum]), [expected], "{value} in lanes {lanes:?}, rule={rule}");
+            }
+        }
+    }
 }
 
 #[test]
-fn each_hard_limit_fails_at_once_and_only_when_it_is_exceeded() {
-    for (lane, limit, step) in [
-        (COUNT_LANE, 0, -1),
-        (COUNT_LANE, 10, 1),
-        (ACTIVITY_LANE, ROUND_SIZE as i32, 1),
-        (BIAS_LANE, 310, 1),
-        (7, -310, -1),
+fn nothing_is_reversed_if_every_row_of_every_upload_is_checked() {
+    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 9 });
+    for (settings, options) in [
+        (Settings::default(), GuardOptions { catalog_rows: MAX_FULLY_CHECKED_ROWS, ..LARGE_CATALOG }),
+        (Settings::default(), GuardOptions { checks_every_row: true, ..LARGE_CATALOG }),
+        (Settings { noise, ..Settings::default() }, LARGE_CATALOG),
     ] {
-        for (value, expected) in [(limit, false), (limit + step, true)] {
-            let mut sum = create_sum(10, 0, 0);
-            sum[lane] = value;
-            assert_eq!(Model::create_steady().list_failures(&[sum]), [expected], "{value} in lane {lane}");
+        for has_unchecked_uploads in [false, true] {
+            let mut model = Model::with_options(&settings, GuardOptions { has_unchecked_uploads, ..options }, 0, 1);
+            assert_eq!(model.list_failures(&[GARBAGE]), [has_unchecked_uploads], "{options:?}");
         }
     }
-    assert_eq!(Model::create_steady().list_failures(&[create_sum(10, 20, 0)]), [true], "the norm is not limited");
+}
+
+#[test]
+fn check_periods_partition_the_versions() {
+    let periods = Vec::from_iter(CheckPeriod::list_periods(0..=48));
+    assert_eq!(Vec::from_iter(periods.iter().map(|period| period.get_first_version())), [0, 1, 2, 4, 8, 16, 32, 48]);
+    for version in 0..64 {
+        let expected = periods.iter().rfind(|period| period.get_first_version() <= version).copied();
+        assert_eq!(Some(CheckPeriod::from_version(version)), expected);
+        assert!(CheckPeriod::list_periods(version..=version).eq(expected));
+    }
+}
+
+#[test]
+fn the_checked_rows_are_the_most_popular_the_busy_and_the_reversed_ones() {
+    for rule in [Rule::BuiltIn, Rule::Ranking] {
+        let mut model = Model::with_options(&Settings { rule, ..Settings::default() }, LARGE_CATALOG, 31, 256);
+        model.rows[200][COUNT_LANE] = 50_000;
+        let mut sums = [ZERO; 256];
+        sums[100] = GARBAGE;
+        let mut imported_model = model.clone();
+        imported_model.run_round(ROUND_SIZE, &sums);
+        assert_eq!(imported_model.list_checked_rows(), [100, 200]);
+        // The shard's quota is 4 rows, and a row is busy from 1 in 109 uploads.
+        (0..8).for_each(|index| sums[index] = create_sum(index as i32, 0, 0));
+        let mut quiet_model = model.clone();
+        quiet_model.run_round(ROUND_SIZE, &sums);
+        assert_eq!(quiet_model.list_checked_rows(), [4, 5, 6, 7, 100]);
+        sums[10..16].fill(create_sum(10, 0, 0));
+        model.run_round(ROUND_SIZE, &sums);
+        assert_eq!(model.list_checked_rows(), [10, 11, 12, 13, 14, 15, 100]);
+    }
+}
+
+/// Row 0 is popular until round 40, and row 1 from then on. An upload in round 51 can have been trained on version 48.
+#[test]
+fn a_row_is_reversible_unless_every_admissible_base_version_checks_it() {
+    let mut model = Model::with_options(&Settings::default(), LARGE_CATALOG, 0, 2);
+    for round in 0..70 {
+        let expected: &[u32] = match round {
+            ..4 | 48..51 => &[0, 1],
+            4..48 => &[1],
+            51.. => &[0],
+        };
+        assert_eq!(model.list_reversible_rows(), expected, "round={round}");
+        let periods = GuardState::decode_checked_rows(&model.state.encode()).unwrap().into_keys();
+        assert!(periods.eq(CheckPeriod::list_periods(round.max(5) - 4..=round)), "round={round}");
+        let sums = if round < 40 { [create_sum(1, 0, 0), ZERO] } else { [ZERO, create_sum(7, 0, 0)] };
+        model.run_round(ROUND_SIZE, &sums);
+    }
+}
+
+#[test]
+fn the_ranking_rule_has_only_the_marks_of_reversals() {
+    let mut model = Model::new(&Settings { rule: Rule::Ranking, ..Settings::default() }, FIRST_ROUND, 1);
+    assert_eq!(model.list_alerts(&[create_sum(300, 0, 0), ZERO]), [0]);
+    assert_eq!(model.findings.marks, BTreeMap::new());
+    assert_eq!(model.list_failures(&[GARBAGE, ZERO]), [true, false]);
+    assert_eq!(model.rows, [create_sum(300, 0, 0)]);
+}
+
+/// The range check admits a few negative counts.
+#[test]
+fn negative_counts_are_no_contributions() {
+    let [expected, actual] = [ZERO, create_sum(-20, 0, 0)].map(|sum| {
+        let mut model = Model::create_steady();
+        model.run_round(ROUND_SIZE, &[sum]);
+        model.state
+    });
+    assert_eq!(actual, expected);
 }
 
 #[test]
 fn a_reversal_cancels_only_the_failed_round() {
     let mut model = Model::create_steady();
     let (spike, mut expected) = (create_sum(300, 0, 0), model.rows[0]);
-    assert_eq!(model.list_failures(&[spike, [-1; LANE_COUNT], spike, ZERO, ZERO]), [false, true, false, false, false]);
+    assert_eq!(model.list_failures(&[spike, GARBAGE, spike, ZERO, ZERO]), [false, true, false, false, false]);
     add_lanes(&mut expected, &create_sum(600, 0, 0));
     assert_eq!(model.rows, [expected]);
 }
 
 #[test]
 fn a_spike_is_reported_and_kept() {
-    for spike in [create_sum(300, 0, 0), create_sum(30, 0, 28), create_sum(30, 8, 0)] {
-        assert_eq!(Model::create_steady().list_alerts(&[spike, create_sum(10, 0, 1), ZERO]), [0]);
-    }
+    assert_eq!(Model::create_steady().list_alerts(&[create_sum(300, 0, 0), create_sum(10, 0, 1), ZERO]), [0]);
 }
 
 #[test]
@@ -161,14 +282,14 @@ fn neither_a_failure_nor_an_empty_round_clears_a_suspect() {
     let spike_round = model.round;
     model.run_round(ROUND_SIZE, &[create_sum(300, 0, 0)]);
     model.run_round(0, &[ZERO]);
-    assert_eq!(model.list_failures(&[[-1; LANE_COUNT], ZERO, ZERO]), [true, false, false]);
+    assert_eq!(model.list_failures(&[GARBAGE, ZERO]), [true, false]);
     assert_eq!(model.findings.suspects, BTreeMap::from([(spike_round, vec![0])]));
 }
 
 #[test]
 fn stale_uploads_to_a_marked_row_confirm_its_surge() {
     let mut model = Model::create_steady();
-    assert_eq!(model.list_failures(&[create_sum(300, 0, 0), [-1; LANE_COUNT]]), [false, true]);
+    assert_eq!(model.list_failures(&[create_sum(300, 0, 0), GARBAGE]), [false, true]);
     assert_eq!(model.list_alerts(&[create_sum(300, 0, 0), ZERO]), []);
 }
 
@@ -205,33 +326,18 @@ fn an_unconfirmed_surge_limits_the_rate_until_it_is_diluted() {
     assert_eq!(model.get_marked_rate(), None);
 }
 
-/// First contributions add the embedding of the version that they were trained on.
 #[test]
-fn the_limit_on_the_norm_covers_each_version_within_max_staleness() {
+fn a_state_of_format_version_2_keeps_its_histories_and_marks() {
     let mut model = Model::create_steady();
-    model.rows[0] = Track { embedding: [2.0; DIMENSION], bias: 0.0, rater_count: 500 }.encode(&Settings::default());
-    let stale_sum = create_sum(100, 16, 0);
-    for age in 0..=2 * MAX_STALENESS {
-        let has_failed = model.clone().list_failures(&[stale_sum])[0];
-        assert!(!has_failed || age >= MAX_STALENESS, "age={age}");
-        assert!(has_failed || age < 2 * MAX_STALENESS, "age={age}");
-        model.run_round(0, &[ZERO]);
-        model.rows[0] = ZERO;
-    }
-}
-
-#[test]
-fn a_new_state_does_not_limit_the_norm_by_versions_that_it_has_not_seen() {
-    let list_failures = |first_round| {
-        let mut model = Model::new(&Settings::default(), first_round, 1);
-        let run_round = |_| {
-            let has_failed = model.clone().list_failures(&[create_sum(100, 16, 0)])[0];
-            model.run_round(0, &[ZERO]);
-            has_failed
-        };
-        Vec::from_iter((0..MAX_STALENESS).map(run_round))
-    };
-    assert_eq!([0, FIRST_ROUND].map(list_failures), [[true; 4], [false, false, false, true]]);
+    model.list_failures(&[create_sum(300, 0, 0), GARBAGE]);
+    // The fields that both formats have follow an empty map, and the last one is a map with one mark.
+    let bytes = model.state.encode();
+    let (histories, marks) = bytes[5..].split_at(bytes.len() - 5 - 12);
+    let terms = borsh::to_vec(&(2_u8, Some(FIRST_ROUND), vec![[1_u8; 4]])).unwrap();
+    let suspects = borsh::to_vec(&BTreeMap::from([(0_u32, (FIRST_ROUND, ZERO, ZERO, 300_u64))])).unwrap();
+    let old_bytes = [&terms, histories, &suspects, marks].concat();
+    assert_eq!(GuardState::decode(&old_bytes).unwrap(), model.state);
+    assert_eq!(GuardState::decode_checked_rows(&old_bytes).unwrap(), BTreeMap::new());
 }
 
 #[test]
@@ -249,7 +355,7 @@ fn a_state_of_format_version_1_keeps_its_marks_and_loses_its_suspects() {
 
 #[test]
 fn a_state_of_another_format_version_is_refused() {
-    assert!(GuardState::decode(&[3]).unwrap_err().to_string().contains("format version 3"));
+    assert!(GuardState::decode(&[4]).unwrap_err().to_string().contains("format version 4"));
 }
 
 mod known_issues {

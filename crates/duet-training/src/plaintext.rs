@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    DEFAULT_MAX_STALENESS, Findings, Guard, NoiseSampler, Participation, Row, SessionInput, Settings, Update,
-    generate_initial_rows, select_cover_rows, select_ratings, train,
+    DEFAULT_MAX_STALENESS, Findings, Guard, GuardOptions, NoiseSampler, Participation, Row, SessionInput, Settings,
+    Update, generate_initial_rows, select_cover_rows, select_ratings, train,
 };
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -127,7 +127,10 @@ impl<'a> PlaintextBackend<'a> {
         self.add_operator_noise(&mut sums);
         // The cluster of `duet train` has the default, and must reverse the same rows.
         let max_staleness = DEFAULT_MAX_STALENESS.max(self.max_staleness as u32 + 1);
-        let guard = Guard::from_settings(self.get_settings(), max_staleness);
+        let catalog_rows = self.plan.get_row_count();
+        let options =
+            GuardOptions { catalog_rows, max_staleness, checks_every_row: false, has_unchecked_uploads: true };
+        let guard = Guard::from_settings(self.get_settings(), options);
         self.versions.push_front(self.versions[0].apply_round(guard, round, upload_count, &sums));
         self.versions.truncate(self.max_staleness + 1);
     }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disclosure::{BASE_RATE, NOISELESS_RATE};
 use crate::row::count_local_raters;
-use crate::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT, Row};
+use crate::{COUNT_LANE, MAX_RATER_COUNT, Row};
 
 /// The contributions to one row in this deployment. A *period* is `rounds_per_epoch` rounds with uploads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,11 +33,10 @@ impl RaterHistory {
         }
     }
 
-    /// Records a `sum` that is within the guard's limits.
-    pub fn record_sum(&mut self, sum: &Row, rounds_per_epoch: u32) {
-        let count = sum[ACTIVITY_LANE].cast_unsigned();
+    /// Records a round with `count` contributions, of which `first_count` are from new raters.
+    pub fn record_sum(&mut self, count: u32, first_count: u32, rounds_per_epoch: u32) {
         self.record_round(count, count >= (rounds_per_epoch / 4).clamp(2, 4), rounds_per_epoch);
-        self.rater_count = self.rater_count.saturating_add(sum[COUNT_LANE].cast_unsigned());
+        self.rater_count = self.rater_count.saturating_add(first_count);
     }
 
     /// The contributions in a sum that fails are unknown, so the round counts as an average one.

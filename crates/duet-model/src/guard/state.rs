@@ -5,33 +5,42 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::change::Change;
-use super::limits::RowTerms;
+use super::checked_rows::{CheckPeriod, CheckedRows};
 use super::raters::RaterHistory;
 use super::traffic::Traffic;
 use super::volume::Volume;
 use crate::{Mark, Row};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION_2: u8 = 2;
 const FORMAT_VERSION_1: u8 = 1;
 
 /// What the guard remembers of consecutive rows, such as a shard. The default is the state before any guarded round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GuardState {
-    /// The first version that `terms` covers.
-    pub(super) first_version: Option<u64>,
-    /// For each row, its terms in the current period of `max_staleness` versions and in the preceding one.
-    pub(super) terms: Vec<[RowTerms; 2]>,
+    /// It is stored first, so that [`Self::decode_checked_rows`] reads no other field.
+    pub(super) checked_rows: CheckedRows,
     pub(super) traffic: Traffic,
-    /// The history of each row. It is empty in the differential-privacy mode, where no phone judges a row's rate.
+    /// The history of each row. It is empty in the differential-privacy mode, which counts no contributions.
     pub(super) rater_histories: Vec<RaterHistory>,
     /// The number of rounds in the current period of those histories.
     pub(super) period_round_count: u32,
-    /// Unusual values that await the evidence of a later round, each with its own round.
-    pub(super) suspects: BTreeMap<u32, (u64, Change<Row>)>,
     pub(super) reversal_marks: BTreeMap<u32, Mark>,
 }
 
+/// The state of release 0.4.0.
+#[derive(BorshDeserialize)]
+struct GuardStateV2 {
+    _first_version: Option<u64>,
+    _terms: Vec<[u8; 4]>,
+    traffic: Traffic,
+    rater_histories: Vec<RaterHistory>,
+    period_round_count: u32,
+    _suspects: BTreeMap<u32, (u64, [Row; 2], u64)>,
+    reversal_marks: BTreeMap<u32, Mark>,
+}
+
+/// The state of release 0.3.0.
 #[derive(BorshDeserialize)]
 struct GuardStateV1 {
     _round_count: u64,
@@ -49,11 +58,16 @@ impl GuardState {
         borsh::to_vec(&(FORMAT_VERSION, self)).expect("the state has a Borsh encoding")
     }
 
-    /// Decodes the output of [`Self::encode`], of this format version or the first. No bytes stand for the default.
+    /// Decodes the output of [`Self::encode`], of this format version or an earlier one. No bytes stand for the default.
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         match bytes {
             [] => Ok(Self::default()),
             [FORMAT_VERSION, fields @ ..] => borsh::from_slice(fields),
+            [FORMAT_VERSION_2, fields @ ..] => {
+                let GuardStateV2 { traffic, rater_histories, period_round_count, reversal_marks, .. } =
+                    borsh::from_slice(fields)?;
+                Ok(Self { traffic, rater_histories, period_round_count, reversal_marks, ..Self::default() })
+            }
             [FORMAT_VERSION_1, fields @ ..] => {
                 let GuardStateV1 { volumes, marks, .. } = borsh::from_slice(fields)?;
                 Ok(Self { traffic: Traffic::from_peaks(volumes), reversal_marks: marks, ..Self::default() })
@@ -65,9 +79,24 @@ impl GuardState {
         }
     }
 
-    /// Records that the operators have replaced the value of the row `index` in `round`.
+    /// Returns the checked rows of each period in an encoded state, as [`Self::get_checked_rows`] does, without decoding the
+    /// rest of it. Periods without checked rows may be absent.
+    pub fn decode_checked_rows(bytes: &[u8]) -> io::Result<BTreeMap<CheckPeriod, Vec<u32>>> {
+        match bytes {
+            [FORMAT_VERSION, fields @ ..] => Ok(CheckedRows::deserialize(&mut &*fields)?.0),
+            _ => Ok(Self::decode(bytes)?.checked_rows.0),
+        }
+    }
+
+    /// Returns the ascending indices of the public checked rows of `period`, which must hold this state's version or one of
+    /// the `max_staleness` before it. They do not matter if [`is_every_row_checked`](crate::is_every_row_checked). A period
+    /// has none if its first version is 0, or was built by 0.4.0 or under an app's own rule.
+    pub fn get_checked_rows(&self, period: CheckPeriod) -> &[u32] {
+        self.checked_rows.0.get(&period).map_or(&[], Vec::as_slice)
+    }
+
+    /// Records that the operators have replaced every lane of the row `index` in `round`, its counts included.
     pub fn record_restore(&mut self, index: u32, round: u64) {
-        self.suspects.remove(&index);
         self.traffic.record_restore(index, round);
     }
 }

@@ -1,4 +1,4 @@
-//! Tracks the number of contributions to each row, which one upload can forge.
+//! Tracks the number of contributions to each row, of which an admitted upload can forge a few dozen.
 //!
 //! A *surge* is a round with far more contributions than the row's recent rounds had. Until another round confirms it,
 //! the row's mark gives phones the rate without the surge.
@@ -51,13 +51,6 @@ struct Surge {
     contribution_count: u64,
 }
 
-/// What a round says about the surge in the row's preceding round.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum SurgeOutcome {
-    Confirmed,
-    Unconfirmed { round: u64 },
-}
-
 impl Traffic {
     pub fn from_peaks(peaks: Vec<Volume>) -> Self {
         Self { peaks, ..Self::default() }
@@ -71,21 +64,17 @@ impl Traffic {
         }
     }
 
-    /// Returns whether `contribution_count` in this round is far below the recent volume of the row `index`.
-    pub fn is_far_below_peak(&self, index: u32, contribution_count: u64) -> bool {
-        self.round_size.is_surge(self.peaks[index as usize], self.round_size.measure_volume(contribution_count))
+    /// Returns the recent volume of the row `index`, surges included.
+    pub fn get_peak(&self, index: u32) -> Volume {
+        self.peaks[index as usize]
     }
 
-    /// Records that the row `index`, which had `rater_count` active raters, has from `min_count` to `max_count` contributions in `round`.
-    pub fn record_count(
-        &mut self,
-        index: u32,
-        round: u64,
-        rater_count: u32,
-        [min_count, max_count]: [u64; 2],
-    ) -> Option<SurgeOutcome> {
+    /// Records that the row `index`, which had `rater_count` active raters, has `contribution_count` contributions in
+    /// `round`. Returns the round of the row's preceding surge if they do not confirm it.
+    pub fn record_count(&mut self, index: u32, round: u64, rater_count: u32, contribution_count: u32) -> Option<u64> {
+        let contribution_count = u64::from(contribution_count);
         let round_size = self.round_size;
-        let (volume, peak) = (round_size.measure_volume(min_count), self.peaks[index as usize]);
+        let (volume, peak) = (round_size.measure_volume(contribution_count), self.peaks[index as usize]);
         self.peaks[index as usize] =
             if self.has_round_shrunk { peak.max(volume) } else { peak.advance_history(volume) };
         let surge = round_size.is_surge(volume, peak).then_some(Surge {
@@ -93,7 +82,7 @@ impl Traffic {
             round_size,
             volume,
             reference: peak,
-            contribution_count: min_count,
+            contribution_count,
         });
         let Some(discount) = self.discounts.get_mut(&index) else {
             if surge.is_some() {
@@ -101,25 +90,20 @@ impl Traffic {
             }
             return None;
         };
-        let outcome = std::mem::replace(&mut discount.surge, surge).map(|earlier| {
-            let max_volume = round_size.measure_volume(max_count);
+        let unconfirmed_surge = std::mem::replace(&mut discount.surge, surge).filter(|earlier| {
             // The smaller round has the larger sampling error.
-            if max_volume >= earlier.volume.compute_midpoint(earlier.reference)
-                && !round_size.min(earlier.round_size).is_surge(earlier.volume, max_volume)
-            {
-                return SurgeOutcome::Confirmed;
-            }
-            discount.remaining_count += DILUTION_FACTOR * earlier.contribution_count;
-            SurgeOutcome::Unconfirmed { round: earlier.round }
+            volume < earlier.volume.compute_midpoint(earlier.reference)
+                || round_size.min(earlier.round_size).is_surge(earlier.volume, volume)
         });
+        discount.remaining_count += unconfirmed_surge.map_or(0, |earlier| DILUTION_FACTOR * earlier.contribution_count);
         discount.confirmed = discount.confirmed.advance_history(if surge.is_some() { peak } else { volume });
         if surge.is_none() {
-            discount.remaining_count = discount.remaining_count.saturating_sub(min_count);
+            discount.remaining_count = discount.remaining_count.saturating_sub(contribution_count);
             if discount.remaining_count == 0 {
                 self.discounts.remove(&index);
             }
         }
-        outcome
+        unconfirmed_surge.map(|earlier| earlier.round)
     }
 
     /// A restored value may hold the row's surges, so they still limit its rate.

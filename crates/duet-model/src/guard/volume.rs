@@ -5,8 +5,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::change::{ROOT_SCALE, compute_root};
-
 /// The square root of the share of a round's uploads that contributed to a row, where `u16::MAX` stands for 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct Volume(u16);
@@ -15,11 +13,18 @@ pub(super) struct Volume(u16);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct RoundSize(u32);
 
+/// The factor in the result of [`compute_root`].
+const ROOT_SCALE: u64 = 16;
 const FULL_VOLUME: u32 = u16::MAX as u32;
 /// The margin of [`RoundSize::is_surge`], which is 6 standard deviations of a Poisson count.
 const SURGE_MARGIN: u64 = 3 * ROOT_SCALE;
 
 impl Volume {
+    /// Returns the volume of a row to which `contribution_count` of `upload_count` uploads contribute.
+    pub fn from_share(contribution_count: u32, upload_count: u32) -> Self {
+        RoundSize::new(upload_count.into()).measure_volume(contribution_count.into())
+    }
+
     /// Returns the history after a round with the volume `latest`. It rises at once and falls by a quarter of the gap.
     pub fn advance_history(self, latest: Self) -> Self {
         latest.max(Self(self.0 - self.0.saturating_sub(latest.0).div_ceil(4)))
@@ -55,4 +60,9 @@ impl RoundSize {
     fn convert_to_root(self, volume: Volume) -> u64 {
         (u64::from(volume.0) * u64::from(self.0) + u64::from(FULL_VOLUME / 2)) / u64::from(FULL_VOLUME)
     }
+}
+
+/// Returns [`ROOT_SCALE`] times the square root of `count`, which saturates above the size of any round.
+fn compute_root(count: u64) -> u64 {
+    u32::try_from(count * ROOT_SCALE * ROOT_SCALE).unwrap_or(u32::MAX).isqrt().into()
 }

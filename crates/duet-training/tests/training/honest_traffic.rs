@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use duet_dpf::serve_row;
 use duet_model::{
-    ACTIVITY_LANE, Guard, GuardState, MARK_LANE, NoiseSampler, NoiseSettings, Participation, Rating, Row, SessionInput,
-    Settings, Track, generate_initial_rows, select_cover_rows, train,
+    ACTIVITY_LANE, Guard, GuardOptions, GuardState, MARK_LANE, NoiseSampler, NoiseSettings, Participation, Rating, Row,
+    SessionInput, Settings, Track, generate_initial_rows, select_cover_rows, train,
 };
 use rand::rngs::ChaCha12Rng;
 use rand::seq::IndexedRandom;
@@ -93,7 +93,13 @@ fn run_deployment(seed: u64) -> usize {
         for noise in [&settings.noise; 2].into_iter().flatten().filter(|_| upload_count > 0) {
             NoiseSampler::new(noise, rng.random()).add_to_rows(0, &mut sums);
         }
-        let guard = Guard::from_settings(&settings, max_staleness).unwrap();
+        let options = GuardOptions {
+            catalog_rows: ROW_COUNT,
+            max_staleness,
+            checks_every_row: false,
+            has_unchecked_uploads: true,
+        };
+        let guard = Guard::from_settings(&settings, options).unwrap();
         if is_change_round {
             // The ledger admits no upload that was trained before a change.
             versions.clear();

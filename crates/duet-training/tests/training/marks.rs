@@ -1,14 +1,21 @@
 //! Phones and the guard together on one row, after forged counts, a restore, an import or a reversal.
 
 use duet_model::{
-    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, DIMENSION, Findings, Guard, GuardState, MARK_LANE, Participation,
-    Rating, Row, SessionInput, Settings, Track, Update, train,
+    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, DIMENSION, Findings, Guard, GuardOptions, GuardState, MARK_LANE,
+    Participation, Rating, Row, SessionInput, Settings, Track, Update, train,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 
 const ROUND_SIZE: u32 = 1_000;
 const ZERO: Row = [0; _];
+/// No range check precedes the guard here, so it gets any sum and may reverse the row.
+const GUARD_OPTIONS: GuardOptions = GuardOptions {
+    catalog_rows: 1,
+    max_staleness: DEFAULT_MAX_STALENESS,
+    checks_every_row: false,
+    has_unchecked_uploads: true,
+};
 
 /// A deployment with one row. Each phone rates it, and uploads once an epoch.
 #[derive(Clone)]
@@ -75,7 +82,7 @@ impl Deployment {
 
     fn publish_version(&mut self, upload_count: u32, sum: &Row) {
         self.findings.reversals.iter().for_each(|(_, lanes)| add_lanes(&mut self.row, lanes));
-        let guard = Guard::from_settings(&self.settings, DEFAULT_MAX_STALENESS).unwrap();
+        let guard = Guard::from_settings(&self.settings, GUARD_OPTIONS).unwrap();
         let mut check = guard.start_round(&mut self.state, self.version, upload_count, 1);
         check.inspect_row(0, &self.row, sum);
         add_lanes(&mut self.row, sum);

@@ -8,8 +8,8 @@ use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
 use duet_control::{BaseShard, Event, ShardBuild};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
-use duet_model::{Findings, Guard, GuardState, Settings};
-use duet_protocol::{Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
+use duet_model::{Findings, Guard, GuardOptions, GuardState, Settings};
+use duet_protocol::{Parameters, Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -154,13 +154,14 @@ impl Builder {
         let (version, range) =
             (round.get_input_version(), self.identity.deployment.get_parameters().get_shard_rows(index));
         let bytes = self.storage.load_blob(BlobId::Shard { version, index, hash: base.hash }, &[]).await?;
-        let BaseShard { rule, rounds_per_epoch, .. } = base;
-        let settings =
-            Settings { rule, rounds_per_epoch, ..self.identity.deployment.get_parameters().learning.clone() };
+        let BaseShard { rule, rounds_per_epoch, checks_every_row, has_unchecked_uploads, .. } = base;
+        let &Parameters { catalog_rows, max_staleness, ref learning, .. } = self.identity.deployment.get_parameters();
+        let settings = Settings { rule, rounds_per_epoch, ..learning.clone() };
+        let options = GuardOptions { catalog_rows, max_staleness, checks_every_row, has_unchecked_uploads };
         let mut inputs = ShardInputs {
             round,
             upload_count: base.upload_count,
-            guard: Guard::from_settings(&settings, self.identity.deployment.get_parameters().max_staleness),
+            guard: Guard::from_settings(&settings, options),
             first_row: range.start,
             base_bytes: bytes,
             updates: Vec::new(),
