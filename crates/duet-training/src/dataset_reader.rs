@@ -7,7 +7,7 @@ use std::path::Path;
 use duet_model::Rating;
 use indexmap::IndexSet;
 
-use crate::rating_file::{FileSummary, ReadError, ReadOptions, UnusedColumns, read_ratings};
+use crate::rating_file::{FileSummary, ReadError, ReadOptions, read_ratings};
 use crate::{Dataset, TestRating};
 
 /// The columns, counts and ranges of the files behind a [`Dataset`]. It displays as several lines.
@@ -39,7 +39,8 @@ struct IdMatcher<'a> {
 
 impl Dataset {
     /// Reads a training file and an optional test file. Users and tracks are numbered in order of first
-    /// appearance. Of repeated training ratings the last one counts; every test line counts.
+    /// appearance. Of repeated training ratings the last one counts; every test line counts. In a log, the rating
+    /// is the number of lines with its user and track.
     pub fn read(
         training_path: &Path,
         test_path: Option<&Path>,
@@ -47,24 +48,41 @@ impl Dataset {
     ) -> Result<(Self, ReadSummary), ReadError> {
         let (mut users, mut tracks) = (IndexSet::new(), IndexSet::new());
         let mut values_by_user: Vec<BTreeMap<u32, f32>> = Vec::new();
-        let mut unused_columns = UnusedColumns::default();
-        let training = read_ratings(training_path, options, None, |rating| {
+        let training = read_ratings(training_path, options, |rating| {
             let (user, track) = (intern_id(&mut users, rating.user), intern_id(&mut tracks, rating.track) as u32);
             values_by_user.resize_with(users.len(), BTreeMap::new);
-            values_by_user[user].insert(track, rating.value);
-            unused_columns.add_line(&rating, user as u32, track);
+            let value = values_by_user[user].entry(track).or_default();
+            *value = rating.value.unwrap_or(*value + 1.0);
         })?;
-        unused_columns.check_result(&training, users.len(), values_by_user.iter().map(BTreeMap::len).sum())?;
+        training.check_user_count(users.len())?;
+        let convert_count = |count: f32| if options.log_transform { count.ln() } else { count };
+        if training.is_log() {
+            values_by_user.iter_mut().flat_map(BTreeMap::values_mut).for_each(|value| *value = convert_count(*value));
+        }
 
         let mut test_ratings = BTreeMap::<_, Vec<_>>::new();
         let read_test_file = |path| {
             let (mut user_matcher, mut track_matcher) = (IdMatcher::new(&users), IdMatcher::new(&tracks));
-            let summary = read_ratings(path, options, Some(&training), |rating| {
+            let mut log_counts = BTreeMap::<_, f32>::new();
+            let summary = read_ratings(path, options, |rating| {
                 let user = user_matcher.find_index(rating.user, rating.line);
                 let row = track_matcher.find_index(rating.track, rating.line);
                 let unseen_track_id = track_matcher.unseen_lines.get(rating.track).map(|&line| line as u32);
-                test_ratings.entry(user).or_default().push(TestRating { row, unseen_track_id, value: rating.value });
+                let unseen_user_id = user_matcher.unseen_lines.get(rating.user).copied();
+                match rating.value {
+                    Some(value) => {
+                        test_ratings.entry(user).or_default().push(TestRating { row, unseen_track_id, value })
+                    }
+                    None => *log_counts.entry((user, unseen_user_id, row, unseen_track_id)).or_default() += 1.0,
+                }
             })?;
+            for ((user, _, row, unseen_track_id), count) in log_counts {
+                test_ratings.entry(user).or_default().push(TestRating {
+                    row,
+                    unseen_track_id,
+                    value: convert_count(count),
+                });
+            }
             summary.check_quoting(&training)?;
             summary.check_columns(&training, options)?;
             training.check_columns(&summary, options)?;
@@ -134,10 +152,9 @@ fn intern_id(ids: &mut IndexSet<String>, id: &str) -> usize {
 impl fmt::Display for ReadSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { training, user_count, track_count, replaced_count, test } = self;
-        writeln!(
-            formatter,
-            "{training}  {user_count} users and {track_count} tracks; {replaced_count} ratings are replaced by a later line"
-        )?;
+        let repeats =
+            if training.is_log() { "lines repeat an earlier one" } else { "ratings are replaced by a later line" };
+        writeln!(formatter, "{training}  {user_count} users and {track_count} tracks; {replaced_count} {repeats}")?;
         let Some((test, overlaps)) = test else { return Ok(()) };
         let [users, tracks] = overlaps
             .map(|Overlap { seen_count, unseen_count }| format!("{unseen_count} of {}", seen_count + unseen_count));

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use super::ParseError;
+use super::error::ParseError;
 
 /// The character before the fraction of a number. The other one separates thousands.
 #[derive(Clone, Copy, Debug, PartialEq)]

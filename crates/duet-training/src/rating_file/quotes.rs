@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use super::ParseError;
+use super::error::ParseError;
 use super::records::{COMMENT_MARKERS, UNIT_SEPARATOR, is_number};
 
 pub(super) const QUOTES_ADVICE: &str =

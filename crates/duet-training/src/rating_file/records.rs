@@ -2,8 +2,8 @@
 
 use csv::StringRecord;
 
+use super::error::ParseError;
 use super::quotes::{QuoteEvidence, is_quoting_optional};
-use super::{ParseError, ReadOptions, Separator};
 
 /// Stands for `::`.
 pub(super) const UNIT_SEPARATOR: u8 = 0x1f;
@@ -14,6 +14,8 @@ pub(super) const MIN_FIELD_COUNT: usize = 3;
 pub(super) const COMMENT_MARKERS: [char; 2] = ['#', '%'];
 /// What R, SQL, pandas and spreadsheets write for a missing value, in lowercase.
 const MISSING_VALUES: [&str; 9] = ["na", "<na>", "n/a", "#n/a", "null", "none", "\\n", "-", "?"];
+pub(super) const AMBIGUOUS_COMMENT: &str = "the line starts like a comment, but has the fields of a rating; \
+                                            pass --comments true to skip such lines, or --comments false to read them";
 const MATRIX_MARKET_BANNER: &str = "%%MatrixMarket";
 
 /// Delimited text.
@@ -22,7 +24,7 @@ pub(super) struct Table {
     pub dialect: Dialect,
     /// Whether quotes enclose fields, if the text decided that.
     pub inferred_quoting: Option<bool>,
-    /// See [`ReadOptions::has_comments`].
+    /// Whether a line that starts like a comment and has the fields of a rating is a comment.
     has_comments: Option<bool>,
 }
 
@@ -51,15 +53,19 @@ pub(super) struct Source<'a> {
 }
 
 impl Table {
-    pub fn new(text: String, options: ReadOptions) -> Result<Self, ParseError> {
-        let Separator(delimiter) = options.separator.map_or_else(|| Separator::detect(&text, options.columns), Ok)?;
+    pub fn new(
+        text: String,
+        delimiter: u8,
+        has_quoting: Option<bool>,
+        has_comments: Option<bool>,
+    ) -> Result<Self, ParseError> {
         let text = if delimiter == UNIT_SEPARATOR { text.replace("::", "\x1f") } else { text };
-        let inferred_quoting = match options.has_quoting {
+        let inferred_quoting = match has_quoting {
             Some(_) => None,
             None => QuoteEvidence::collect(&text, delimiter).decide_quoting()?,
         };
-        let dialect = Dialect::new(delimiter, options.has_quoting.or(inferred_quoting));
-        Ok(Self { dialect, inferred_quoting, text, has_comments: options.has_comments })
+        let dialect = Dialect::new(delimiter, has_quoting.or(inferred_quoting));
+        Ok(Self { dialect, inferred_quoting, text, has_comments })
     }
 
     pub fn is_matrix_market(&self) -> bool {
@@ -81,10 +87,7 @@ impl Table {
             }
             match self.is_comment(&record, source.text, is_preamble) {
                 Some(is_comment) => Ok(Record { is_comment, ..record }),
-                None => refuse_line(
-                    "the line starts like a comment, but has the fields of a rating; \
-                     pass --comments true to skip such lines, or --comments false to read them",
-                ),
+                None => refuse_line(AMBIGUOUS_COMMENT),
             }
         })
     }
@@ -114,7 +117,8 @@ impl Table {
 
     /// Two stray quotes can form a valid field. Two or more of its lines are then whole records by themselves.
     fn has_joined_records(&self, record: &Record, source: &str) -> bool {
-        let is_whole = |line: &Record| line.fields.len() == record.fields.len() && line.has_number();
+        let is_whole =
+            |line: &Record| line.fields.len() == record.fields.len() && line.has_number() == record.has_number();
         source.contains('\n')
             && self.dialect.split_text(&source.replace('"', "")).filter(|(line, _)| is_whole(line)).count() > 1
     }

@@ -1,116 +1,74 @@
 //! Chooses the field separator of a table.
 
-use std::str::FromStr;
-
-use super::columns::ColumnNames;
+use super::columns::Columns;
+use super::error::ParseError;
+use super::header::names_user_and_track;
+use super::options::{ReadOptions, SEPARATORS};
 use super::quotes::QuoteEvidence;
-use super::records::{COMMENT_MARKERS, Dialect, MIN_FIELD_COUNT, Record, SAMPLE_RECORD_COUNT, UNIT_SEPARATOR};
-use super::{Columns, ParseError};
+use super::records::{COMMENT_MARKERS, Dialect, Record, SAMPLE_RECORD_COUNT, is_number};
 
-/// The separators with their names, in order of preference. `::` is rewritten to the unit separator before parsing.
-const SEPARATORS: [(u8, &str); 6] = [
-    (UNIT_SEPARATOR, "double-colon"),
-    (b'\t', "tab"),
-    (b';', "semicolon"),
-    (b',', "comma"),
-    (b'|', "pipe"),
-    (b' ', "space"),
-];
-
-/// A field separator. Parsed from `comma`, `tab`, `semicolon`, `double-colon`, `pipe` or `space`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Separator(pub(super) u8);
-
-/// The leading lines of a table, split by one separator.
+/// The leading lines of a table that one separator splits.
 struct Reading {
     delimiter: u8,
     name: &'static str,
     records: Vec<Record>,
 }
 
-impl FromStr for Separator {
-    type Err = &'static str;
+/// Returns the delimiter that splits most leading lines into the expected columns, and refuses a table for which two do.
+pub(super) fn detect_delimiter(text: &str, options: ReadOptions) -> Result<u8, ParseError> {
+    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
+    let is_comment = |line: &str| line.starts_with(COMMENT_MARKERS);
+    let has_other_lines = lines.clone().any(|(_, line)| !is_comment(line));
+    let (line_numbers, lines): (Vec<usize>, Vec<&str>) =
+        lines.filter(|(_, line)| !has_other_lines || !is_comment(line)).take(SAMPLE_RECORD_COUNT).unzip();
+    let sample = lines.join("\n").replace("::", "\x1f");
+    let readings = SEPARATORS.map(|(delimiter, name)| {
+        let has_quoting = QuoteEvidence::collect(&sample, delimiter).has_enclosing_quotes().then_some(true);
+        let records = Dialect::new(delimiter, has_quoting).split_text(&sample).map(|(record, _)| record);
+        Reading { delimiter, name, records: records.filter(|record| record.fields.len() > 1).collect() }
+    });
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let entry = SEPARATORS.iter().find(|(_, name)| *name == text);
-        entry
-            .map(|&(delimiter, _)| Self(delimiter))
-            .ok_or("expected comma, tab, semicolon, double-colon, pipe or space")
+    let max_count = readings.iter().map(|reading| reading.records.len()).max().unwrap_or_default();
+    let is_majority = |count: usize| 2 * count > max_count;
+    let mut candidates = Vec::from_iter(readings.iter().filter(|reading| is_majority(reading.records.len())));
+    // No ID holds a tab.
+    retain_if_any(&mut candidates, |reading| reading.delimiter == b'\t');
+    if retain_if_any(&mut candidates, |reading| reading.records.iter().any(names_user_and_track)) {
+        return Ok(candidates[0].delimiter);
     }
-}
-
-impl Separator {
-    /// Returns the separator that splits most leading lines into ratings, and refuses a table for which two do.
-    pub(super) fn detect(text: &str, columns: Option<Columns>) -> Result<Self, ParseError> {
-        let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
-        let is_comment = |line: &str| line.starts_with(COMMENT_MARKERS);
-        let has_other_lines = lines.clone().any(|(_, line)| !is_comment(line));
-        let (line_numbers, lines): (Vec<usize>, Vec<&str>) =
-            lines.filter(|(_, line)| !has_other_lines || !is_comment(line)).take(SAMPLE_RECORD_COUNT).unzip();
-        let sample = lines.join("\n").replace("::", "\x1f");
-        let readings = SEPARATORS.map(|(delimiter, name)| {
-            let has_quoting = QuoteEvidence::collect(&sample, delimiter).has_enclosing_quotes().then_some(true);
-            let records = Dialect::new(delimiter, has_quoting).split_text(&sample).map(|(record, _)| record).collect();
-            Reading { delimiter, name, records }
-        });
-
-        let max_data_count = readings.iter().map(|reading| reading.list_data().count()).max().unwrap_or_default();
-        let is_majority = |count: usize| 2 * count > max_data_count;
-        let mut candidates: Vec<_> =
-            readings.iter().filter(|reading| is_majority(reading.list_data().count())).collect();
-        let has_header = retain_if_any(&mut candidates, Reading::has_named_header);
-        let Columns([user, track, rating]) = columns.unwrap_or(Columns::FIRST_THREE);
-        let has_ratings =
-            !has_header && retain_if_any(&mut candidates, |reading| is_majority(reading.count_numbers(rating)));
-        // A wrong separator leaves the right one inside the IDs. A space is no such sign, because titles have spaces.
-        let delimiters = Vec::from_iter(
-            candidates.iter().map(|reading| char::from(reading.delimiter)).filter(|&delimiter| delimiter != ' '),
-        );
-        retain_if_any(&mut candidates, |reading| {
-            let mut ids = reading.list_data().flat_map(|record| [user, track].map(|column| record.fields.get(column)));
-            !ids.any(|id| id.is_some_and(|id| id.contains(&delimiters[..])))
-        });
-
-        if let (true, [first, second, ..]) = (has_ratings, &candidates[..]) {
-            let line = first.list_data().next().and_then(|record| line_numbers.get(record.line - 1));
+    // A wrong separator leaves the right one inside the IDs. A space is no such sign, because titles have spaces.
+    let delimiters = candidates.iter().map(|reading| char::from(reading.delimiter));
+    let delimiters = Vec::from_iter(delimiters.filter(|&delimiter| delimiter != ' '));
+    let first_delimiter = candidates.first().map_or(b',', |reading| reading.delimiter);
+    candidates.retain(|reading| is_majority(reading.list_ids(options).count()));
+    // Titles that end with a number do not make a table with another separator into one with spaces.
+    let has_clean_ids = |reading: &Reading| !reading.list_ids(options).flatten().any(|id| id.contains(&delimiters[..]));
+    candidates.retain(|reading| reading.delimiter != b' ' || has_clean_ids(reading));
+    retain_if_any(&mut candidates, has_clean_ids);
+    match candidates[..] {
+        // The table is invalid, and the next steps name the cause.
+        [] => Ok(first_delimiter),
+        [reading] => Ok(reading.delimiter),
+        [first, second, ..] => {
             let reason = format!(
                 "two separators split the lines into ratings; pass --separator {} or --separator {}",
                 first.name, second.name
             );
-            return Err(ParseError::Line(*line.unwrap_or(&1), reason));
+            Err(ParseError::Line(*line_numbers.get(first.records[0].line - 1).unwrap_or(&1), reason))
         }
-        // With no candidate the table is invalid, and the separator that splits the most lines gives the right error.
-        let choices = if candidates.is_empty() { readings.iter().collect() } else { candidates };
-        // `max_by_key` returns the last maximum.
-        let best = choices.into_iter().rev().max_by_key(|reading| {
-            (
-                reading.list_data().count(),
-                reading.list_records(MIN_FIELD_COUNT).count(),
-                reading.list_records(2).count(),
-            )
-        });
-        Ok(Self(best.map_or(b',', |reading| reading.delimiter)))
     }
 }
 
 impl Reading {
-    fn list_records(&self, min_field_count: usize) -> impl Iterator<Item = &Record> {
-        self.records.iter().filter(move |record| record.fields.len() >= min_field_count)
-    }
-
-    fn list_data(&self) -> impl Iterator<Item = &Record> {
-        self.list_records(MIN_FIELD_COUNT).filter(|record| record.has_number())
-    }
-
-    /// Returns the number of records that have a number in `column`.
-    fn count_numbers(&self, column: usize) -> usize {
-        let is_number = |field: &str| !field.ends_with(',') && super::records::is_number(field);
-        self.list_data().filter(|record| record.fields.get(column).is_some_and(is_number)).count()
-    }
-
-    fn has_named_header(&self) -> bool {
-        (self.list_records(MIN_FIELD_COUNT).take_while(|record| !record.has_number()))
-            .any(|record| ColumnNames::new(&record.fields).count_named_roles() > 1)
+    /// Returns the user and the track of each record that has the expected columns.
+    fn list_ids(&self, options: ReadOptions) -> impl Iterator<Item = [&str; 2]> {
+        self.records.iter().filter_map(move |record| {
+            let Columns { user, track, rating } =
+                options.columns.or_else(|| Columns::from_contract(record, options.is_rating_optional).ok())?;
+            let is_rating =
+                |column| record.fields.get(column).is_some_and(|text| !text.ends_with(',') && is_number(text));
+            rating.is_none_or(is_rating).then_some([record.fields.get(user)?, record.fields.get(track)?])
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Turns the bytes of a file into text, or names the format that they have instead.
 
-use super::ParseError;
+use super::error::ParseError;
 
 const DECOMPRESS: &str = "decompress it first";
 const CONVERT: &str = "save it as CSV first";

@@ -40,8 +40,11 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
-    fn any_text_gives_valid_settings_or_an_error(fragments in vec(select(&FRAGMENTS[..]), 0..30)) {
-        match read_dataset(fragments.concat().as_bytes(), None, ReadOptions::default()) {
+    fn any_text_gives_valid_settings_or_an_error(
+        fragments in vec(select(&FRAGMENTS[..]), 0..30),
+        is_rating_optional: bool,
+    ) {
+        match read_dataset(fragments.concat().as_bytes(), None, ReadOptions { is_rating_optional, ..Default::default() }) {
             Ok((dataset, _)) => assert_eq!(dataset.derive_settings().validate(1, 0), Ok(())),
             Err(error) => assert!(error.to_string().contains("ratings.csv")),
         }
@@ -56,9 +59,10 @@ proptest! {
         quote in select(&["", "\""][..]),
         byte_order_mark in select(&["", "\u{feff}"][..]),
         is_utf16: bool,
+        is_rating_optional: bool,
     ) {
         let header = column_order.as_ref().map(|_| ["userId", "track_id", "Rating", "track_name"].map(String::from));
-        let column_order = column_order.unwrap_or(vec![0, 1, 2, 3]);
+        let column_order = column_order.unwrap_or(vec![0, 1, 2]);
         let format_line = |line: &[String; 4]| {
             let fields = column_order.iter().map(|&column| format!("{quote}{}{quote}", line[column]));
             Vec::from_iter(fields).join(delimiter) + line_ending
@@ -69,12 +73,13 @@ proptest! {
             false => format!("{byte_order_mark}{text}").into(),
         };
         let expected = lines.iter().map(|[user, track, rating, _]| format!("{user}/{track}={rating}"));
-        assert_eq!(describe_ratings(bytes, ReadOptions::default()), Vec::from_iter(expected).join(" "));
+        assert_eq!(describe_ratings(bytes, ReadOptions { is_rating_optional, ..Default::default() }), Vec::from_iter(expected).join(" "));
     }
 
     #[test]
     fn stray_quotes_never_hide_a_line(lines in generate_lines(), offsets in vec(any::<Index>(), 1..4)) {
-        let mut text: String = lines.iter().map(|line| line.join(",") + "\n").collect();
+        let mut text = String::from("user,track_id,rating,title\n");
+        text.extend(lines.iter().map(|line| line.join(",") + "\n"));
         let field_starts: Vec<usize> = text.match_indices([',', '\n']).map(|(offset, _)| offset + 1).collect();
         for offset in offsets {
             text.insert(*offset.get(&field_starts), '"');

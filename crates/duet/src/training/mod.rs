@@ -22,10 +22,11 @@ pub struct PlanArguments {
     /// The number of times that each phone uploads
     #[arg(long, value_name = "N", default_value_t = PlanOptions::default().epoch_count, value_parser = value_parser!(u32).range(1..=10_000))]
     epochs: u32,
-    /// The user, track and rating columns, counted from 1 [default: named by the header, or else 1,2,3]
-    #[arg(long, value_name = "U,T,R", requires = "ratings")]
+    /// The user, track and rating columns, counted from 1. Omit the rating for a listening log [default: named by the
+    /// header; without one 1,2,3]
+    #[arg(long, value_name = "U,T[,R]", requires = "ratings")]
     columns: Option<Columns>,
-    /// Whether the first line of three or more fields is a header [default: if it holds no number]
+    /// Whether the first line of the table is a header [default: if it holds no number]
     #[arg(long, value_name = "BOOL", requires = "ratings")]
     header: Option<bool>,
     /// comma, tab, semicolon, double-colon, pipe or space [default: detected]
@@ -67,6 +68,7 @@ impl PlanArguments {
             has_quoting: self.quotes,
             decimal_separator: self.decimal_separator,
             log_transform: self.log_transform,
+            is_rating_optional: false,
         };
         Ok(Dataset::read(path, self.test.as_deref(), options)?)
     }
