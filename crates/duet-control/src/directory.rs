@@ -26,10 +26,20 @@ pub struct WorkerInfo {
     pub zone: String,
 }
 
+/// Returns whether two base URLs differ at most in their case and in naming the default port.
+pub fn is_same_url(left: &str, right: &str) -> bool {
+    left.trim_end_matches(":443").eq_ignore_ascii_case(right.trim_end_matches(":443"))
+}
+
 impl WorkerInfo {
     /// Returns the worker's ID.
     pub fn get_id(&self) -> WorkerId {
         WorkerId(u64::from_le_bytes(hash_bytes(self.address.as_bytes()).truncate()))
+    }
+
+    /// Returns whether `url` is the worker's base URL.
+    pub fn has_url(&self, url: &str) -> bool {
+        is_same_url(&self.url, url)
     }
 
     /// Returns whether one failure could take both workers.

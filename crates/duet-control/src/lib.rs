@@ -17,11 +17,12 @@ mod key_schedule;
 mod leadership;
 mod ledger_record;
 mod messages;
+mod outcomes;
 mod pacing;
+mod phone_faults;
 mod release;
 mod scheduler;
 mod timing;
-mod upload_outcomes;
 
 pub use clock::ClockEstimate;
 pub use cosigning::{
@@ -29,20 +30,21 @@ pub use cosigning::{
     UnresolvedBlock, WithdrawalError, WorkerShortage, check_agreement, check_pause, check_withdrawal, list_block_blobs,
     may_be_acked, needs_witnesses,
 };
-pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState};
+pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
 pub use eviction::EvictionTimer;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition};
 pub use ledger_record::{DiskId, LedgerRecord};
 pub use messages::{
-    Admission, BaseShard, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand,
-    WorkerLoad, may_use_reserve,
+    Admission, BaseShard, EndpointState, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task,
+    WorkerCommand, WorkerLoad, may_use_reserve,
 };
+pub use outcomes::{OutcomeReport, Outcomes};
 pub use pacing::Pacer;
+pub use phone_faults::PhoneFault;
 pub use release::Release;
 pub use scheduler::{
     AbsentVersions, AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus,
 };
 pub use timing::{TIMING, Timing};
-pub use upload_outcomes::{UploadOutcomes, UploadReport, are_uploads_failing};

@@ -94,7 +94,27 @@ pub struct WorkerLoad {
     pub witness_receipt: Option<duet_ledger::WitnessSetId>,
     /// Leader: when uploads were last acked, and since when they fail.
     #[serde(skip)]
-    pub upload_report: crate::UploadReport,
+    pub upload_report: crate::OutcomeReport,
+    /// Leader: when the helper last accepted a token, and since when it refuses them.
+    #[serde(skip)]
+    pub token_report: crate::OutcomeReport,
+    /// Whether the certificate that the worker presents has expired. Its established connections continue.
+    pub is_certificate_expired: bool,
+    /// Whether a phone's first contact can reach the worker.
+    pub endpoint_state: EndpointState,
+}
+
+/// Where the `endpoints` of its operator lead, as far as one worker knows. A later variant is stronger evidence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EndpointState {
+    /// They may be load balancers that no phone has used yet.
+    #[default]
+    Unknown,
+    /// One is or was the URL of another worker.
+    OtherWorker,
+    /// One is the URL of this worker, or a request has arrived through it.
+    ThisWorker,
 }
 
 /// A change in a worker's state.

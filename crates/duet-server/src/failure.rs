@@ -1,6 +1,7 @@
 //! The error that a phone is told.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::Party;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::TokenError;
 
@@ -24,6 +25,18 @@ impl Failure {
         tracing::info!(cause = format!("{:#}", cause.into()), "{detail}");
         Self::new(ErrorCode::Unavailable, detail)
     }
+
+    /// Returns the refusal of a token by `party`.
+    pub(crate) fn from_token_error(party: Party, error: TokenError) -> Self {
+        let Self { code, detail } = error.into();
+        Self::new(code, get_detail_prefix(party).to_owned() + &detail)
+    }
+
+    /// Returns whether this is a result of [`Self::from_token_error`] for `party`.
+    pub(crate) fn is_token_refusal_by(&self, party: Party) -> bool {
+        matches!(self.code, ErrorCode::Unauthorized | ErrorCode::TokenExpired)
+            && self.detail.starts_with(get_detail_prefix(party))
+    }
 }
 
 impl From<duet_protocol::Error> for Failure {
@@ -45,5 +58,12 @@ impl From<TokenError> for Failure {
     fn from(error: TokenError) -> Self {
         let code = if error == TokenError::Expired { ErrorCode::TokenExpired } else { ErrorCode::Unauthorized };
         Self::new(code, error.to_string())
+    }
+}
+
+fn get_detail_prefix(party: Party) -> &'static str {
+    match party {
+        Party::Leader => "at the leader, ",
+        Party::Helper => "at the helper, ",
     }
 }

@@ -53,6 +53,8 @@ pub struct Resources {
     pub overhead_bytes: u64,
     /// Names that limit in an error.
     pub memory_limit_name: &'static str,
+    /// The processor time that the cgroup allows, if it has a quota.
+    pub cpu_quota_cores: Option<f64>,
     /// The limit on open files.
     pub descriptor_count: u64,
 }

@@ -78,6 +78,12 @@ impl Client {
         pool.tls.get_validity_problems().list_recent()
     }
 
+    /// Returns whether the certificate that this client presents has expired at `unix_time`.
+    pub fn is_expired_at(&self, unix_time: Duration) -> bool {
+        let Transport::Sockets(pool) = &self.transport else { return false };
+        unix_time.as_secs() > pool.tls.get_presented_expiry().as_secs()
+    }
+
     /// Sends `request` once to the node of operator `side` at `address` (`host:port`).
     ///
     /// `timeout` includes the time to connect. When it ends, or when this future is dropped, the server drops the

@@ -242,7 +242,7 @@ impl Cosigner {
             is_term_new: now < EPOCH_DURATION,
             is_ledger_stalled: self.is_ledger_stalled(now),
             has_unresolved_block: self.resolution.unresolved_block.is_some(),
-            are_uploads_failing: crate::are_uploads_failing(&workers),
+            phone_fault: crate::PhoneFault::find(workers.iter().map(|worker| &worker.load)),
             round_size: self.round_size,
             worker_count: scheduler.count_workers() as u32,
             worker_shortage: WorkerShortage::find(&workers, self.copy_count),

@@ -33,8 +33,8 @@ pub struct PeerStatus {
     pub is_ledger_stalled: bool,
     /// Whether the sender has a [`ChangeStatus::unresolved_block`](crate::ChangeStatus::unresolved_block).
     pub has_unresolved_block: bool,
-    /// Leader: see [`are_uploads_failing`](crate::are_uploads_failing).
-    pub are_uploads_failing: bool,
+    /// Leader: why no phone gets an ack, according to its workers.
+    pub phone_fault: Option<crate::PhoneFault>,
     /// The sender's [`Policy::round_size`](duet_ledger::Policy::round_size). Only the leader's has an effect.
     pub round_size: u32,
     /// The number of live workers.

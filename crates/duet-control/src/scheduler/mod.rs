@@ -171,11 +171,7 @@ impl Scheduler {
         registration: Registration,
     ) -> Result<Admission, AddressInUse> {
         let id = registration.session.worker;
-        if self.membership.workers.get(&id).is_some_and(|holder| {
-            holder.incarnation != registration.incarnation
-                && holder.disconnect_time.is_none()
-                && self.health.get_fault(id).is_none()
-        }) {
+        if self.find_address_holder(&registration).is_some() {
             return Err(AddressInUse(registration.info.address));
         }
         self.synchronize(now, chain);
@@ -200,6 +196,15 @@ impl Scheduler {
             !(is_active && self.aggregation.evaluation.adopt_accumulator(id, report, &mut self.membership))
         });
         Ok(Admission { discarded_rounds: discarded.map(|report| report.round).collect() })
+    }
+
+    /// Returns the session of another process for which `registration` would be refused.
+    pub fn find_address_holder(&self, registration: &Registration) -> Option<Session> {
+        let id = registration.session.worker;
+        let holder = self.membership.workers.get(&id)?;
+        let is_in_service = holder.disconnect_time.is_none() && self.health.get_fault(id).is_none();
+        (holder.incarnation != registration.incarnation && is_in_service)
+            .then_some(Session { worker: id, nonce: holder.nonce })
     }
 
     /// Records a worker's report, which also shows that it is alive.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
-use duet_control::{PeerStatus, TIMING};
+use duet_control::{PeerStatus, PhoneFault, TIMING};
 use duet_ledger::{Change, RetainedModel, SignedModel};
-use duet_protocol::{OperatorUpdate, Payload, SignedVersion, Version, encode_list};
+use duet_protocol::{OperatorUpdate, Party, Payload, SignedVersion, Version, encode_list};
 use duet_transport::Side;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -208,7 +208,10 @@ impl PrimaryState {
             missing_acks: missing_acks.map(|missing| missing.to_string()),
             peer_outage: cosigner.find_outage(now),
             scheduler_refusal: scheduler.get_status().and_then(|status| Some(status.refusal.as_ref()?.1.as_str())),
-            are_peer_uploads_failing: cosigner.get_peer_status(now).is_some_and(|status| status.are_uploads_failing),
+            phone_fault: match self.coordinator.party {
+                Party::Leader => PhoneFault::find(status.workers.iter().map(|worker| &worker.load)),
+                Party::Helper => cosigner.get_peer_status(now).and_then(|status| status.phone_fault),
+            },
             has_loaded_model: scheduler.get_loaded_version().is_some(),
             primary_address: &self.coordinator.leadership.address,
             copy_count: self.coordinator.policy.copy_count,

@@ -2,7 +2,7 @@
 //!
 //! What the scheduler has last broadcast is no substitute: it lags behind the workers' reports.
 
-use duet_control::{WorkerShortage, are_uploads_failing};
+use duet_control::{PhoneFault, WorkerShortage};
 
 use crate::api::LedgerStatus;
 
@@ -12,7 +12,7 @@ pub(super) struct HiddenState<'a> {
     pub(super) missing_acks: Option<String>,
     pub(super) peer_outage: Option<&'a str>,
     pub(super) scheduler_refusal: Option<&'a str>,
-    pub(super) are_peer_uploads_failing: bool,
+    pub(super) phone_fault: Option<PhoneFault>,
     pub(super) has_loaded_model: bool,
     pub(super) primary_address: &'a str,
     pub(super) copy_count: usize,
@@ -27,6 +27,7 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
     let awaits_workers =
         lacks_workers && !status.is_synchronized && status.peer.as_ref().is_some_and(|peer| peer.worker_count > 0);
     let unresolved_block = status.changes.unresolved_block.as_ref().map(|block| block.describe_remedies());
+    let phone_fault = hidden.phone_fault.map(|fault| fault.to_string());
     let causes = [
         hidden.missing_acks.as_deref(),
         unresolved_block.as_deref(),
@@ -43,8 +44,7 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
             .then_some("sessions fail, because this operator's workers have not loaded the model"),
         (status.peer.as_ref().is_some_and(|peer| peer.loaded_version.is_none()))
             .then_some("sessions fail, because the other operator's workers have not loaded the model"),
-        (are_uploads_failing(&status.workers) || hidden.are_peer_uploads_failing)
-            .then_some("all recent uploads have failed or stalled; see the logs of the leader's workers"),
+        phone_fault.as_deref(),
     ];
     causes.into_iter().flatten().next().map(String::from)
 }

@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{
-    AddressInUse, Admission, Notice, Scheduler, TIMING, WorkerCommand, WorkerId, WorkerInfo, WorkerState,
+    AddressInUse, Admission, Notice, Registration, Scheduler, Session, TIMING, WorkerCommand, WorkerId, WorkerInfo,
+    WorkerState,
 };
 use duet_ledger::{Attestation, Manifest, Publication};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Signable, Signed, WorkerSecrets};
+use duet_transport::{Padding, Side};
 use scopeguard::ScopeGuard;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::term::{PrimaryState, wait_for_signal};
-use crate::api::{LocateBlob, PollCommands, Register, Report};
+use crate::api::{LocateBlob, Ping, PollCommands, Register, Report};
 
 /// The longest time between two steps of the scheduler.
 const IDLE_INTERVAL: Duration = Duration::from_millis(40);
@@ -68,7 +70,11 @@ impl PrimaryState {
         self.has_registration.store(true, Ordering::Relaxed);
         let coordinator = &self.coordinator;
         let secrets = coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party);
+        let replaced_session = self.find_replaced_session(&request.registration).await;
         let mut scheduler = self.scheduler.lock();
+        if let Some(session) = replaced_session {
+            scheduler.handle_disconnect(self.get_time(), session);
+        }
         let address = request.registration.info.address.clone();
         let admission =
             coordinator.read_chain(|chain| scheduler.handle_registration(self.get_time(), chain, request.registration));
@@ -78,6 +84,16 @@ impl PrimaryState {
             tracing::info!(address, "a worker registered");
         }
         Ok(admission.map(|admission| (admission, secrets)))
+    }
+
+    /// Returns the session that holds the address of `registration`, if the registering process answers there. The primary
+    /// sees a connection close only during a poll, so it misses the end of a process between two of them.
+    async fn find_replaced_session(&self, registration: &Registration) -> Option<Session> {
+        let holder = self.scheduler.lock().find_address_holder(registration)?;
+        let (address, ping) = (&registration.info.address, Ping { padding: Padding::default() });
+        let (incarnation, _) =
+            self.coordinator.client.call(Side::Own, address, ping, TIMING.min_hedge_delay).await.ok()?;
+        (incarnation == registration.incarnation).then_some(holder)
     }
 
     pub(super) async fn handle_report(self: Arc<Self>, Report { session, load, events }: Report) -> Result<()> {

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::{AdmissionControl, RequestPermit, parse_header};
 use super::batching::create_overload_failure;
-use super::endpoints::{MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
+use super::endpoints::{EndpointMonitor, MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
 use super::ingest::{Ingest, create_device_busy_failure};
@@ -64,6 +64,7 @@ pub(crate) struct PhoneApi {
     view: Arc<View>,
     metrics: Arc<WorkerMetrics>,
     admission: Arc<AdmissionControl>,
+    endpoint_monitor: Arc<EndpointMonitor>,
     keyring: Arc<Keyring>,
     storage: Arc<Storage>,
     tables: Arc<ServingTables>,
@@ -87,6 +88,7 @@ impl PhoneApi {
             view: shared.view.clone(),
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
+            endpoint_monitor: shared.endpoint_monitor.clone(),
             keyring: shared.keyring.clone(),
             operator_updates: OperatorUpdateApi::new(shared),
             storage,
@@ -127,9 +129,6 @@ impl PhoneApi {
         let result = availability.and_then(|()| self.check_backlog(kind, extension));
         if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::Overloaded) {
             permit.record_refusal();
-        }
-        if let (RequestKind::Upload, Err(failure)) = (kind, &result) {
-            self.admission.upload_monitor.record_refusal(failure);
         }
         result
     }
@@ -220,7 +219,9 @@ async fn post_request(
         }
         let count_upload = || (kind == RequestKind::Upload).then(|| api.pacer.add_waiting_upload());
         let waiting_upload = count_upload();
-        api.check_capacity(kind, &permit).await?;
+        let outcome_monitor = &api.admission.outcome_monitor;
+        let capacity = api.check_capacity(kind, &permit).await;
+        capacity.inspect_err(|failure| outcome_monitor.record_refusal(kind, device, failure))?;
         let sent_bytes = body.size_hint().lower();
         let body = trees.complete_body(deployment.get_catalog(), &token.claims, &head.headers, body)?;
         let mut read = pin!(permit.read_body(deployment, body, sent_bytes));
@@ -231,10 +232,7 @@ async fn post_request(
         let start_time = Instant::now();
         let request = Request::decode(deployment, kind, bytes)?;
         let response = api.hold_request(kind, request.clone(), token);
-        let result = match kind {
-            RequestKind::Fetch => response.await,
-            RequestKind::Upload => api.admission.upload_monitor.observe_upload(response).await,
-        };
+        let result = outcome_monitor.observe_response(kind, device, response).await;
         if result.as_ref().is_err_and(|failure| api.is_capacity_failure(&request, failure)) {
             permit.record_refusal();
         }
@@ -287,7 +285,9 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
     let directory = api.view.get_directory(Side::Own);
     let Query(ServiceQuery { count, out_of_service, skip_pacing }) = Query::try_from_uri(&head.uri).unwrap_or_default();
     let count = count.unwrap_or(MAX_ENDPOINT_COUNT).min(MAX_ENDPOINT_COUNT);
-    let endpoints = match find_balancer_url(&directory, &head).filter(|_| !api.identity.is_url_configured) {
+    let balancer_url = find_balancer_url(&directory, &head);
+    balancer_url.iter().for_each(|url| api.endpoint_monitor.record_balancer_request(url));
+    let endpoints = match balancer_url.filter(|_| !api.identity.is_url_configured) {
         Some(url) => vec![Endpoint { url, weight: 1 }],
         None => sample_endpoints(&directory, api.identity.id, count),
     };

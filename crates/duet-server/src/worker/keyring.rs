@@ -105,10 +105,7 @@ impl Keyring {
         let unix_time = self.clock.find_agreed_time();
         let unix_time = unix_time.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))?;
         let claims = verify_token(issuers, select_token(&bearer_token, party), unix_time);
-        let claims = claims.map_err(|error| {
-            let Failure { code, detail } = error.into();
-            Failure::new(code, format!("at the {}, {detail}", format!("{party:?}").to_lowercase()))
-        })?;
+        let claims = claims.map_err(|error| Failure::from_token_error(party, error))?;
         if party == Party::Leader {
             claims.check_peer_subject(select_token(&bearer_token, Party::Helper))?;
         }

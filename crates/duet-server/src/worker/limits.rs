@@ -101,7 +101,13 @@ mod tests {
     }
 
     fn create_resources(memory_bytes: u64, descriptor_count: u64) -> Resources {
-        Resources { memory_bytes, overhead_bytes: 0, memory_limit_name: "the cgroup's limit", descriptor_count }
+        Resources {
+            memory_bytes,
+            overhead_bytes: 0,
+            cpu_quota_cores: None,
+            memory_limit_name: "the cgroup's limit",
+            descriptor_count,
+        }
     }
 
     fn derive_limits(memory_bytes: u64, descriptor_count: u64) -> Result<Limits> {

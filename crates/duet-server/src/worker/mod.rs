@@ -56,6 +56,7 @@ use tokio::task::JoinSet;
 use self::admission::AdmissionControl;
 use self::aggregation::Aggregator;
 use self::compute::Compute;
+use self::endpoints::EndpointMonitor;
 pub use self::events::EventQueue;
 use self::fetch::{Fetcher, ServingTables, TableLoader, VersionResolver};
 use self::health::SelfTest;
@@ -110,7 +111,8 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     };
     monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
-    let meters = (StallMonitor::start()?, create_meter(options.thread_count));
+    let max_cores = options.resources.cpu_quota_cores.unwrap_or(f64::INFINITY).min(options.thread_count as f64);
+    let meters = (StallMonitor::start()?, create_meter(max_cores));
     let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, meters, monitor);
     let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
@@ -183,6 +185,7 @@ pub(crate) struct Shared {
     view: Arc<View>,
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
+    endpoint_monitor: Arc<EndpointMonitor>,
     faults: Arc<MemoryFaults>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
@@ -236,6 +239,7 @@ impl Shared {
             Arc::new(Network::new(identity.clone(), view.clone(), events.clone(), metrics.clone(), client.clone()));
         let clock = Arc::<Clock>::default();
         let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
+        let endpoints = &identity.deployment.get_profile(identity.party).endpoints;
         Self {
             evaluator: Arc::new(Evaluator::new(identity.deployment.get_catalog().clone(), backend)),
             keyring: Arc::new(Keyring::new(
@@ -250,6 +254,7 @@ impl Shared {
             releases: Arc::default(),
             recorder: Arc::default(),
             admission: Arc::default(),
+            endpoint_monitor: Arc::new(EndpointMonitor::new(endpoints, &identity.info.url)),
             faults: Arc::default(),
             metrics,
             identity,

@@ -11,7 +11,7 @@ use duet_control::{
 };
 use duet_io::Backoff;
 use duet_protocol::{Party, Version};
-use duet_transport::Side;
+use duet_transport::{Client, Side};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::admission::AdmissionControl;
 use super::aggregation::Aggregator;
 use super::compute::Compute;
+use super::endpoints::EndpointMonitor;
 use super::events::EventQueue;
 use super::fetch::ServingTables;
 use super::keyring::Keyring;
@@ -32,6 +33,7 @@ use super::view::View;
 use super::{Identity, Shared};
 use crate::Monitor;
 use crate::api::{PollCommands, Register, Report};
+use crate::check_in::Clock;
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
@@ -47,6 +49,9 @@ pub(crate) struct PrimarySession {
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
     admission: Arc<AdmissionControl>,
+    endpoint_monitor: Arc<EndpointMonitor>,
+    client: Client,
+    clock: Arc<Clock>,
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     storage: Arc<Storage>,
@@ -80,6 +85,9 @@ impl PrimarySession {
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
+            endpoint_monitor: shared.endpoint_monitor.clone(),
+            client: shared.client.clone(),
+            clock: shared.clock.clone(),
             uplink: shared.uplink.clone(),
             network,
             storage,
@@ -262,6 +270,7 @@ impl PrimarySession {
             self.compute.set_role(role);
             tracing::info!(?role, "this worker's role changed");
         }
+        self.endpoint_monitor.record_directory(&directory);
         self.view.set_directory(directory.clone());
         self.uplink.set_directory(&directory);
     }
@@ -289,6 +298,7 @@ impl PrimarySession {
     }
 
     fn measure_load(&self) -> WorkerLoad {
+        let [upload_report, token_report] = self.admission.outcome_monitor.create_reports(&self.view);
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
             is_out_of_space: self.storage.store.is_out_of_space(),
@@ -305,7 +315,10 @@ impl PrimarySession {
             lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
             is_disk_id_volatile: self.recorder.is_disk_id_volatile(),
             witness_receipt: self.recorder.get_witness_receipt(),
-            upload_report: self.admission.upload_monitor.create_report(&self.view),
+            upload_report,
+            token_report,
+            is_certificate_expired: self.clock.find_agreed_time().is_some_and(|now| self.client.is_expired_at(now)),
+            endpoint_state: self.endpoint_monitor.get_state(),
         };
         self.metrics.disk_time_seconds.set(f64::from(load.disk_time_ms) / 1000.0);
         self.metrics.stall_seconds.set(f64::from(load.stall_ms) / 1000.0);

@@ -19,8 +19,8 @@ struct Sample {
     percent: u8,
 }
 
-/// Returns the meter of this process, which may use `core_count` cores.
-pub(super) fn create_meter(core_count: usize) -> UtilizationMeter {
+/// Returns the meter of this process, which may use at most `max_cores`.
+pub(super) fn create_meter(max_cores: f64) -> UtilizationMeter {
     let last = Mutex::new(Sample {
         system: System::new(),
         time: Instant::now(),
@@ -33,9 +33,8 @@ pub(super) fn create_meter(core_count: usize) -> UtilizationMeter {
             last.system.refresh_cpu_usage();
             let (time, process_time) = (Instant::now(), get_process_time());
             let used_cores = (process_time - last.process_time).div_duration_f64(time - last.time);
-            let idle_cores =
-                (1.0 - f64::from(last.system.global_cpu_usage()) / 100.0) * last.system.cpus().len() as f64;
-            last.percent = compute_percent(used_cores, idle_cores, core_count);
+            let usages = last.system.cpus().iter().map(|cpu| (cpu.name(), cpu.cpu_usage()));
+            last.percent = compute_percent(used_cores, count_idle_cores(usages, read_affinity()), max_cores);
             (last.time, last.process_time) = (time, process_time);
         }
         last.percent
@@ -46,9 +45,28 @@ fn get_process_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("processor time is not negative")
 }
 
+/// Returns whether this process may run on the processor with a given index.
+#[cfg(target_os = "linux")]
+fn read_affinity() -> impl Fn(usize) -> bool {
+    use rustix::thread::{CpuSet, sched_getaffinity};
+    let affinity = sched_getaffinity(None);
+    move |index| affinity.as_ref().map_or(true, |set| index < CpuSet::MAX_CPU && set.is_set(index))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_affinity() -> impl Fn(usize) -> bool {
+    |_| true
+}
+
+/// Sums the idle time of the allowed processors. `usages` has the name of each, such as `cpu3`, and its usage in percent.
+fn count_idle_cores<'a>(usages: impl Iterator<Item = (&'a str, f32)>, is_allowed: impl Fn(usize) -> bool) -> f64 {
+    let allowed = usages.filter(|(name, _)| name.trim_start_matches("cpu").parse().ok().is_none_or(&is_allowed));
+    allowed.map(|(_, percent)| 1.0 - f64::from(percent) / 100.0).sum()
+}
+
 /// Time that other processes use, such as a network overlay, is not available, and so does not count.
-fn compute_percent(used_cores: f64, idle_cores: f64, core_count: usize) -> u8 {
-    let available_cores = (used_cores + idle_cores).min(core_count as f64);
+fn compute_percent(used_cores: f64, idle_cores: f64, max_cores: f64) -> u8 {
+    let available_cores = (used_cores + idle_cores).min(max_cores);
     (100.0 * used_cores / available_cores).round().min(100.0) as u8
 }
 
@@ -58,9 +76,16 @@ mod tests {
 
     #[test]
     fn utilization_is_relative_to_the_idle_cores_and_to_the_core_limit() {
-        assert_eq!(compute_percent(0.6, 0.0, 1), 100);
-        assert_eq!(compute_percent(0.6, 0.2, 1), 75);
-        assert_eq!(compute_percent(1.0, 30.0, 4), 25);
-        assert_eq!(compute_percent(4.5, 20.0, 4), 100);
+        assert_eq!(compute_percent(0.6, 0.0, 1.0), 100);
+        assert_eq!(compute_percent(0.6, 0.2, 1.0), 75);
+        assert_eq!(compute_percent(1.0, 30.0, 4.0), 25);
+        assert_eq!(compute_percent(4.5, 20.0, 4.0), 100);
+        assert_eq!(compute_percent(0.1, 20.0, 0.1), 100);
+    }
+
+    #[test]
+    fn processors_outside_the_affinity_are_not_available() {
+        let usages = [("cpu0", 0.0), ("cpu2", 75.0), ("cpu3", 50.0)];
+        assert_eq!(count_idle_cores(usages.into_iter(), |index| index >= 2), 0.75);
     }
 }

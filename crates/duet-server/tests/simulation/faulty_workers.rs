@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use duet_control::Fault;
 use duet_protocol::{Party, Version};
-use duet_server::api::RelayFetches;
+use duet_server::api::{PollCommands, RelayFetches};
 use duet_server::{Admin, MemoryFault, MemoryRegion};
 use duet_transport::{Method, Role};
 use futures::FutureExt;
@@ -160,5 +160,30 @@ fn a_worker_that_is_cut_off_ends_its_fetches() {
         let seconds = run_until_condition(&mut scenario, 30, |_| fetch.is_finished());
         assert!(fetch.now_or_never().is_none_or(|answer| answer.unwrap().is_ok() != has_trigger));
         seconds
+    });
+}
+
+/// The trigger holds back the worker's polls, so that its process ends between two of them.
+#[test]
+fn a_restarted_worker_is_no_duplicate_of_its_dead_process() {
+    assert_within_limit("milliseconds until the worker is ready", 1500, |directory, has_trigger| {
+        let worker = NodeId::new(Party::Leader, Role::Worker, 0);
+        let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+            let is_poll = endpoint.source == worker && call.method_name == PollCommands::NAME;
+            if has_trigger && is_poll && get_time().as_secs() >= 10 {
+                return futures::future::pending().boxed();
+            }
+            endpoint.send(Message::Rpc(call)).boxed()
+        });
+        scenario.run_for(16);
+        scenario.world.stop_process(worker, false);
+        let is_ready = |scenario: &Scenario| {
+            let server = scenario.world.nodes[&worker].get_server();
+            server.is_some_and(|server| server.worker_monitor.as_ref().unwrap().is_ready())
+        };
+        while !is_ready(&scenario) && get_time().as_secs() < 30 {
+            scenario.run_until(get_time() + Duration::from_millis(50));
+        }
+        get_time().as_millis() as u64 - 16_000
     });
 }

@@ -91,13 +91,17 @@ impl Tls {
 
     /// Returns the Unix time in seconds at which the certificate in use expires, or `None` while the file is refused.
     pub fn get_expiry_seconds(&self) -> Option<u64> {
-        let expiry = self.credential.get_configs().expiry;
+        let expiry = self.get_presented_expiry();
         self.credential.loaded.lock().error.is_none().then_some(expiry.as_secs())
     }
 
     /// Returns the byte counters of all clients and servers that use this credential.
     pub fn get_traffic(&self) -> &Traffic {
         &self.traffic
+    }
+
+    pub(crate) fn get_presented_expiry(&self) -> UnixTime {
+        self.credential.get_configs().expiry
     }
 
     pub(crate) fn get_affiliation(&self) -> &Arc<Affiliation> {

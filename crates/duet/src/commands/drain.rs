@@ -46,7 +46,7 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
             check_draining(&admin, &address).await?;
             return admin.configure(Change::SetDraining { address: address.clone(), is_draining: false }).await;
         }
-        start_drain(&admin, &address).await?;
+        start_drain(&admin, &address, &config.open()?.get_config().endpoints).await?;
         wait_until_drained(&admin, &address).await
     })?;
     if cancel {
@@ -58,16 +58,36 @@ pub fn run(Arguments { address, cancel, config }: Arguments) -> Result<()> {
 }
 
 /// Marks `address` as draining. A new mark that the workers do not store is removed, because it could stop all uploads.
-async fn start_drain(admin: &Admin, address: &str) -> Result<()> {
-    let had_mark = admin.get_ledger_status().await?.draining_addresses.iter().any(|other| other == address);
+async fn start_drain(admin: &Admin, address: &str, endpoints: &[String]) -> Result<()> {
+    let status = admin.get_ledger_status().await?;
+    let had_mark = status.draining_addresses.iter().any(|other| other == address);
+    check_endpoints(&status, address, endpoints)?;
     let set_draining = |is_draining| admin.configure(Change::SetDraining { address: address.into(), is_draining });
-    let result = set_draining(true).await;
-    if result.is_ok() || had_mark || check_draining(admin, address).await.is_err() {
-        return result;
-    }
-    let cause = "because too few workers have confirmed it";
-    set_draining(false).await.with_context(|| format!("tried to cancel the drain of {address}, {cause}"))?;
-    bail!("the drain of {address} is cancelled, {cause}; see `duet status`")
+    let cause = match set_draining(true).await {
+        result if had_mark => return result,
+        // Another drain may have started at the same time.
+        Ok(()) => match check_endpoints(&admin.get_ledger_status().await?, address, endpoints) {
+            Ok(()) => return Ok(()),
+            Err(error) => error.to_string(),
+        },
+        Err(error) if check_draining(admin, address).await.is_err() => return Err(error),
+        Err(_) => "too few workers have confirmed it; see `duet status`".into(),
+    };
+    set_draining(false).await.with_context(|| format!("tried to cancel the drain of {address}, because {cause}"))?;
+    bail!("the drain of {address} is cancelled, because {cause}")
+}
+
+/// Fails if `address` is the last worker in `endpoints`, which phones and auditors need for their first contact.
+fn check_endpoints(status: &LedgerStatus, address: &str, endpoints: &[String]) -> Result<()> {
+    let mut listed = status.workers.iter().filter(|worker| endpoints.iter().any(|url| worker.info.has_url(url)));
+    let Some(worker) = listed.clone().find(|worker| worker.info.address == address) else { return Ok(()) };
+    ensure!(
+        listed.any(|other| other.info.address != address && !other.is_draining),
+        "{} is the last URL in endpoints that has a running, undrained worker, so new phones and auditors could not \
+         connect without {address}; first replace it in endpoints, or start another worker that is listed there",
+        worker.info.url
+    );
+    Ok(())
 }
 
 /// Fails unless `address` has the mark of `duet drain`.

@@ -5,7 +5,7 @@ mod page;
 mod text;
 
 use duet_config::get_party_name;
-use duet_control::{WorkerShortage, WorkerState, WorkerStatus};
+use duet_control::{EndpointState, WorkerShortage, WorkerState, WorkerStatus};
 use duet_protocol::{Party, Version};
 use duet_server::api::{LedgerStatus, PeerSummary};
 use duet_server::{ClusterStatus, CoordinatorStatus};
@@ -96,6 +96,10 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         ("Other operator", ledger.peer.as_ref().map_or("unreachable".into(), describe_peer)),
     ];
     facts.extend(list_change_facts(ledger));
+    let endpoint_state = ledger.workers.iter().map(|worker| worker.load.endpoint_state).max();
+    if endpoint_state.is_some_and(|state| state != EndpointState::ThisWorker) {
+        facts.push(("Endpoints", "none is a running worker's URL, and no request has arrived through one".into()));
+    }
     if progress.has_disagreement {
         facts.push(("Next version", "waiting, because no two computations of it agree".into()));
     }
@@ -165,6 +169,7 @@ fn describe_worker(worker: &WorkerStatus) -> Vec<String> {
         match (worker.state.get_fault(), worker.deferred_fault) {
             (Some(fault), _) => fault.to_string(),
             (None, Some(fault)) => format!("{fault}, but copy_count needs it; start another worker"),
+            (None, None) if worker.load.is_certificate_expired => "its certificate has expired".into(),
             (None, None) => String::new(),
         },
     ]

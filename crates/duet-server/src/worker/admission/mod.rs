@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use self::body::BufferPool;
 use self::budget::{Budget, Reservation};
-use self::outcomes::UploadMonitor;
+use self::outcomes::OutcomeMonitor;
 use self::refusals::{RefusalLog, compute_priority};
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
@@ -44,7 +44,7 @@ pub(super) struct AdmissionControl {
     /// The number of requests in progress for each device that has any.
     request_counts: Mutex<BTreeMap<DeviceId, usize>>,
     refusals: Mutex<RefusalLog>,
-    pub(super) upload_monitor: UploadMonitor,
+    pub(super) outcome_monitor: OutcomeMonitor,
     body_budget: Arc<Budget>,
     /// A request that `body_budget` refuses may use the fraction of this that equals its priority.
     retry_budget: Arc<Budget>,
@@ -82,7 +82,7 @@ impl AdmissionControl {
         Self {
             request_counts: Mutex::default(),
             refusals: Mutex::new(RefusalLog::new()),
-            upload_monitor: UploadMonitor::new(),
+            outcome_monitor: OutcomeMonitor::new(),
             body_budget: Budget::new(limits.body_bytes - retry_bytes),
             retry_budget: Budget::new(retry_bytes),
             buffers: BufferPool::new(limits.body_bytes / 4),
