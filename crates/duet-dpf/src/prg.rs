@@ -33,6 +33,9 @@ pub(crate) mod context {
     pub(crate) const PERMUTATION_KEY: &str = "duet-dpf v2 permutation key";
     pub(crate) const PAYLOAD_SLOT_KEY: &str = "duet-dpf v2 payload slot key";
     pub(crate) const CHECKSUM_WEIGHTS: &str = "duet-dpf v2 checksum weights";
+    pub(crate) const RANGE_SEED: &str = "duet-dpf v3 range seed";
+    pub(crate) const RANGE_KEY: &str = "duet-dpf v3 range key";
+    pub(crate) const RANGE_FINGERPRINT: &str = "duet-dpf v3 range fingerprint";
 }
 
 /// Fills `output` from the concatenation of `inputs`, with BLAKE3 in key derivation mode.

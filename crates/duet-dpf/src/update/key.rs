@@ -35,6 +35,21 @@ impl UpdateKey {
         Ok(Self { party, bytes, tree_range })
     }
 
+    /// Decodes the shares of an upload that has passed its checks, in this release or with format version 2.
+    pub fn decode_stored(
+        catalog: &Catalog,
+        party: Party,
+        public_share: &[u8],
+        secret_share: &[u8],
+    ) -> Result<Self, Error> {
+        Self::decode(catalog, party, public_share, secret_share)
+    }
+
+    /// Returns the size of the secret share of `party` in format version 2. The public share has today's size.
+    pub fn count_version_2_secret_bytes(party: Party) -> usize {
+        size_of::<Seed>() + if party == Party::Leader { PROOF_BYTES } else { 0 }
+    }
+
     /// Returns the key's memory, so that a test can simulate a hardware error.
     ///
     /// Bytes 0 to 15 are the root, which every row depends on, and bytes 16 to 31 the nonce. Then follow the payloads

@@ -1,0 +1,79 @@
+//! The sums of one upload's rows, or of one share of them, in the secret buckets.
+
+use bytemuck::{Pod, Zeroable};
+
+use super::limits::{
+    ACTIVITY_BUCKETS, ACTIVITY_TABLES, BUCKET_PROJECTIONS, EMBEDDING_BUCKETS, EMBEDDING_TABLES, PROJECTION_COUNT,
+    SCALAR_BUCKETS, SCALAR_TABLES,
+};
+use crate::EMBEDDING_LANE_COUNT;
+
+/// For each table and projection, a weight of -1, 0 or 1 for each lane. The buckets of a table share them.
+pub(super) type ProjectionWeights = [[[u32; EMBEDDING_LANE_COUNT]; BUCKET_PROJECTIONS]; EMBEDDING_TABLES];
+
+/// All sums wrap. Each field is indexed by table and then by bucket.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct BucketSums {
+    /// Lane 66 of every row.
+    pub(crate) activities: [[u32; ACTIVITY_BUCKETS]; ACTIVITY_TABLES],
+    /// Lanes 0 to 63 of the checked rows, times their signs.
+    pub(crate) embeddings: [[[u32; EMBEDDING_LANE_COUNT]; EMBEDDING_BUCKETS]; EMBEDDING_TABLES],
+    /// Lanes 64 to 67 of the checked rows, times their signs.
+    pub(crate) scalars: [[[u32; 4]; SCALAR_BUCKETS]; SCALAR_TABLES],
+    /// The low 32 bits of the checked rows' residuals; see [`RowTotal::compute_residual`](crate::RowTotal).
+    pub(crate) residuals: [[u32; SCALAR_BUCKETS]; SCALAR_TABLES],
+}
+
+impl BucketSums {
+    /// Returns the projections of the activities, the biases, the counts and the embeddings, in that order.
+    #[inline(always)]
+    pub(super) fn project(&self, weights: &ProjectionWeights) -> Vec<u32> {
+        let mut projections = Vec::with_capacity(PROJECTION_COUNT);
+        projections.extend(self.activities.as_flattened());
+        for lane in [0, 1] {
+            projections.extend(self.scalars.as_flattened().iter().map(|scalars| scalars[lane]));
+        }
+        for (buckets, weights) in self.embeddings.iter().zip(weights) {
+            for bucket in buckets {
+                for weights in weights {
+                    let mut sum = 0_u32;
+                    for (lane, weight) in bucket.iter().zip(weights) {
+                        sum = sum.wrapping_add(lane.wrapping_mul(*weight));
+                    }
+                    projections.push(sum);
+                }
+            }
+        }
+        projections
+    }
+
+    /// Returns the sums that are zero for an honest upload: those of lane 67, and then those of the residuals.
+    pub(super) fn list_zero_sums(&self) -> Vec<u32> {
+        let last_lanes = self.scalars.as_flattened().iter().map(|scalars| scalars[3]);
+        last_lanes.chain(self.residuals.as_flattened().iter().copied()).collect()
+    }
+}
+
+/// The signs and the buckets of one checked row.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct RowSecret(pub(super) [u8; 16]);
+
+impl RowSecret {
+    /// Returns a bit for each of the lanes from `4 * index` to `4 * index + 3`, which is set if the lane is negated.
+    #[inline(always)]
+    pub(crate) fn get_signs(&self, index: usize) -> usize {
+        usize::from(self.0[index / 2] >> (4 * (index % 2))) % 16
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_embedding_bucket(&self, table: usize) -> usize {
+        usize::from(self.0[9 + table]) % EMBEDDING_BUCKETS
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_scalar_bucket(&self, table: usize) -> usize {
+        usize::from(self.0[9 + EMBEDDING_TABLES + table]) % SCALAR_BUCKETS
+    }
+}

@@ -1,0 +1,146 @@
+//! The secrets of the range check, and the rows that it checks in all lanes.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytemuck::Pod;
+
+use super::RangeLimits;
+use super::buckets::{ProjectionWeights, RowSecret};
+use super::limits::{ACTIVITY_TABLES, Interval, PROJECTION_COUNT};
+use crate::prg::{BLOCK_BYTES, Block, Cipher, context, derive_bytes};
+use crate::{Catalog, TILE_ROWS};
+
+/// The secret sample has one of each run of this many positions.
+const SAMPLE_PERIOD: usize = 32;
+/// Zero weights detect a row with 2^31 in an even number of lanes, which all signs cancel.
+const WEIGHTS: [i32; 8] = [0, 0, 1, 1, 1, -1, -1, -1];
+
+/// The rows in which the range check tests all lanes. It tests the activity lane in every row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CheckedRows {
+    /// Every row of the catalog.
+    All,
+    /// A secret sample of one row in 32, and some public rows.
+    Sampled {
+        /// In any order. Duplicates and rows beyond the catalog are ignored.
+        public_rows: Vec<u32>,
+    },
+}
+
+/// What both operators must agree on to check the range of an upload. Phones must never learn it.
+///
+/// A key must be checked under one challenge only, because its oblivious transfers hide one set of choices.
+pub struct RangeChallenge {
+    pub(super) catalog: Catalog,
+    /// A hash of the secret, the limits and the checked rows, from which everything else is derived.
+    pub(super) seed: [u8; 32],
+    pub(super) limits: Option<RangeLimits>,
+    /// Sorted. `None` if every row is checked.
+    public_positions: Option<Vec<u32>>,
+    cipher: Cipher,
+    pub(super) weights: Box<ProjectionWeights>,
+    /// Empty without limits.
+    pub(super) intervals: Vec<Interval>,
+    /// Added to both shares of each projection, so that a phone cannot choose their carries.
+    pub(super) offsets: Vec<u32>,
+}
+
+/// The pseudorandom sequences of a challenge. Each is AES in counter mode, with this number in the upper half.
+#[derive(Clone, Copy)]
+enum Stream {
+    ActivityBuckets = 0,
+    Sample = 1,
+    RowSecrets = 2,
+    Weights = 3,
+    Offsets = 4,
+}
+
+impl RangeChallenge {
+    /// Derives a challenge from the operators' shared `secret`. Without `limits`, every upload is in range.
+    pub fn new(catalog: &Catalog, secret: &[u8; 32], limits: Option<RangeLimits>, checked_rows: &CheckedRows) -> Self {
+        let public_positions = match checked_rows {
+            CheckedRows::All => None,
+            CheckedRows::Sampled { public_rows } => Some(list_sorted_positions(catalog, public_rows)),
+        };
+        let (mut seed, bounds) = ([0; 32], limits.map_or([u32::MAX; 4], |limits| limits.list_bounds()));
+        let positions = public_positions.as_deref().unwrap_or(&[u32::MAX]);
+        derive_bytes(
+            context::RANGE_SEED,
+            &[secret, bytemuck::bytes_of(&bounds), bytemuck::cast_slice(positions)],
+            &mut seed,
+        );
+        let cipher = Cipher::derive(context::RANGE_KEY, &seed);
+        let mut weights: Box<ProjectionWeights> = Box::new(bytemuck::Zeroable::zeroed());
+        let lane_weights = weights.as_flattened_mut().as_flattened_mut();
+        let bytes: Vec<u8> = read_stream(&cipher, Stream::Weights, 0..lane_weights.len());
+        for (weight, byte) in lane_weights.iter_mut().zip(bytes) {
+            *weight = WEIGHTS[usize::from(byte) % WEIGHTS.len()] as u32;
+        }
+        let intervals = limits.map_or(Vec::new(), |limits| limits.list_intervals());
+        let offsets = read_stream(&cipher, Stream::Offsets, 0..PROJECTION_COUNT);
+        Self { catalog: catalog.clone(), seed, limits, public_positions, cipher, weights, intervals, offsets }
+    }
+
+    /// Returns a value that differs unless the secret, the limits and the checked rows are equal. It is not secret.
+    pub fn get_fingerprint(&self) -> [u8; 16] {
+        let mut fingerprint = [0; 16];
+        derive_bytes(context::RANGE_FINGERPRINT, &[&self.seed], &mut fingerprint);
+        fingerprint
+    }
+
+    /// Returns the bucket of each of `positions` in each table of activities.
+    pub(crate) fn list_activity_buckets(&self, positions: Range<usize>) -> Vec<[u8; ACTIVITY_TABLES]> {
+        read_stream(&self.cipher, Stream::ActivityBuckets, positions)
+    }
+
+    /// Returns the checked ones of `positions` in ascending order, each with its secret.
+    pub(crate) fn list_checked_positions(&self, positions: Range<usize>) -> Vec<(usize, RowSecret)> {
+        let checked_positions = match &self.public_positions {
+            None => Vec::from_iter(positions),
+            Some(public_positions) => {
+                let runs = positions.start / SAMPLE_PERIOD..positions.end.div_ceil(SAMPLE_PERIOD);
+                let sample = (runs.clone().zip(read_stream::<u8>(&self.cipher, Stream::Sample, runs)))
+                    .map(|(run, byte)| run * SAMPLE_PERIOD + usize::from(byte) % SAMPLE_PERIOD);
+                let [start, end] = [positions.start, positions.end]
+                    .map(|bound| public_positions.partition_point(|&position| (position as usize) < bound));
+                let mut checked_positions = Vec::from_iter(sample.filter(|position| positions.contains(position)));
+                checked_positions.extend(public_positions[start..end].iter().map(|&position| position as usize));
+                checked_positions.sort();
+                checked_positions.dedup();
+                checked_positions
+            }
+        };
+        let mut blocks =
+            Vec::from_iter(checked_positions.iter().map(|&position| create_counter(Stream::RowSecrets, position)));
+        self.cipher.encrypt(&mut blocks);
+        checked_positions.into_iter().zip(blocks.into_iter().map(|block| RowSecret(block.to_le_bytes()))).collect()
+    }
+}
+
+impl fmt::Debug for RangeChallenge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RangeChallenge").field("limits", &self.limits).finish_non_exhaustive()
+    }
+}
+
+fn list_sorted_positions(catalog: &Catalog, rows: &[u32]) -> Vec<u32> {
+    let mut positions = Vec::from_iter(rows.iter().copied().filter(|&row| row < catalog.row_count()));
+    positions.chunks_mut(TILE_ROWS).for_each(|rows| catalog.get_leaf_order().permute_rows(rows));
+    positions.sort_unstable();
+    positions.dedup();
+    positions
+}
+
+/// Returns the elements of `stream` with `indices`. The size of `T` divides that of a block.
+fn read_stream<T: Pod>(cipher: &Cipher, stream: Stream, indices: Range<usize>) -> Vec<T> {
+    let block_length = BLOCK_BYTES / size_of::<T>();
+    let counters = indices.start / block_length..indices.end.div_ceil(block_length);
+    let mut blocks = Vec::from_iter(counters.map(|index| create_counter(stream, index)));
+    cipher.encrypt(&mut blocks);
+    bytemuck::cast_slice(&blocks)[indices.start % block_length..][..indices.len()].to_vec()
+}
+
+fn create_counter(stream: Stream, index: usize) -> Block {
+    (stream as Block) << 64 | index as Block
+}

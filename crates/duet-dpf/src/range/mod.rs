@@ -1,0 +1,36 @@
+//! The range check, which rejects an upload whose values no phone that follows the rule could send.
+//!
+//! Each operator sums its share of the rows into secret buckets, and scales each projection of them to a quotient. The
+//! operators then test privately that all quotients differ by 0 or 1. `docs/range-check.md` is the specification.
+
+mod buckets;
+mod challenge;
+mod limits;
+mod plaintext;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::challenge::{CheckedRows, RangeChallenge};
+pub use self::limits::RangeLimits;
+
+/// The result of both checks of an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// The upload passed both checks.
+    Valid,
+    /// The upload failed the sparsity check: its key changes too many rows, or its proof is wrong.
+    Malformed,
+    /// The upload passed the sparsity check and failed the range check.
+    OutOfRange,
+}
+
+impl Verdict {
+    /// Combines the results of the sparsity check and of the range check.
+    pub fn new(is_well_formed: bool, is_in_range: bool) -> Self {
+        match (is_well_formed, is_in_range) {
+            (false, _) => Self::Malformed,
+            (true, false) => Self::OutOfRange,
+            (true, true) => Self::Valid,
+        }
+    }
+}

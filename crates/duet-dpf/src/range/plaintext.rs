@@ -1,0 +1,98 @@
+//! The verdict on rows in the clear, for training without cryptography.
+
+use bytemuck::Zeroable;
+use rand::{Rng, RngExt};
+
+use super::buckets::BucketSums;
+use super::{RangeChallenge, Verdict};
+use crate::proof::DEGREE;
+use crate::{EMBEDDING_LANE_COUNT, LANE_COUNT, MAX_ROWS, Row};
+
+impl RangeChallenge {
+    /// Returns the verdict of the operators on a key with `rows`.
+    ///
+    /// A projection just outside its interval passes for some shares, which `rng` supplies. Rows within the limits are
+    /// valid without a projection, although the operators reject them with probability 2^-58.
+    pub fn check_rows(&self, rows: &[(u32, Row)], rng: &mut impl Rng) -> Verdict {
+        let mut indices = Vec::from_iter(rows.iter().map(|(row, _)| *row));
+        indices.sort_unstable();
+        let is_well_formed = indices.is_sorted_by(|a, b| a < b)
+            && indices.last().is_none_or(|&row| row < self.catalog.row_count())
+            && rows.iter().filter(|(_, lanes)| *lanes != [0; LANE_COUNT]).count() <= DEGREE;
+        let is_honest = |limits: super::RangeLimits| {
+            rows.len() <= MAX_ROWS && rows.iter().all(|(_, lanes)| limits.contains_row(lanes))
+        };
+        let is_in_range = is_well_formed && (self.limits.is_none_or(is_honest) || self.test_projections(rows, rng));
+        Verdict::new(is_well_formed, is_in_range)
+    }
+
+    fn test_projections(&self, rows: &[(u32, Row)], rng: &mut dyn Rng) -> bool {
+        let sums = self.sum_rows(rows);
+        let mut projections = self.intervals.iter().zip(sums.project(&self.weights)).zip(&self.offsets);
+        sums.list_zero_sums().iter().all(|&sum| sum == 0)
+            && projections.all(|((interval, projection), offset)| {
+                let helper_share = rng.random::<u32>().wrapping_add(*offset);
+                let leader_share = helper_share.wrapping_add(projection).wrapping_sub(interval.start);
+                let [leader, helper] = [leader_share, helper_share].map(|share| interval.compute_quotient(share));
+                [leader, interval.decrement_quotient(leader)].contains(&helper)
+            })
+    }
+
+    fn sum_rows(&self, rows: &[(u32, Row)]) -> BucketSums {
+        let mut positions = Vec::from_iter(rows.iter().map(|(row, _)| *row));
+        self.catalog.get_leaf_order().permute_rows(&mut positions);
+        let mut sums = BucketSums::zeroed();
+        for (position, (_, lanes)) in positions.into_iter().zip(rows) {
+            let (positions, lanes) = (position as usize..position as usize + 1, lanes.map(|lane| lane as u32));
+            for (table, bucket) in sums.activities.iter_mut().zip(self.list_activity_buckets(positions.clone())[0]) {
+                add_lanes(&mut table[bucket.into()..][..1], &lanes[EMBEDDING_LANE_COUNT + 2..]);
+            }
+            for (_, secret) in self.list_checked_positions(positions) {
+                let signed_lanes: [u32; LANE_COUNT] =
+                    std::array::from_fn(|lane| match secret.get_signs(lane / 4) >> (lane % 4) & 1 {
+                        0 => lanes[lane],
+                        _ => lanes[lane].wrapping_neg(),
+                    });
+                for (index, table) in sums.embeddings.iter_mut().enumerate() {
+                    add_lanes(&mut table[secret.get_embedding_bucket(index)], &signed_lanes);
+                }
+                for (index, table) in sums.scalars.iter_mut().enumerate() {
+                    add_lanes(&mut table[secret.get_scalar_bucket(index)], &signed_lanes[EMBEDDING_LANE_COUNT..]);
+                }
+            }
+        }
+        sums
+    }
+}
+
+fn add_lanes(sums: &mut [u32], lanes: &[u32]) {
+    sums.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha8Rng;
+
+    use super::*;
+    use crate::{Catalog, CheckedRows, RangeLimits};
+
+    #[test]
+    fn the_projections_of_rows_at_the_limits_are_in_range() {
+        let (catalog, rng) = (Catalog::new(70_000, [1; 32]).unwrap(), &mut ChaCha8Rng::seed_from_u64(1));
+        for case in 0..2000 {
+            // Parallel rows have the largest variance, and a square number of lanes reaches the norm exactly.
+            let (lane_bound, lane_root) = (1 << rng.random_range(0..=17), rng.random_range(1..=8));
+            let [bias, count, activity] = [(); 3].map(|()| rng.random_range(0..=1) << rng.random_range(0..=20));
+            let limits = RangeLimits { embedding_norm: lane_bound * lane_root, bias, count, activity };
+            let mut lanes = [0; LANE_COUNT];
+            lanes[..lane_root.pow(2) as usize].fill(lane_bound as i32);
+            lanes[EMBEDDING_LANE_COUNT..].copy_from_slice(&[-(bias as i32), count as i32, activity as i32, 0]);
+            assert!(limits.contains_row(&lanes));
+            let first_row = rng.random_range(0..69_000);
+            let rows = Vec::from_iter((first_row..).take(MAX_ROWS).map(|row| (row, lanes)));
+            let challenge = RangeChallenge::new(&catalog, &rng.random(), Some(limits), &CheckedRows::All);
+            assert!(challenge.test_projections(&rows, rng), "case={case} {limits:?}");
+        }
+    }
+}
