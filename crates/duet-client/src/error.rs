@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use duet_protocol::UploadId;
 use duet_protocol::http::{ErrorCode, Outcome, Problem, Window};
 
 use crate::Diagnosis;
@@ -29,9 +30,11 @@ pub enum Error {
     #[error("the leader has enough sessions now, and defers this one by at least {} s", .0.start_seconds)]
     Deferred(Window),
     #[error(
-        "the phone has sent {sent_bytes} bytes in this round with max_sent_bytes={max_sent_bytes}: call again in a later round"
+        "the phone would have sent {sent_bytes} bytes in this round with max_sent_bytes={max_sent_bytes}: call again in a later round"
     )]
     SendLimit { sent_bytes: u64, max_sent_bytes: u64 },
+    #[error("upload {0} can no longer enter a round, and for a day the operators could not tell whether it is in one")]
+    UnknownOutcome(UploadId),
     #[error("{0} within timeout={1:?}")]
     Timeout(String, Duration),
     #[error("the phone has no device token: call set_tokens")]
@@ -98,6 +101,7 @@ impl Error {
     /// Returns whether no later attempt of the same upload can be acked, so that it has left the outbox.
     pub fn ends_upload(&self) -> bool {
         self.get_outcome() == Outcome::Rejected
+            || matches!(self, Self::UnknownOutcome(_))
             || matches!(self.get_code(), Some(ErrorCode::ListsDeleted | ErrorCode::KeyExpired))
     }
 

@@ -22,8 +22,8 @@ pub use duet_protocol::{Deployment, MutableParameters, PublicKey, Round, UploadI
 pub use error::Error;
 pub use pacing::PacingLimits;
 pub use phone::{
-    FetchedTree, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, SessionKeys, SessionReport, TrainingInput,
-    UpdateKeys,
+    FetchedTree, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, Recommender, SessionKeys, SessionReport,
+    TrainingInput, UpdateKeys,
 };
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

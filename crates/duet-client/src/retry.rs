@@ -16,8 +16,8 @@ pub struct RetryPolicy {
     /// No retry starts later than this after the first attempt. Zero means one attempt.
     pub timeout: Duration,
     /// No retry starts once the sessions and the deliveries of the outbox have sent this many bytes in one round, and no such
-    /// call starts above 1.5 times as many. That bound rises by `max_sent_bytes` after 1, 2, 4, 8 and 16 hours in the same round,
-    /// and the count ends after a day. A fetch that is not part of a session has a count of its own.
+    /// call starts above 1.5 times as many. The count ends after a day. The recommendations of a round share a
+    /// second count with the same bounds, and any other fetch has one of its own.
     pub max_sent_bytes: u64,
 }
 

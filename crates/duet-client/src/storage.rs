@@ -36,17 +36,24 @@ pub trait Storage: Send + 'static {
 /// Storage that lasts as long as any of its clones. It is for simulations and tests.
 #[derive(Clone, Default)]
 pub struct MemoryStorage {
-    state: Arc<Mutex<Option<Bytes>>>,
+    /// The bytes without their trailing zeros, and their whole length. A simulator cannot hold the padding of every phone.
+    state: Arc<Mutex<Option<(Bytes, usize)>>>,
     sent_count: Arc<Mutex<Option<Bytes>>>,
 }
 
 impl Storage for MemoryStorage {
     fn load(&mut self) -> io::Result<Option<Bytes>> {
-        Ok(self.state.lock().clone())
+        Ok(self.state.lock().clone().map(|(prefix, length)| {
+            let mut bytes = vec![0; length];
+            bytes[..prefix.len()].copy_from_slice(&prefix);
+            bytes.into()
+        }))
     }
 
     fn store(&mut self, bytes: Bytes) -> io::Result<()> {
-        *self.state.lock() = Some(bytes);
+        const ZEROS: [u8; 256] = [0; _];
+        let zero_count = bytes.rchunks_exact(ZEROS.len()).take_while(|chunk| *chunk == ZEROS).count() * ZEROS.len();
+        *self.state.lock() = Some((Bytes::copy_from_slice(&bytes[..bytes.len() - zero_count]), bytes.len()));
         Ok(())
     }
 

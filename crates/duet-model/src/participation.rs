@@ -1,8 +1,11 @@
 //! What a phone remembers between training sessions.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Rule;
 
 /// A phone's durable training state. It names rated rows, so it has no `Debug` output.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -11,6 +14,8 @@ pub struct Participation {
     /// Number of sealed uploads.
     pub(crate) session_count: u32,
     min_version: u64,
+    /// The rule of the last session, if it is known.
+    pub(crate) rule: Option<Rule>,
 }
 
 /// The change to a [`Participation`] that takes effect when an upload is sealed.
@@ -19,6 +24,38 @@ pub struct PendingUpdate {
     pub(crate) histories: Vec<(u32, RowHistory)>,
     /// The session count with this upload.
     pub(crate) session_count: u32,
+    /// The rule that computed the update, if it is known.
+    pub(crate) rule: Option<Rule>,
+}
+
+/// What [`Participation::undo_update`] needs to forget one recorded update. It names rated rows, so it has no `Debug` output.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct UpdateUndo {
+    role_changes: Vec<RoleChange>,
+    /// The session count with the update.
+    session_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct RoleChange {
+    row_index: u32,
+    previous: Role,
+    recorded: Role,
+}
+
+/// The encoding of a [`Participation`] up to version 0.4.0.
+#[derive(BorshDeserialize)]
+pub struct LegacyParticipation {
+    histories: BTreeMap<u32, RowHistory>,
+    session_count: u32,
+    min_version: u64,
+}
+
+/// The encoding of a [`PendingUpdate`] up to version 0.4.0.
+#[derive(BorshDeserialize)]
+pub struct LegacyPendingUpdate {
+    histories: Vec<(u32, RowHistory)>,
+    session_count: u32,
 }
 
 /// A phone's record of one row that it has trained on.
@@ -60,11 +97,34 @@ impl Participation {
         self.min_version
     }
 
-    /// Records an update that may reach the operators, whatever they answer. Recording it again has no further effect.
-    pub fn record_update(&mut self, pending: &PendingUpdate) {
-        if pending.session_count > self.session_count {
-            self.histories.extend(pending.histories.iter().copied());
-            self.session_count = pending.session_count;
+    /// Records an update that may reach the operators, whatever they answer, and returns how to undo that. Recording it
+    /// again has no further effect, and returns `None`.
+    pub fn record_update(&mut self, pending: &PendingUpdate) -> Option<UpdateUndo> {
+        if pending.session_count <= self.session_count {
+            return None;
+        }
+        let undo = UpdateUndo::new(pending, |row_index, _| {
+            self.histories.get(&row_index).map_or(Role::Uncounted, |previous| previous.role)
+        });
+        self.histories.extend(pending.histories.iter().copied());
+        (self.session_count, self.rule) = (pending.session_count, pending.rule.or(self.rule));
+        Some(undo)
+    }
+
+    /// Lets the phone send the rows of an update again. The caller must have proof that the update is in no sum and can
+    /// enter none. A role that a later session has changed stays, and so does the session count after such a session.
+    pub fn undo_update(&mut self, undo: &UpdateUndo) {
+        for &RoleChange { row_index, previous, recorded } in &undo.role_changes {
+            let Entry::Occupied(mut entry) = self.histories.entry(row_index) else { continue };
+            match entry.get().role {
+                role if role != recorded => {}
+                // Only rated rows have an uncounted history.
+                Role::Cover => drop(entry.remove()),
+                _ => entry.get_mut().role = previous,
+            }
+        }
+        if self.session_count == undo.session_count {
+            self.session_count -= 1;
         }
     }
 
@@ -79,5 +139,40 @@ impl Participation {
             }
         }
         self.min_version = self.min_version.max(round.saturating_add(1));
+    }
+}
+
+impl UpdateUndo {
+    fn new(pending: &PendingUpdate, get_previous_role: impl Fn(u32, &RowHistory) -> Role) -> Self {
+        let changes = pending.histories.iter().map(|&(row_index, history)| RoleChange {
+            row_index,
+            previous: get_previous_role(row_index, &history),
+            recorded: history.role,
+        });
+        let role_changes = changes.filter(|change| change.previous != change.recorded).collect();
+        Self { role_changes, session_count: pending.session_count }
+    }
+}
+
+impl From<LegacyParticipation> for Participation {
+    fn from(LegacyParticipation { histories, session_count, min_version }: LegacyParticipation) -> Self {
+        Self { histories, session_count, min_version, ..Self::default() }
+    }
+}
+
+impl LegacyPendingUpdate {
+    /// Returns the update of an outbox and how to undo it. Versions up to 0.2.2 had not yet recorded it in `participation`.
+    ///
+    /// Later versions had, and kept no replaced role. Only a row that was new in that session is known not to be in an
+    /// earlier upload, so no other row is undone.
+    pub fn migrate(self, participation: &mut Participation) -> (PendingUpdate, Option<UpdateUndo>) {
+        let pending = PendingUpdate { histories: self.histories, session_count: self.session_count, rule: None };
+        let undo = participation.record_update(&pending).or_else(|| {
+            let session = pending.session_count.checked_sub(1)?;
+            Some(UpdateUndo::new(&pending, |_, history| {
+                if history.first_session == session { Role::Uncounted } else { history.role }
+            }))
+        });
+        (pending, undo)
     }
 }

@@ -117,7 +117,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
     let regression = Regression::solve(settings, usable_ratings, usable_rows);
     let mut usable_indices = 0..usable_ratings.len();
     let session = participation.session_count;
-    let mut pending = PendingUpdate { histories: Vec::new(), session_count: session.saturating_add(1) };
+    let mut pending = PendingUpdate { session_count: session.saturating_add(1), ..PendingUpdate::default() };
     let (mut targets, mut contributions) = (Vec::new(), Vec::new());
     let choices = choose_disclosures(settings, participation, &input, is_sampled, rng);
     for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {

@@ -45,6 +45,9 @@ pub enum Domain {
     EndorsementSignature = 82,
     ChangedModel = 83,
     ChangedParameters = 84,
+    RetentionSignature = 85,
+    ExpirySignature = 96,
+    ListingSignature = 97,
 }
 
 /// Hashes the domain byte followed by the Borsh encoding of `value`.

@@ -1,10 +1,13 @@
-//! The question whether an upload is in a round, for a phone that can no longer send the upload itself.
+//! What a phone asks about its earlier uploads, and the answers that the helper signs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Error, PublicKey, RequestHeader, UploadId, Version};
+use crate::{Deployment, Domain, Error, Party, PublicKey, RequestHeader, Signable, Signature, UploadId, Version};
 
-/// Asks for the ack of an upload. It never adds the upload to a round.
+/// The length of an encoded [`Signature`], with its version byte.
+pub const SIGNED_EXPIRY_BYTES: usize = 1 + size_of::<Signature>();
+
+/// Asks for the ack or the [`Expiry`] of an upload. It never adds the upload to a round.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OutcomeQuery {
     /// The key that the device token certifies.
@@ -23,5 +26,21 @@ impl OutcomeQuery {
     pub fn from_request(upload_id: UploadId, mut request: &[u8]) -> Result<Self, Error> {
         let (_, header) = <(u8, RequestHeader)>::deserialize(&mut request)?;
         Ok(Self { device_key: header.device_key, upload_id, base_version: header.version })
+    }
+}
+
+/// The helper's statement that an upload is in no round and can enter none. It signs this with its receipt key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Expiry(pub OutcomeQuery);
+
+impl Signable for Expiry {
+    const DOMAIN: Domain = Domain::ExpirySignature;
+    const NAME: &'static str = "expiry";
+}
+
+impl Expiry {
+    /// Checks that the helper has signed this very device key, upload ID and base version for `deployment`.
+    pub fn verify(&self, deployment: &Deployment, signature: &Signature) -> Result<(), Error> {
+        deployment.get_profile(Party::Helper).keys.receipt.verify(deployment.get_id(), self, signature)
     }
 }

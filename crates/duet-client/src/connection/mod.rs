@@ -7,6 +7,7 @@ mod exchange;
 mod fetch;
 mod interceptor;
 mod pool;
+mod queries;
 mod records;
 mod resolver;
 mod socket;
@@ -18,10 +19,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, OUTCOME_PATH, Outcome, TREE_HEADER, UPLOAD_PATH};
-use duet_protocol::{
-    ACK_BYTES, Ack, Deployment, FetchResponse, OutcomeQuery, Party, Request, RequestKind, Round, UploadId, Version,
-};
+use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, Outcome, TREE_HEADER, UPLOAD_PATH};
+use duet_protocol::{ACK_BYTES, Ack, Deployment, FetchResponse, Party, Request, RequestKind, Round, UploadId, Version};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use http::HeaderValue;
@@ -246,20 +245,6 @@ impl Connection {
             Ok((ack, Some(round)))
         };
         self.make_attempt(worker, token, request, options, verify).await
-    }
-
-    /// Asks once for the ack of an upload that can no longer be sent. [`ErrorCode::Expired`](crate::ErrorCode::Expired)
-    /// means that it is in no round.
-    pub async fn query_outcome(
-        &self,
-        worker: &Worker,
-        token: &str,
-        query: &OutcomeQuery,
-    ) -> Result<VerifiedAck, Error> {
-        let bytes = Bytes::from(duet_protocol::encode(query));
-        let message = create_post(OUTCOME_PATH, token, bytes.len(), stream::iter([Ok(bytes)]).boxed())?;
-        let body = worker.send(self.get_pool(), message, ACK_BYTES, &mut Traffic::default()).await?;
-        self.verify_ack(&body, query.upload_id).map_err(|cause| worker.reject_response(cause))
     }
 
     fn verify_ack(&self, body: &[u8], upload_id: UploadId) -> Result<VerifiedAck, duet_protocol::Error> {

@@ -4,43 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Party, Version};
 
-use super::state::State;
+use super::state::SentCount;
 use super::{Phone, wait_for_deadline};
 use crate::Error;
 use crate::connection::read_unix_time;
 
-/// A round may be unable to fill without this phone. The limit of a count therefore rises at this age, and whenever the age
-/// has doubled.
-const LIMIT_INCREASE_AGE: Duration = Duration::from_hours(1);
-/// A count ends at this age, even if its round does not.
-const MAX_COUNT_AGE: Duration = Duration::from_hours(24);
 /// For this long after an upload was prepared, its base version is taken for the latest.
 const MAX_PREPARED_VERSION_AGE: Duration = Duration::from_secs(10);
 /// The longest wait for the latest version, without which a count continues.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The stored form of a [`SendBudget`].
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct SentCount {
-    sent_bytes: u64,
-    start_unix_seconds: u64,
-    /// The first version that the phone fetched or asked for during this count. A later one ends the count.
-    version: Option<Version>,
-}
-
-impl SentCount {
-    pub(super) fn with_sent_bytes(self, sent_bytes: u64) -> Self {
-        Self { sent_bytes, ..self }
-    }
-
-    fn write_to_state(self, state: &mut State) -> bool {
-        state.sent_count = Some(self);
-        true
-    }
-}
 
 /// What the sessions since the last ack have sent in the current round.
 pub(super) struct SendBudget {
@@ -72,23 +46,24 @@ impl SendBudget {
 }
 
 impl Phone {
-    /// Adds the following requests to the round's count, or fails if that count allows none.
+    /// Adds the following requests to the round's count, or fails if that count allows none or cannot be stored.
     pub(super) async fn resume_sent_count(&mut self) -> Result<(), Error> {
-        let (unix_seconds, max_sent_bytes) = (read_unix_time().as_secs(), self.options.retry.max_sent_bytes);
-        let get_age_seconds = |budget: &SendBudget| unix_seconds.abs_diff(budget.count.start_unix_seconds);
-        let is_too_old = get_age_seconds(&self.budget) >= MAX_COUNT_AGE.as_secs();
+        let unix_time = read_unix_time();
+        let is_too_old = self.budget.count.is_too_old(unix_time);
         let latest_version = if is_too_old { None } else { self.read_latest_version().await };
         let has_round_ended = self.budget.count.version.is_some_and(|version| latest_version > Some(version));
         if self.budget.get_sent_bytes() == 0 || is_too_old || has_round_ended {
-            self.budget = SendBudget::new(Some(SentCount { start_unix_seconds: unix_seconds, ..SentCount::default() }));
+            self.budget =
+                SendBudget::new(Some(SentCount { start_unix_seconds: unix_time.as_secs(), ..SentCount::default() }));
         }
         self.assign_count(latest_version).await?;
-        match self.budget.get_sent_bytes() {
-            sent_bytes if sent_bytes > compute_call_limit(max_sent_bytes, get_age_seconds(&self.budget)) => {
-                Err(Error::SendLimit { sent_bytes, max_sent_bytes })
-            }
-            _ => Ok(()),
+        let sent_bytes = self.budget.get_sent_bytes();
+        self.check_send_limit(sent_bytes)?;
+        if self.has_send_limit() {
+            // Otherwise each new process would start from the last count that was stored.
+            self.store.persist_count(self.budget.count.with_sent_bytes(sent_bytes)).await?;
         }
+        Ok(())
     }
 
     /// Assigns the count to the round after `version` unless it has a round, and makes the following attempts store it.
@@ -139,21 +114,25 @@ impl Phone {
         version
     }
 
-    async fn request_latest_version(&self) -> Option<Version> {
+    pub(super) async fn request_latest_version(&self) -> Option<Version> {
         let read = Box::pin(tokio::time::timeout(VERSION_TIMEOUT, self.connection.get_version(Party::Leader, None)));
         Some(read.await.ok()?.ok()?.record.version)
+    }
+
+    pub(super) fn check_send_limit(&self, sent_bytes: u64) -> Result<(), Error> {
+        let max_sent_bytes = self.options.retry.max_sent_bytes;
+        if sent_bytes > self.get_call_limit() { Err(Error::SendLimit { sent_bytes, max_sent_bytes }) } else { Ok(()) }
+    }
+
+    /// Returns the count above which no call starts. Retries end at `max_sent_bytes`, and the rest is for single attempts,
+    /// after the fault may have ended.
+    pub(super) fn get_call_limit(&self) -> u64 {
+        self.options.retry.max_sent_bytes.saturating_add(self.options.retry.max_sent_bytes / 2)
     }
 
     fn has_send_limit(&self) -> bool {
         self.options.retry.max_sent_bytes < u64::MAX
     }
-}
-
-/// Returns the count above which no call starts. Retries end at `max_sent_bytes`, and the rest is for single attempts,
-/// after the fault may have ended.
-fn compute_call_limit(max_sent_bytes: u64, age_seconds: u64) -> u64 {
-    let increase_count = (age_seconds / LIMIT_INCREASE_AGE.as_secs()).checked_ilog2().map_or(0, |log| log + 1);
-    max_sent_bytes.saturating_mul(1 + u64::from(increase_count)).saturating_add(max_sent_bytes / 2)
 }
 
 impl Drop for Phone {

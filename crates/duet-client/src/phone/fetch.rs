@@ -56,6 +56,7 @@ impl Phone {
         if fetched.version > min_version {
             self.raise_min_version(fetched.version).await?;
         }
+        self.fetched_rule = Some((fetched.version, self.get_rule(fetched.changed_parameters)));
         Ok((fetched, tree))
     }
 

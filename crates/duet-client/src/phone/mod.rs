@@ -2,17 +2,22 @@
 
 mod budget;
 mod delivery;
+mod expiry;
 mod fetch;
 mod outbox;
 mod pregenerated;
+mod recommendation;
 mod session;
 mod state;
+mod store;
+mod supplied;
 mod tree;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_model::Rule;
 use duet_protocol::{PublicKey, SealingKeys, SigningKey, Version, join_tokens};
 use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
@@ -21,8 +26,10 @@ use tokio::time::{Instant, sleep_until};
 use self::budget::SendBudget;
 pub use self::outbox::PreparedUpload;
 pub use self::pregenerated::{SessionKeys, UpdateKeys};
-pub use self::session::{MAX_CANDIDATE_COUNT, SessionReport, TrainingInput};
-use self::state::StateStore;
+pub use self::recommendation::{MAX_CANDIDATE_COUNT, Recommender};
+pub use self::session::{SessionReport, TrainingInput};
+use self::state::SentCount;
+use self::store::StateStore;
 pub use self::tree::FetchedTree;
 use crate::connection::may_succeed_elsewhere;
 use crate::retry::Backoff;
@@ -64,6 +71,9 @@ pub struct Phone {
     budget: SendBudget,
     /// The base version of the last upload that this value put into the outbox, and the Unix time at which it began to prepare it.
     prepared_version: Option<(Version, Duration)>,
+    /// The version of the last fetch, and the rule in force at it.
+    fetched_rule: Option<(Version, Rule)>,
+    allows_any_update: bool,
 }
 
 impl Phone {
@@ -75,7 +85,17 @@ impl Phone {
         let (store, state) = StateStore::open(storage, connection.get_deployment().get_id())?;
         state.next_worker_url.iter().for_each(|url| connection.suggest_worker(url));
         let device_key = Arc::new(SigningKey::from_seed(&state.device_seed));
-        Ok(Self {
+        Ok(Self::new(connection, options, store, device_key, state.sent_count))
+    }
+
+    fn new(
+        connection: Connection,
+        options: PhoneOptions,
+        store: StateStore,
+        device_key: Arc<SigningKey>,
+        sent_count: Option<SentCount>,
+    ) -> Self {
+        Self {
             connection,
             options,
             store,
@@ -84,9 +104,11 @@ impl Phone {
             resume_at: Instant::now(),
             next_session_delay: Duration::ZERO,
             tree_holder: None,
-            budget: SendBudget::new(state.sent_count),
+            budget: SendBudget::new(sent_count),
             prepared_version: None,
-        })
+            fetched_rule: None,
+            allows_any_update: false,
+        }
     }
 
     /// Returns the key that the device token must certify.

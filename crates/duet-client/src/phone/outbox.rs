@@ -2,15 +2,15 @@
 
 use duet_dpf::{KeyShares, SessionTree};
 use duet_model::{Participation, PendingUpdate};
-use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, Round, UploadId, Version};
+use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, UploadId, Version};
 use tokio::time::Instant;
 
 use super::budget::SendBudget;
 use super::delivery::Delivery;
 use super::state::Outbox;
-use super::{FetchedTree, Phone, TrainingInput, create_secret_rng, wait_for_deadline};
+use super::{FetchedTree, Phone, create_secret_rng, wait_for_deadline};
 use crate::connection::read_unix_time;
-use crate::{Error, Row, VerifiedAck};
+use crate::{Error, ErrorCode, Row, VerifiedAck};
 
 /// An upload that is in the outbox. It names rated rows, so it has no `Debug` output.
 #[derive(Clone)]
@@ -46,37 +46,14 @@ impl Draft {
         rows.retain(|(row, _)| !dropped_rows.contains(row));
         Ok(Self { shares, rows, dropped_rows, pending })
     }
+
+    /// Returns an update whose rows the phone does not know.
+    pub(super) fn from_shares(shares: KeyShares) -> Self {
+        Self { shares, rows: Vec::new(), dropped_rows: Vec::new(), pending: PendingUpdate::default() }
+    }
 }
 
 impl Phone {
-    /// Puts an upload that adds `rows` into the outbox, for a caller that computes its own update.
-    ///
-    /// It fails in the differential-privacy mode, whose bound holds only for the SDK's own updates.
-    pub async fn prepare_rows(
-        &mut self,
-        base_version: Version,
-        rows: Vec<(u32, Row)>,
-    ) -> Result<PreparedUpload, Error> {
-        self.prepare_supplied_rows(base_version, FetchedTree::default(), rows).await
-    }
-
-    /// Does the same as [`Phone::prepare_rows`] in fewer bytes. It fails unless the fetch of `input` requested all `rows`.
-    pub async fn prepare_fetched_rows(
-        &mut self,
-        input: &TrainingInput,
-        rows: Vec<(u32, Row)>,
-    ) -> Result<PreparedUpload, Error> {
-        self.prepare_supplied_rows(input.version, input.tree.clone(), rows).await
-    }
-
-    /// Puts an upload into the outbox, for a caller that generates its own update key.
-    ///
-    /// It fails in the differential-privacy mode, like [`Phone::prepare_rows`].
-    pub async fn prepare_shares(&mut self, base_version: Version, shares: KeyShares) -> Result<UploadId, Error> {
-        let draft = Draft { shares, rows: Vec::new(), dropped_rows: Vec::new(), pending: PendingUpdate::default() };
-        Ok(self.prepare_supplied_update(base_version, FetchedTree::default(), |_| Ok(draft)).await?.upload_id)
-    }
-
     /// Returns the upload in the outbox. It fails for an upload of an earlier wire version, which cannot be sent.
     pub async fn get_outbox(&self) -> Result<Option<Request>, Error> {
         let connection = self.connection.clone();
@@ -122,10 +99,11 @@ impl Phone {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),
             Err(error) => error,
         };
+        let is_overdue =
+            error.get_code() == Some(ErrorCode::Unavailable) && self.record_unavailable_outcome(query).await?;
+        let error = if is_overdue { Error::UnknownOutcome(query.upload_id) } else { error };
         if error.ends_upload() {
-            // A new session may follow, and its start must not show the time of this write.
-            self.draw_resume_time();
-            self.clear_outbox(query.upload_id, None).await?;
+            self.abandon_upload(query, &error).await?;
         }
         Err(error)
     }
@@ -134,32 +112,22 @@ impl Phone {
     ///
     /// It has no effect unless the outbox holds the acked upload.
     pub async fn record_ack(&mut self, ack: &VerifiedAck) -> Result<(), Error> {
-        self.clear_outbox(ack.get_upload_id(), Some(ack.get_round())).await
-    }
-
-    async fn prepare_supplied_rows(
-        &mut self,
-        base_version: Version,
-        tree: FetchedTree,
-        rows: Vec<(u32, Row)>,
-    ) -> Result<PreparedUpload, Error> {
-        let catalog = self.connection.get_deployment().get_catalog().clone();
-        let create_draft = move |tree| Draft::new(&catalog, tree, rows, PendingUpdate::default());
-        self.prepare_supplied_update(base_version, tree, create_draft).await
-    }
-
-    /// The only way into the outbox for an update that the training rule has neither clipped nor counted as a session.
-    async fn prepare_supplied_update(
-        &mut self,
-        base_version: Version,
-        tree: FetchedTree,
-        create_draft: impl FnOnce(Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
-    ) -> Result<PreparedUpload, Error> {
-        if self.connection.get_deployment().get_parameters().learning.noise.is_some() {
-            let message = "an app-supplied update is not allowed in the differential-privacy mode: call run_session";
-            return Err(Error::InvalidArgument(message.into()));
+        self.tree_holder = None;
+        let (upload_id, round) = (ack.get_upload_id(), ack.get_round());
+        let next_worker_url = self.connection.draw_worker_url();
+        let change = self.store.update_sent_count(move |state| {
+            state.next_worker_url = next_worker_url;
+            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return false };
+            state.sent_count = None;
+            state.participation.record_ack(&outbox.pending, round.0);
+            true
+        });
+        if change.await? {
+            // The next session waits for the end of the ack's round.
+            self.budget = SendBudget::new(None);
+            self.connection.reset_sent_bytes();
         }
-        self.fill_outbox(base_version, tree, |_, tree| create_draft(tree)).await
+        Ok(())
     }
 
     pub(super) async fn fill_outbox(
@@ -183,9 +151,9 @@ impl Phone {
             let request = Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &shares, rng)?;
             let upload_id = request.get_upload_id();
             // A rejection is not signed, so an operator could apply the upload, deny it and collect the same rows again.
-            state.participation.record_update(&pending);
-            state.outbox =
-                Some(Outbox { upload_id, request: duet_protocol::Payload(request.as_bytes().clone()), pending });
+            let undo = state.participation.record_update(&pending);
+            let request = duet_protocol::Payload(request.as_bytes().clone());
+            state.outbox = Some(Outbox { upload_id, request, pending, undo, stale_unix_seconds: None });
             Ok(PreparedUpload { upload_id, rows, dropped_rows })
         });
         let upload = change.await?;
@@ -197,33 +165,12 @@ impl Phone {
     pub(super) fn draw_resume_time(&mut self) {
         self.resume_at = Instant::now() + rand::random_range(self.options.upload_delay.clone());
     }
-
-    async fn clear_outbox(&mut self, upload_id: UploadId, applied_round: Option<Round>) -> Result<(), Error> {
-        self.tree_holder = None;
-        let next_worker_url = self.connection.draw_worker_url();
-        let change = self.store.update_sent_count(move |state| {
-            state.next_worker_url = next_worker_url;
-            let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return false };
-            state.sent_count.take_if(|_| applied_round.is_some());
-            match applied_round {
-                Some(round) => state.participation.record_ack(&outbox.pending, round.0),
-                // An SDK of 0.2.2 or earlier did not record the update when it sealed the upload.
-                None => state.participation.record_update(&outbox.pending),
-            }
-            applied_round.is_some()
-        });
-        if change.await? {
-            // The next session waits for the end of the ack's round.
-            self.budget = SendBudget::new(None);
-            self.connection.reset_sent_bytes();
-        }
-        Ok(())
-    }
 }
 
-/// Returns the query for the upload in `outbox`, and the upload itself if a worker can authenticate it.
+/// Returns the query for the upload in `outbox`, and the upload itself if a worker can authenticate it and it may
+/// still enter a round.
 fn prepare_delivery(deployment: &Deployment, outbox: Outbox) -> Result<(OutcomeQuery, Option<Request>), Error> {
-    let query = OutcomeQuery::from_request(outbox.upload_id, &outbox.request)?;
+    let query = outbox.get_query()?;
     let request = Request::decode(deployment, RequestKind::Upload, outbox.request.0).ok();
-    Ok((query, request.filter(|request| request.verify_signature().is_ok())))
+    Ok((query, request.filter(|request| outbox.stale_unix_seconds.is_none() && request.verify_signature().is_ok())))
 }

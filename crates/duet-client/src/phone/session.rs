@@ -1,20 +1,16 @@
 //! Training sessions and recommendations.
 
-use std::collections::{HashSet, VecDeque};
-use std::iter;
+use std::collections::HashSet;
 use std::time::Duration;
 
-use duet_model::{Listener, SessionInput, select_cover_rows, select_prediction_ratings, select_ratings, train};
+use duet_model::{SessionInput, select_cover_rows, select_ratings, train};
 use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
 use super::outbox::Draft;
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::retry::Backoff;
-use crate::{Error, FetchedRows, PacingLimits, Rating, Row, VerifiedAck};
-
-/// The most candidates in one call of [`Phone::recommend`]: 100 fetches, or about 15 MB of traffic.
-pub const MAX_CANDIDATE_COUNT: usize = 100 * duet_dpf::MAX_ROWS;
+use crate::{Error, PacingLimits, Rating, Row, VerifiedAck};
 
 // The rows of one session fit in one key.
 const _: () = assert!(duet_model::MAX_RATING_COUNT <= duet_dpf::MAX_ROWS);
@@ -100,6 +96,7 @@ impl Phone {
                 Err(error) if trained_drop_count.is_some() || !error.ends_upload() => return Err(error),
                 Ok(None) | Err(_) => {}
             }
+            self.undo_expired_uploads().await?;
             let mut rng = create_secret_rng();
             let (selected_ratings, cover_indices) = self.select_rows(ratings, &mut rng).await?;
             wait_for_deadline(self.resume_at).await;
@@ -156,7 +153,9 @@ impl Phone {
         rng: &mut ChaCha12Rng,
     ) -> Result<TrainingInput, Error> {
         self.connection.reset_sent_bytes();
+        self.undo_expired_uploads().await?;
         let (selected_ratings, cover_indices) = self.select_rows(ratings, rng).await?;
+        wait_for_deadline(self.resume_at).await;
         self.wait_for_publication().await?;
         self.fetch_selected_rows(selected_ratings, cover_indices).await
     }
@@ -206,59 +205,6 @@ impl Phone {
         upload.await
     }
 
-    /// Returns the best `count` of the `candidates` that are not in `ratings`, best first, with predicted ratings.
-    ///
-    /// It makes one fetch for the ratings and one for each 300 candidates. Each is like a training session's fetch.
-    /// If the operators restore rows or change parameters during the call, it repeats the fetches that preceded that.
-    /// On one version, the same set of ratings and the same candidates give the same result.
-    pub async fn recommend(
-        &mut self,
-        ratings: &[Rating],
-        candidates: &[u32],
-        count: usize,
-    ) -> Result<Vec<Rating>, Error> {
-        if candidates.len() > MAX_CANDIDATE_COUNT {
-            let message = format!("there are {} candidates, expected at most {MAX_CANDIDATE_COUNT}", candidates.len());
-            return Err(Error::InvalidArgument(message));
-        }
-        self.validate_row_indices(candidates.iter().copied())?;
-        let mut excluded_rows = self.validate_ratings(ratings)?;
-        let selected_ratings = select_prediction_ratings(ratings);
-        let rated_indices = Vec::from_iter(selected_ratings.iter().map(|rating| rating.row));
-        // Candidates are filtered only after the last fetch, so that no fetch depends on the ratings.
-        let batches = Vec::from_iter(iter::once(&rated_indices[..]).chain(candidates.chunks(duet_dpf::MAX_ROWS)));
-        let fetches = self.fetch_batches(&batches).await?;
-        let parameters = self.connection.get_deployment().get_parameters().apply_changes(fetches[0].changed_parameters);
-        let mut rows = fetches.iter().flat_map(|fetched| &fetched.rows);
-        let (fetched_ratings, rated_rows): (Vec<_>, Vec<_>) =
-            selected_ratings.into_iter().filter_map(|rating| Some((rating, (*rows.next()?)?))).unzip();
-        let fetched = candidates.iter().zip(rows).filter_map(|(&index, row)| Some((index, row.as_ref()?)));
-        let unrated = fetched.filter(|(index, _)| excluded_rows.insert(*index));
-        Ok(Listener::fit_sample(&parameters.learning, &fetched_ratings, &rated_rows, ratings.len())
-            .rank(unrated, count))
-    }
-
-    /// Returns one fetch for each of `batches`, none of them from before the highest `change_count` seen.
-    ///
-    /// A change repeats every earlier fetch, whichever rows it has affected. No fetch accepts a lower version than the
-    /// preceding one, and each further pass needs a higher count that both operators have signed.
-    async fn fetch_batches(&mut self, batches: &[&[u32]]) -> Result<Vec<FetchedRows>, Error> {
-        let mut fetches = VecDeque::<FetchedRows>::with_capacity(batches.len());
-        let (mut next_index, mut change_count) = (0, 0);
-        while fetches.len() < batches.len() {
-            let fetched = self.fetch_rows(batches[next_index]).await?;
-            if fetched.change_count > change_count {
-                change_count = fetched.change_count;
-                fetches.clear();
-            }
-            fetches.push_back(fetched);
-            next_index = (next_index + 1) % batches.len();
-        }
-        // The oldest remaining fetch is that of `batches[next_index]`.
-        fetches.rotate_right(next_index);
-        Ok(fetches.into())
-    }
-
     async fn fetch_selected_rows(
         &mut self,
         ratings: Vec<Rating>,
@@ -275,7 +221,7 @@ impl Phone {
     }
 
     /// Returns the rated rows.
-    fn validate_ratings(&self, ratings: &[Rating]) -> Result<HashSet<u32>, Error> {
+    pub(super) fn validate_ratings(&self, ratings: &[Rating]) -> Result<HashSet<u32>, Error> {
         self.validate_row_indices(ratings.iter().map(|rating| rating.row))?;
         let settings = &self.connection.get_deployment().get_parameters().learning;
         if ratings.iter().any(|rating| !settings.is_valid_rating(rating.value)) {
@@ -291,7 +237,7 @@ impl Phone {
         Ok(rated_rows)
     }
 
-    fn validate_row_indices(&self, mut row_indices: impl Iterator<Item = u32>) -> Result<(), Error> {
+    pub(super) fn validate_row_indices(&self, mut row_indices: impl Iterator<Item = u32>) -> Result<(), Error> {
         let row_count = self.connection.get_deployment().get_catalog().row_count();
         if row_indices.any(|index| index >= row_count) {
             return Err(duet_dpf::Error::RowOutOfRange { row_count }.into());

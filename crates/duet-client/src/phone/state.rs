@@ -1,24 +1,21 @@
-//! A phone's durable state. It exists only in the storage, so memory and storage never disagree.
+//! The contents of a phone's durable state, and their encoding.
 
 use std::io;
-use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use duet_model::{Participation, PendingUpdate};
-use duet_protocol::{Digest, Payload, Secret, UploadId, Version};
+use duet_model::{LegacyParticipation, LegacyPendingUpdate, Participation, PendingUpdate, UpdateUndo};
+use duet_protocol::{Digest, OutcomeQuery, Payload, Round, Secret, UploadId, Version};
 
-use super::budget::SentCount;
-use crate::connection::SentBytesRecorder;
-use crate::{Error, Storage};
-
-/// The first byte of the stored state. The Borsh encoding of [`State`] follows it.
-const STATE_FORMAT_VERSION: u8 = 4;
-/// Format 2 only adds cover rows to the training history, format 3 appends `next_worker_url`, and format 4 `sent_count`.
-const MIN_STATE_FORMAT_VERSION: u8 = 1;
-/// The length of the storage's second value: the Borsh encoding of an `Option<SentCount>`, padded with zeros. It is the
-/// count that the state lacks, because its call has not ended or the disk is full.
-const PENDING_COUNT_SIZE_BYTES: usize = 32;
+/// The first byte of the stored state. The Borsh encoding of [`State`] and its padding follow it.
+const STATE_FORMAT_VERSION: u8 = 5;
+/// Zeros pad all but the sealed upload to a multiple of this, so that the time of a write shows only whether the phone has
+/// trained on more than about 2,000 rows.
+const PADDING_UNIT_BYTES: usize = 64 << 10;
+/// Each costs a session one small request, and the state up to 7 KB. Beyond it the oldest stays in the history for good.
+const MAX_UNACKED_UPLOAD_COUNT: usize = 4;
+/// A count ends at this age even if its round does not, because the round may be unable to fill without this phone.
+const MAX_COUNT_AGE: Duration = Duration::from_hours(24);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
@@ -32,6 +29,12 @@ pub(super) struct State {
     pub next_worker_url: Option<String>,
     /// What failed sessions have sent since the last ack.
     pub sent_count: Option<SentCount>,
+    /// What recommendations have sent in one round.
+    pub recommendation_count: Option<SentCount>,
+    /// The uploads that await a signed expiry, oldest first.
+    pub unacked_uploads: Vec<UnackedUpload>,
+    /// Every upload that has left the outbox without an ack can only be in a round before this one.
+    pub unacked_end_round: Round,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -40,178 +43,126 @@ pub(super) struct Outbox {
     pub upload_id: UploadId,
     pub request: Payload,
     pub pending: PendingUpdate,
+    /// `None` if the history does not record the update.
+    pub undo: Option<UpdateUndo>,
+    /// When a delivery first failed although the upload could no longer enter a round.
+    pub stale_unix_seconds: Option<u64>,
 }
 
-/// Serializes all access to the storage, and keeps it off the async threads.
-///
-/// An operation whose future is dropped still finishes before the next one starts.
-pub(super) struct StateStore {
-    storage: Arc<tokio::sync::Mutex<dyn Storage>>,
-    /// The only process that may use the storage. A forked child inherits the file lock, and has its own copy of the mutex.
-    process_id: u32,
+/// An upload that has left the outbox without an ack, and that the history still records.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct UnackedUpload {
+    pub query: OutcomeQuery,
+    pub undo: UpdateUndo,
 }
 
-impl StateStore {
-    /// Loads the state, or stores a new one with a fresh device key. The result has the pending count, if there is one.
-    pub(super) fn open(mut storage: impl Storage, deployment_id: Digest) -> Result<(Self, State), Error> {
-        let state = match storage.load().map_err(Error::Storage)? {
-            Some(bytes) => {
-                let state = decode_state(&bytes).map_err(Error::Storage)?;
-                State { sent_count: load_pending_count(&mut storage).or(state.sent_count), ..state }
-            }
-            None => {
-                store_pending_count(&mut storage, None);
-                let state = State {
-                    deployment_id,
-                    device_seed: Secret::generate(&mut super::create_secret_rng()),
-                    min_version: Version::default(),
-                    participation: Participation::default(),
-                    outbox: None,
-                    next_worker_url: None,
-                    sent_count: None,
-                };
-                store_state(&mut storage, &state).map_err(Error::Storage)?;
-                state
+/// The bytes that sessions, or recommendations, have sent in one round.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct SentCount {
+    pub sent_bytes: u64,
+    pub start_unix_seconds: u64,
+    /// The first version that the phone fetched or asked for during this count. A later one ends the count.
+    pub version: Option<Version>,
+}
+
+/// Format 4, of version 0.4.0. Format 3 lacks `sent_count`, and formats 1 and 2 also lack `next_worker_url`.
+#[derive(BorshDeserialize)]
+struct LegacyState {
+    deployment_id: Digest,
+    device_seed: Secret,
+    min_version: Version,
+    participation: LegacyParticipation,
+    outbox: Option<(UploadId, Payload, LegacyPendingUpdate)>,
+    next_worker_url: Option<String>,
+    sent_count: Option<SentCount>,
+}
+
+impl State {
+    pub(super) fn new(deployment_id: Digest, device_seed: Secret) -> Self {
+        Self {
+            deployment_id,
+            device_seed,
+            min_version: Version::default(),
+            participation: Participation::default(),
+            outbox: None,
+            next_worker_url: None,
+            sent_count: None,
+            recommendation_count: None,
+            unacked_uploads: Vec::new(),
+            unacked_end_round: Round::default(),
+        }
+    }
+
+    /// Empties the outbox without an ack. The history keeps its upload, which only rounds before `end_round` can hold.
+    pub(super) fn abandon_outbox(&mut self, query: OutcomeQuery, end_round: Round) {
+        let Some(outbox) = self.outbox.take_if(|outbox| outbox.upload_id == query.upload_id) else { return };
+        self.unacked_end_round = self.unacked_end_round.max(end_round);
+        self.unacked_uploads.extend(outbox.undo.map(|undo| UnackedUpload { query, undo }));
+        self.unacked_uploads.drain(..self.unacked_uploads.len().saturating_sub(MAX_UNACKED_UPLOAD_COUNT));
+    }
+
+    pub(super) fn encode(&self) -> io::Result<Vec<u8>> {
+        let contents = (STATE_FORMAT_VERSION, self);
+        let request_size_bytes = self.outbox.as_ref().map_or(0, |outbox| outbox.request.len());
+        let padded_size_bytes =
+            (borsh::object_length(&contents)? - request_size_bytes).next_multiple_of(PADDING_UNIT_BYTES);
+        let mut bytes = vec![0; request_size_bytes + padded_size_bytes];
+        contents.serialize(&mut &mut bytes[..])?;
+        Ok(bytes)
+    }
+
+    pub(super) fn decode(mut bytes: &[u8]) -> io::Result<Self> {
+        let missing_field_count = match u8::deserialize(&mut bytes)? {
+            STATE_FORMAT_VERSION => return Self::deserialize(&mut bytes),
+            4 => 0,
+            3 => 1,
+            1 | 2 => 2,
+            version => {
+                let message = format!("format version {version} is unsupported, expected 1 to {STATE_FORMAT_VERSION}");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         };
-        if state.deployment_id != deployment_id {
-            let message = format!("it belongs to deployment {}, expected {deployment_id}", state.deployment_id);
-            return Err(Error::Storage(io::Error::new(io::ErrorKind::InvalidData, message)));
-        }
-        Ok((Self { storage: Arc::new(tokio::sync::Mutex::new(storage)), process_id: std::process::id() }, state))
-    }
-
-    /// Returns what `read` computes from the state.
-    pub(super) async fn read<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(State) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        self.run_operation(|_, state| read(state)).await
-    }
-
-    /// Applies `change` and stores the result atomically. If `change` fails, nothing is stored.
-    pub(super) async fn update<T: Send + 'static>(
-        &self,
-        change: impl FnOnce(&mut State) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        self.run_operation(|storage, state| apply_change(storage, state, change)).await
-    }
-
-    /// Does the same as [`Self::update`], and discards the pending count if `change` returns true.
-    pub(super) async fn update_sent_count(
-        &self,
-        change: impl FnOnce(&mut State) -> bool + Send + 'static,
-    ) -> Result<bool, Error> {
-        self.run_operation(|storage, state| apply_count_change(storage, state, change)).await
-    }
-
-    /// Returns a recorder that stores `count` with other numbers of bytes as the pending count. It does not load the state,
-    /// so its duration does not depend on the ratings. It does not keep the storage open.
-    pub(super) fn create_recorder(&self, count: SentCount) -> Result<SentBytesRecorder, Error> {
-        let storage = Arc::downgrade(&self.clone_storage()?);
-        Ok(Arc::new(move |sent_bytes| {
-            let (storage, count) = (storage.upgrade(), count.with_sent_bytes(sent_bytes));
-            Box::pin(async move {
-                let Some(storage) = storage else { return };
-                let mut storage = storage.lock_owned().await;
-                let _ = tokio::task::spawn_blocking(move || store_pending_count(&mut *storage, Some(count))).await;
-            })
-        }))
-    }
-
-    /// Does the same as [`Self::update_sent_count`] for a destructor, and ignores errors. It blocks, unless a dropped operation
-    /// is still running. A new thread then waits for that operation.
-    pub(super) fn update_on_drop(&self, change: impl FnOnce(&mut State) -> bool + Send + 'static) {
-        let operation = |storage: &mut dyn Storage| {
-            let _ = load_state(storage).map(|state| apply_count_change(storage, state, change));
-        };
-        let Ok(storage) = self.clone_storage() else { return };
-        if let Ok(mut storage) = storage.try_lock() {
-            return operation(&mut *storage);
-        }
-        let _ = std::thread::Builder::new().spawn(move || operation(&mut *storage.blocking_lock()));
-    }
-
-    fn clone_storage(&self) -> Result<Arc<tokio::sync::Mutex<dyn Storage>>, Error> {
-        if self.process_id != std::process::id() {
-            let message = "the phone was opened before this process was forked: open it in the process that uses it";
-            return Err(Error::InvalidArgument(message.into()));
-        }
-        Ok(self.storage.clone())
-    }
-
-    async fn run_operation<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&mut dyn Storage, State) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        let mut storage = self.clone_storage()?.lock_owned().await;
-        let task = tokio::task::spawn_blocking(move || {
-            let state = load_state(&mut *storage).map_err(Error::Storage)?;
-            operation(&mut *storage, state)
-        });
-        task.await.unwrap_or_else(|error| match error.try_into_panic() {
-            Ok(payload) => std::panic::resume_unwind(payload),
-            Err(error) => Err(Error::Storage(error.into())),
-        })
-    }
-}
-
-fn apply_change<T>(
-    storage: &mut dyn Storage,
-    mut state: State,
-    change: impl FnOnce(&mut State) -> Result<T, Error>,
-) -> Result<T, Error> {
-    let value = change(&mut state)?;
-    store_state(storage, &state).map_err(Error::Storage)?;
-    Ok(value)
-}
-
-fn apply_count_change(
-    storage: &mut dyn Storage,
-    state: State,
-    change: impl FnOnce(&mut State) -> bool,
-) -> Result<bool, Error> {
-    let is_count_replaced = apply_change(storage, state, |state| Ok(change(state)))?;
-    if is_count_replaced {
-        store_pending_count(storage, None);
-    }
-    Ok(is_count_replaced)
-}
-
-/// A power loss can damage the value. The state's count then applies.
-fn load_pending_count(storage: &mut dyn Storage) -> Option<SentCount> {
-    BorshDeserialize::deserialize(&mut &storage.load_sent_count().ok()??[..]).ok()?
-}
-
-/// Ignores errors: a phone with a full disk must still send its outbox, whose ack frees space.
-fn store_pending_count(storage: &mut dyn Storage, count: Option<SentCount>) {
-    let mut bytes = [0; PENDING_COUNT_SIZE_BYTES];
-    count.serialize(&mut &mut bytes[..]).expect("a count has at most 26 bytes");
-    let _ = storage.store_sent_count(Bytes::copy_from_slice(&bytes));
-}
-
-fn load_state(storage: &mut dyn Storage) -> io::Result<State> {
-    decode_state(&storage.load()?.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "it was deleted"))?)
-}
-
-fn store_state(storage: &mut dyn Storage, state: &State) -> io::Result<()> {
-    let contents = (STATE_FORMAT_VERSION, state);
-    let mut bytes = Vec::with_capacity(borsh::object_length(&contents)?);
-    contents.serialize(&mut bytes)?;
-    storage.store(bytes.into())
-}
-
-fn decode_state(mut bytes: &[u8]) -> io::Result<State> {
-    match u8::deserialize(&mut bytes)? {
-        STATE_FORMAT_VERSION => State::try_from_slice(bytes),
         // A zero byte encodes `None`.
-        3 => State::try_from_slice(&[bytes, &[0]].concat()),
-        MIN_STATE_FORMAT_VERSION..3 => State::try_from_slice(&[bytes, &[0, 0]].concat()),
-        version => {
-            let message = format!(
-                "format version {version} is unsupported, expected {MIN_STATE_FORMAT_VERSION} to {STATE_FORMAT_VERSION}"
-            );
-            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        Ok(LegacyState::try_from_slice(&[bytes, &[0; 2][..missing_field_count]].concat())?.into())
+    }
+}
+
+impl Outbox {
+    pub(super) fn get_query(&self) -> Result<OutcomeQuery, duet_protocol::Error> {
+        OutcomeQuery::from_request(self.upload_id, &self.request)
+    }
+}
+
+impl From<LegacyState> for State {
+    fn from(legacy: LegacyState) -> Self {
+        let LegacyState { deployment_id, device_seed, min_version, next_worker_url, sent_count, .. } = legacy;
+        let mut participation = legacy.participation.into();
+        let outbox = legacy.outbox.map(|(upload_id, request, pending)| {
+            let (pending, undo) = pending.migrate(&mut participation);
+            Outbox { upload_id, request, pending, undo, stale_unix_seconds: None }
+        });
+        Self {
+            min_version,
+            participation,
+            outbox,
+            next_worker_url,
+            sent_count,
+            ..Self::new(deployment_id, device_seed)
         }
+    }
+}
+
+impl SentCount {
+    pub(super) fn with_sent_bytes(self, sent_bytes: u64) -> Self {
+        Self { sent_bytes, ..self }
+    }
+
+    pub(super) fn is_too_old(self, unix_time: Duration) -> bool {
+        unix_time.as_secs().abs_diff(self.start_unix_seconds) >= MAX_COUNT_AGE.as_secs()
+    }
+
+    pub(super) fn write_to_state(self, state: &mut State) -> bool {
+        state.sent_count = Some(self);
+        true
     }
 }

@@ -29,9 +29,7 @@ async fn upload_is_resent_unchanged_until_a_valid_ack_arrives() {
         (MockCluster::start(2), std::sync::Arc::new(AttemptLog::default()), create_phone_options());
     // Nine whole attempts exceed the default.
     options.retry.max_sent_bytes = 2_000_000;
-    let mut phone =
-        Phone::open(cluster.connect().with_interceptor(log.clone()), MemoryStorage::default(), options).unwrap();
-    phone.set_token(TOKEN);
+    let mut phone = open_phone_with(cluster.connect().with_interceptor(log.clone()), MemoryStorage::default(), options);
     let upload_id = prepare_upload(&mut phone).await;
     let cases = [
         (Fault::Error(ErrorCode::Overloaded), Outcome::Refused),
@@ -92,20 +90,6 @@ async fn an_unrecognized_code_is_handled_by_its_outcome() {
 }
 
 #[tokio::test]
-async fn the_differential_privacy_mode_refuses_app_supplied_updates() {
-    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
-    let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });
-    let (mut phone, rows) = (cluster.create_phone().0, vec![(7, [5_000; 68])]);
-    let (shares, _) = duet_dpf::generate_update(cluster.deployment.get_catalog(), &rows, &mut rand::rng()).unwrap();
-    for error in
-        [phone.prepare_rows(Version(0), rows).await.err(), phone.prepare_shares(Version(0), shares).await.err()]
-    {
-        assert!(matches!(error, Some(Error::InvalidArgument(message)) if message.contains("differential-privacy")));
-    }
-    assert!(phone.get_outbox().await.unwrap().is_none());
-}
-
-#[tokio::test]
 async fn false_rejections_do_not_extend_max_session_count() {
     let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
     assert_eq!(list_changes_after_false_rejections(noise).await, [true, true, false, false]);
@@ -148,9 +132,7 @@ async fn retry_after_beyond_the_timeout_ends_the_retries() {
     let cluster = MockCluster::start(1);
     let retry = RetryPolicy { timeout: Duration::from_secs(4), ..Default::default() };
     let mut phone =
-        Phone::open(cluster.connect(), MemoryStorage::default(), PhoneOptions { retry, ..create_phone_options() })
-            .unwrap();
-    phone.set_token(TOKEN);
+        open_phone_with(cluster.connect(), MemoryStorage::default(), PhoneOptions { retry, ..create_phone_options() });
     prepare_upload(&mut phone).await;
     cluster.lock().faults.push_back(Fault::Error(ErrorCode::DiskFull));
     let error = phone.flush_outbox().await.unwrap_err();

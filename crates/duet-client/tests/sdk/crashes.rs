@@ -33,8 +33,8 @@ impl Storage for CrashingStorage {
 
 #[tokio::test]
 async fn update_counts_once_wherever_the_phone_is_killed() {
-    // A first session writes the device key, the version seen, the outbox and the ack.
-    const WRITE_COUNT: usize = 4;
+    // A first session writes the device key, the count of sent bytes, the version seen, the outbox and the ack.
+    const WRITE_COUNT: usize = 5;
     const COUNT_LANE: usize = duet_model::DIMENSION + 1;
     let ratings = create_ratings(20);
     for (crash_index, is_last_write_durable) in (0..=WRITE_COUNT).flat_map(|index| [(index, false), (index, true)]) {

@@ -53,8 +53,7 @@ async fn start_server_of_authority(authority_name: &str, role: Role, validity: D
 async fn diagnose_session(deployment: Deployment, storage: MemoryStorage) -> Option<Diagnosis> {
     let mut options = create_phone_options();
     options.retry.timeout = Duration::from_hours(1);
-    let mut phone = Phone::open(Connection::new(deployment, Default::default()).unwrap(), storage, options).unwrap();
-    phone.set_token(TOKEN);
+    let mut phone = open_phone_with(Connection::new(deployment, Default::default()).unwrap(), storage, options);
     phone.run_session(&create_ratings(5)).await.unwrap_err().get_diagnosis()
 }
 
@@ -130,8 +129,7 @@ async fn a_diagnosis_does_not_end_a_call_after_its_cause_has_ended() {
     let cluster = MockCluster::start(1);
     let mut options = create_phone_options();
     options.retry.max_sent_bytes = u64::MAX;
-    let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), options).unwrap();
-    phone.set_token(TOKEN);
+    let mut phone = open_phone_with(cluster.connect(), MemoryStorage::default(), options);
     phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
     cluster.lock().faults.extend(std::iter::repeat_n(Fault::BadGateway, 10_000));
     cluster.lock().service.deployment_id = Default::default();

@@ -13,9 +13,7 @@ use crate::mock::*;
 pub fn open_phone_with_limit_of_3_fetches(cluster: &MockCluster, storage: MemoryStorage) -> Phone {
     let mut options = create_phone_options();
     options.retry.max_sent_bytes = 3 * Request::get_length(cluster.deployment.get_catalog(), RequestKind::Fetch) as u64;
-    let mut phone = Phone::open(cluster.connect(), storage, options).unwrap();
-    phone.set_token(TOKEN);
-    phone
+    open_phone_with(cluster.connect(), storage, options)
 }
 
 async fn interrupt_flush(cluster: &MockCluster, phone: &mut Phone, request_count: usize) {
@@ -59,35 +57,6 @@ async fn the_calls_of_killed_processes_share_max_sent_bytes() {
     }
     let sent_bytes = link.get_sent_bytes().len();
     assert!(sent_bytes < 1_000_000, "killed processes exceed max_sent_bytes: {sent_bytes} bytes in one round");
-}
-
-/// Moves the start of the stored count back by `age`. The state ends with that start and the count's `Some(Version)`.
-pub fn age_sent_count(storage: &mut MemoryStorage, age: Duration) {
-    let mut bytes = storage.load().unwrap().unwrap().to_vec();
-    let end = bytes.len() - 1 - size_of::<Version>();
-    let field = bytes[..end].last_chunk_mut().unwrap();
-    let start = Duration::from_secs(u64::from_le_bytes(*field));
-    assert!(
-        std::time::UNIX_EPOCH.elapsed().unwrap().abs_diff(start) < Duration::from_hours(48),
-        "the field is not a recent time"
-    );
-    *field = (start - age).as_secs().to_le_bytes();
-    storage.store(bytes.into()).unwrap();
-}
-
-#[tokio::test]
-async fn the_calls_of_a_round_of_30_minutes_share_max_sent_bytes() {
-    let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
-    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
-    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
-    cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 100]);
-    for _ in 0..4 {
-        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
-        open_phone(connection, storage.clone()).flush_outbox().await.unwrap_err();
-        age_sent_count(&mut storage, Duration::from_mins(10));
-    }
-    let sent_bytes = link.get_sent_bytes().len();
-    assert!(sent_bytes < 1_000_000, "a long round exceeds max_sent_bytes: {sent_bytes} bytes");
 }
 
 #[tokio::test]
@@ -148,8 +117,7 @@ async fn processes_that_are_killed_without_sending_a_body_use_up_no_limit() {
                 (Duration::from_hours(1), Duration::from_hours(1));
             options.retry.timeout = Duration::from_hours(10);
             let connection = cluster.connect().with_interceptor(log.clone());
-            let mut phone = Phone::open(connection, storage.clone(), options).unwrap();
-            phone.set_token(TOKEN);
+            let mut phone = open_phone_with(connection, storage.clone(), options);
             let wait_for_backoff = async {
                 while log.list_attempts(RequestKind::Upload).is_empty() {
                     tokio::time::sleep(Duration::from_millis(5)).await;
@@ -170,22 +138,17 @@ async fn processes_that_are_killed_without_sending_a_body_use_up_no_limit() {
 }
 
 #[tokio::test]
-async fn a_phone_at_the_limit_of_a_round_that_does_not_end_sends_again_after_an_hour() {
+async fn a_phone_at_the_limit_of_a_round_that_does_not_end_sends_again_after_a_day() {
     let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
     open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
     cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 100]);
-    // The limit is reached at the start of the count, and again after 1, 2, 4, 8 and 16 hours.
-    for hour_count in [1, 1, 2, 4, 8, 8] {
-        let request_count = cluster.lock().requests.len();
-        while !matches!(
-            open_phone(cluster.connect(), storage.clone()).flush_outbox().await,
-            Err(Error::SendLimit { .. })
-        ) {}
-        assert!((1..=8).contains(&(cluster.lock().requests.len() - request_count)));
-        age_sent_count(&mut storage, Duration::from_hours(hour_count));
-    }
+    let flush_outbox = async |storage| open_phone(cluster.connect(), storage).flush_outbox().await;
+    while !matches!(flush_outbox(storage.clone()).await, Err(Error::SendLimit { .. })) {}
     cluster.lock().faults.clear();
-    open_phone(cluster.connect(), storage).flush_outbox().await.unwrap().unwrap();
+    age_state(&mut storage, Duration::from_hours(23));
+    assert!(matches!(flush_outbox(storage.clone()).await, Err(Error::SendLimit { .. })));
+    age_state(&mut storage, Duration::from_hours(1));
+    flush_outbox(storage).await.unwrap().unwrap();
 }
 
 /// Fails the writes of one of its two values.
@@ -280,12 +243,88 @@ async fn the_version_request_before_an_upload_does_not_show_the_time_to_prepare_
         let (cluster, delay) = (MockCluster::start(1), Duration::from_secs(11));
         let options = PhoneOptions { upload_delay: delay..=delay, ..create_phone_options() };
         let storage = DelayedStorage(MemoryStorage::default(), write_duration);
-        let mut phone = Phone::open(cluster.connect(), storage, options).unwrap();
-        phone.set_token(TOKEN);
+        let mut phone = open_phone_with(cluster.connect(), storage, options);
         phone.prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
         phone.flush_outbox().await.unwrap();
         cluster.lock().version_request_count
     };
     let counts = tokio::join!(count_version_requests(Duration::from_secs(3)), count_version_requests(Duration::ZERO));
     assert_eq!(counts, (1, 1));
+}
+
+/// Fails every write, and has no second value.
+struct FullStorage(MemoryStorage);
+
+impl Storage for FullStorage {
+    fn load(&mut self) -> std::io::Result<Option<bytes::Bytes>> {
+        self.0.load()
+    }
+
+    fn store(&mut self, _: bytes::Bytes) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::StorageFull.into())
+    }
+}
+
+#[tokio::test]
+async fn the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes() {
+    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    for _ in 0..25 {
+        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
+        open_phone(connection, FullStorage(storage.clone())).run_session(&create_ratings(5)).await.unwrap_err();
+        let sent_bytes = link.get_sent_bytes().len();
+        assert!(sent_bytes < 1_000_000, "calls on a full disk exceed max_sent_bytes: {sent_bytes} bytes");
+    }
+}
+
+#[tokio::test]
+async fn the_calls_of_a_round_of_3_hours_share_max_sent_bytes() {
+    let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
+    let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
+    open_phone(cluster.connect(), storage.clone()).prepare_rows(Version(0), vec![(7, [1; 68])]).await.unwrap();
+    cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 100]);
+    for _ in 0..18 {
+        let connection = Connection::new(deployment.clone(), ConnectionOptions::default()).unwrap();
+        open_phone(connection, storage.clone()).flush_outbox().await.unwrap_err();
+        age_state(&mut storage, Duration::from_mins(10));
+    }
+    let sent_bytes = link.get_sent_bytes().len();
+    assert!(sent_bytes < 1_000_000, "a long round exceeds max_sent_bytes: {sent_bytes} bytes");
+}
+
+#[tokio::test]
+async fn the_recommendations_of_a_round_share_max_sent_bytes() {
+    let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
+    let recommend = async |storage: &MemoryStorage, candidate_count| {
+        let mut phone = open_phone_with_limit_of_3_fetches(&cluster, storage.clone());
+        phone.recommend(&create_ratings(5), &Vec::from_iter(0..candidate_count), 1).await
+    };
+    let error = recommend(&storage, 901).await.unwrap_err();
+    assert!(error.to_string().contains("there are 901 candidates, expected at most 900"), "{error}");
+    for round_index in 1..=3 {
+        for _ in 0..2 {
+            recommend(&storage, 300).await.unwrap();
+        }
+        assert!(matches!(recommend(&storage, 300).await, Err(Error::SendLimit { .. })));
+        assert_eq!(cluster.lock().requests.len(), 4 * round_index);
+        match round_index {
+            1 => cluster.lock().publish_version(),
+            2 => age_state(&mut storage, Duration::from_hours(24)),
+            _ => {}
+        }
+    }
+    open_phone(cluster.connect(), storage).run_session(&create_ratings(5)).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_recommendations_of_killed_processes_share_max_sent_bytes() {
+    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+    cluster.lock().faults.extend([Fault::NoResponse; 30]);
+    for _ in 0..12 {
+        let mut phone = open_phone_with_limit_of_3_fetches(&cluster, storage.clone());
+        interrupt_call(&cluster, phone.recommend(&[], &[], 0), 1).await;
+        std::mem::forget(phone);
+    }
+    assert_eq!(cluster.lock().requests.len(), 4);
 }

@@ -112,8 +112,7 @@ async fn upload_is_not_sent_before_its_drawn_time() {
     let cluster = MockCluster::start(1);
     let delay = Duration::from_millis(300);
     let options = PhoneOptions { upload_delay: delay..=delay, ..create_phone_options() };
-    let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), options).unwrap();
-    phone.set_token(TOKEN);
+    let mut phone = open_phone_with(cluster.connect(), MemoryStorage::default(), options);
     let started_at = Instant::now();
     phone.run_session(&create_ratings(1)).await.unwrap();
     assert!(started_at.elapsed() >= delay);
@@ -123,8 +122,7 @@ async fn upload_is_not_sent_before_its_drawn_time() {
 async fn fetch_is_not_sent_before_its_drawn_time() {
     let cluster = MockCluster::start(1);
     let options = PhoneOptions { upload_delay: PhoneOptions::default().upload_delay, ..create_phone_options() };
-    let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), options).unwrap();
-    phone.set_token(TOKEN);
+    let mut phone = open_phone_with(cluster.connect(), MemoryStorage::default(), options);
     // The first fetch includes service discovery and the handshake.
     phone.fetch_rows(&[1]).await.unwrap();
     let started_at = Instant::now();
@@ -243,8 +241,7 @@ async fn a_phone_without_retries_finds_its_last_upload_published() {
     options.retry.timeout = Duration::ZERO;
     for round in 0..2 {
         let connection = Connection::new(deployment.clone(), connection_options).unwrap();
-        let mut phone = Phone::open(connection, storage.clone(), options.clone()).unwrap();
-        phone.set_token(TOKEN);
+        let mut phone = open_phone_with(connection, storage.clone(), options.clone());
         assert_eq!(phone.run_session(&create_ratings(5)).await.unwrap().ack.get_round(), Round(round));
         cluster.lock().publish_version();
     }
@@ -274,7 +271,7 @@ async fn invalid_arguments_are_refused_before_any_request() {
         (phone.prepare_upload(create_input(vec![rate(1, 2.0); 2]), create_rng()).await.err(), "the same row index"),
         (phone.run_session(&[rate(1, 2.0), rate(1, 3.0)]).await.err(), "the same row index"),
         (phone.recommend(&[], &[CATALOG_ROWS], 1).await.err(), "not below row_count=1000"),
-        (phone.recommend(&[], &vec![0; MAX_CANDIDATE_COUNT + 1], 1).await.err(), "expected at most 30000"),
+        (phone.recommend(&[], &vec![0; MAX_CANDIDATE_COUNT + 1], 1).await.err(), "30001 candidates, expected at most"),
         (phone.fetch_rows(&[0; 301]).await.err(), "at most 300 rows"),
     ];
     for (error, expected) in errors {
@@ -299,4 +296,25 @@ async fn many_phones_share_one_connection() {
     let mut lists = [sessions.join_all().await, cluster.lock().lists.concat()];
     lists.iter_mut().for_each(|list| list.sort());
     assert_eq!(lists[0], lists[1]);
+}
+
+#[tokio::test]
+async fn a_recommender_does_not_wait_for_a_session_that_retries() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, ratings) = (cluster.create_phone().0, create_ratings(5));
+    let mut recommender = phone.create_recommender();
+    prepare_session(&mut phone, &ratings).await;
+    cluster.lock().faults.push_back(Fault::NoResponse);
+    let recommend = async {
+        while cluster.lock().list_requests(RequestKind::Upload).is_empty() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        cluster.lock().publish_version();
+        recommender.recommend(&ratings, &[1, 3], 2).await
+    };
+    tokio::select! {
+        result = phone.run_session(&ratings) => panic!("the session ended with {result:?}"),
+        tracks = recommend => assert_eq!(tracks.unwrap().len(), 2),
+    }
+    assert_eq!(phone.get_min_version().await.unwrap(), Version(1));
 }

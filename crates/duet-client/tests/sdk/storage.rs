@@ -1,8 +1,10 @@
 //! The state file.
 
-use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use bytes::Bytes;
 use duet_client::*;
 
 use crate::mock::*;
@@ -38,7 +40,7 @@ async fn damaged_state_is_an_error_and_not_a_new_device() {
     drop(open_directory(&cluster, directory.path()).unwrap());
     let path = directory.path().join("state");
     let contents = fs::read(&path).unwrap();
-    for index in (0..contents.len()).step_by(7) {
+    for index in (0..256).step_by(7).chain((256..contents.len()).step_by(997)) {
         let mut flipped = contents.clone();
         flipped[index] ^= 1;
         for damaged in [&flipped, &contents[..index]] {
@@ -50,18 +52,57 @@ async fn damaged_state_is_an_error_and_not_a_new_device() {
     assert_open_fails(&cluster, directory.path(), "format version 200 is unsupported");
 }
 
-/// Each later format appends one optional field, which is a zero byte in this state.
 #[tokio::test]
-async fn a_state_of_an_earlier_format_delivers_its_outbox() {
-    for (format_version, later_field_count) in [(1, 2), (2, 2), (3, 1)] {
-        let (cluster, mut storage) = (MockCluster::start(1), MemoryStorage::default());
+async fn the_size_of_the_state_does_not_depend_on_the_number_of_ratings() {
+    let cluster = MockCluster::start(1);
+    let mut sizes = Vec::new();
+    for rating_count in [0, 1, 300, 500] {
+        let (mut storage, mut rng) = (MemoryStorage::default(), rand::SeedableRng::seed_from_u64(1));
         let mut phone = open_phone(cluster.connect(), storage.clone());
-        let upload = phone.prepare_rows(Default::default(), vec![(7, [1; 68])]).await.unwrap();
-        let mut bytes = storage.load().unwrap().unwrap().to_vec();
-        bytes[0] = format_version;
-        bytes.truncate(bytes.len() - later_field_count);
-        storage.store(bytes.into()).unwrap();
-        let ack = open_phone(cluster.connect(), storage).flush_outbox().await.unwrap().unwrap();
-        assert_eq!(ack.get_upload_id(), upload.upload_id);
+        let input = phone.fetch_training_input(&create_ratings(rating_count), &mut rng).await.unwrap();
+        phone.prepare_upload(input, rng).await.unwrap();
+        let full_size_bytes = storage.load().unwrap().unwrap().len();
+        phone.flush_outbox().await.unwrap();
+        sizes.push((full_size_bytes, storage.load().unwrap().unwrap().len()));
     }
+    sizes.dedup();
+    assert!(matches!(sizes[..], [(_, 65_536)]), "{sizes:?}");
+}
+
+/// Stands for a slow phone. It takes 200 microseconds for each byte beyond `free_size_bytes`.
+struct SlowStorage {
+    inner: MemoryStorage,
+    free_size_bytes: usize,
+}
+
+impl Storage for SlowStorage {
+    fn load(&mut self) -> io::Result<Option<Bytes>> {
+        self.inner.load()
+    }
+
+    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
+        std::thread::sleep(Duration::from_micros(200) * bytes.len().saturating_sub(self.free_size_bytes) as u32);
+        self.inner.store(bytes)
+    }
+}
+
+#[tokio::test]
+async fn a_phone_that_outlasts_upload_delay_does_not_show_its_number_of_ratings() {
+    let (cluster, delay) = (MockCluster::start(1), Duration::from_millis(300));
+    let (mut durations, mut free_size_bytes) = (Vec::new(), usize::MAX);
+    for rating_count in [0, 300] {
+        let mut storage = MemoryStorage::default();
+        let options = PhoneOptions { upload_delay: delay..=delay, ..create_phone_options() };
+        let mut phone =
+            open_phone_with(cluster.connect(), SlowStorage { inner: storage.clone(), free_size_bytes }, options);
+        let mut rng = rand::SeedableRng::seed_from_u64(1);
+        let input = phone.fetch_training_input(&create_ratings(rating_count), &mut rng).await.unwrap();
+        let start_time = Instant::now();
+        phone.prepare_upload(input, rng).await.unwrap();
+        free_size_bytes = storage.load().unwrap().unwrap().len();
+        phone.flush_outbox().await.unwrap();
+        durations.push(start_time.elapsed());
+    }
+    let difference = durations[0].abs_diff(durations[1]);
+    assert!(difference < delay / 10, "the time of the upload shows the number of ratings: {durations:?}");
 }

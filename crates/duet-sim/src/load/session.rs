@@ -135,6 +135,7 @@ impl Load {
         let options = PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO };
         let connection = self.connection.with_own_sockets().with_interceptor(interceptor.clone());
         let mut phone = Phone::open(connection, idle.storage.clone(), options)?;
+        phone.allow_any_update();
         let subject = format!("phone-{}-{}", self.scenario.seed, idle.id.0);
         phone.set_token(self.target.token_issuer.issue_token(&subject, &phone.get_public_key(), SESSION_TIMEOUT));
         Ok(phone)

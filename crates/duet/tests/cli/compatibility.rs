@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use duet_client::{Error, ErrorCode, FileStorage, MemoryStorage, Outcome, Storage};
 use duet_config::{DEFAULT_CREDENTIAL_DAYS, PARTIES};
 use duet_local::{LocalCluster, LocalOptions, NodeRole};
-use duet_model::PendingUpdate;
 use duet_protocol::{Domain, Parameters, Round, UploadId, hash_bytes, hash_value};
 use flate2::Compression;
 use flate2::read::GzDecoder;
@@ -175,7 +174,9 @@ async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> 
     // The state ends with its empty outbox, or since format 3 with that and a URL, after the URL's tag and length.
     let url_index = state.windows(8).rposition(|bytes| bytes == b"https://");
     let (state, url) = state.split_at(url_index.map_or(state.len(), |index| index - 5));
-    let outbox = borsh::to_vec(&Some((upload.id, &upload.bytes, PendingUpdate::default()))).unwrap();
+    // It has no row and no session count.
+    let empty_update = [0_u32; 2];
+    let outbox = borsh::to_vec(&Some((upload.id, &upload.bytes, empty_update))).unwrap();
     let mut storage = MemoryStorage::default();
     storage.store([state.strip_suffix(&[0]).unwrap(), &outbox, url].concat().into()).unwrap();
     let result = phones.open_phone(storage.clone()).flush_outbox().await;

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use duet_client::{
     Attempt, Connection, ConnectionOptions, Deployment, Interceptor, MemoryStorage, Outcome, Phone, PhoneOptions,
-    Rating, RetryPolicy, Round, Storage,
+    PreparedUpload, Rating, RetryPolicy, Round, Storage,
 };
-use duet_model::Settings;
+use duet_model::{COUNT_LANE, Settings};
 use duet_protocol::http::Endpoint;
 use duet_protocol::{Party, RequestKind};
 use duet_transport::{Role, Tls, bind_listener, generate_authority, issue_credential};
@@ -62,6 +62,13 @@ impl MockCluster {
         self.operators.lock()
     }
 
+    /// Publishes the open round, and returns the rater count of each row in `ratings`.
+    pub fn publish_rater_counts(&self, ratings: &[Rating]) -> Vec<i32> {
+        let mut operators = self.lock();
+        operators.publish_version();
+        ratings.iter().map(|rating| operators.get_latest_rows()[rating.row as usize][COUNT_LANE]).collect()
+    }
+
     /// Returns a connection whose timeouts never elapse in a passing test.
     pub fn connect(&self) -> Connection {
         let options = ConnectionOptions { connect_timeout: Duration::from_secs(60), ..Default::default() };
@@ -94,9 +101,7 @@ impl MockCluster {
     pub fn create_phone_without_retries(&self) -> Phone {
         let mut options = create_phone_options();
         options.retry.timeout = Duration::ZERO;
-        let mut phone = Phone::open(self.connect(), MemoryStorage::default(), options).unwrap();
-        phone.set_token(TOKEN);
-        phone
+        open_phone_with(self.connect(), MemoryStorage::default(), options)
     }
 }
 
@@ -108,8 +113,14 @@ pub fn create_phone_options() -> PhoneOptions {
 }
 
 pub fn open_phone(connection: Connection, storage: impl Storage) -> Phone {
-    let mut phone = Phone::open(connection, storage, create_phone_options()).unwrap();
+    open_phone_with(connection, storage, create_phone_options())
+}
+
+/// Returns a phone that has a token, and that uploads any rows without a request for the rule.
+pub fn open_phone_with(connection: Connection, storage: impl Storage, options: PhoneOptions) -> Phone {
+    let mut phone = Phone::open(connection, storage, options).unwrap();
     phone.set_token(TOKEN);
+    phone.allow_any_update();
     phone
 }
 
@@ -151,4 +162,28 @@ impl Interceptor for AttemptLog {
 /// Returns the expiry of the sealing keys that an operator advertises today.
 pub fn compute_key_expiry() -> duet_protocol::Day {
     duet_protocol::Day::from_unix_time(std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap()).add_days(3)
+}
+
+/// Moves back by `age` each Unix time in the state that is within a week of now.
+pub fn age_state(storage: &mut MemoryStorage, age: Duration) {
+    let mut bytes = storage.load().unwrap().unwrap().to_vec();
+    let (now, mut field_count) = (std::time::UNIX_EPOCH.elapsed().unwrap(), 0);
+    for offset in 0..=bytes.len() - size_of::<u64>() {
+        let field = bytes[offset..].first_chunk_mut().unwrap();
+        let time = Duration::from_secs(u64::from_le_bytes(*field));
+        if now.abs_diff(time) < Duration::from_hours(7 * 24) {
+            *field = (time - age).as_secs().to_le_bytes();
+            field_count += 1;
+        }
+    }
+    assert!(field_count > 0, "the state holds no recent time");
+    storage.store(bytes.into()).unwrap();
+    storage.store_sent_count(Default::default()).unwrap();
+}
+
+/// Fetches, trains and fills the outbox.
+pub async fn prepare_session(phone: &mut Phone, ratings: &[Rating]) -> PreparedUpload {
+    let mut rng = rand::SeedableRng::seed_from_u64(1);
+    let input = phone.fetch_training_input(ratings, &mut rng).await.unwrap();
+    phone.prepare_upload(input, rng).await.unwrap()
 }

@@ -66,6 +66,10 @@ pub struct Operators {
     pub versions: Vec<(SignedVersion, Vec<Row>)>,
     /// For each future restore, the total number of fetches that precede it, and its rows.
     pub scheduled_restores: VecDeque<(usize, Vec<Row>)>,
+    /// Whether the leader signs each expiry in the helper's place.
+    pub forges_expiries: bool,
+    /// The failure of every outcome query and expiry query.
+    pub query_failure: Option<ErrorCode>,
     change_count: u64,
     next_rows: Vec<Row>,
     secrets: [OperatorSecret; 2],
@@ -109,6 +113,8 @@ impl Operators {
             lists,
             versions,
             scheduled_restores: VecDeque::new(),
+            forges_expiries: false,
+            query_failure: None,
             change_count: 0,
             next_rows,
             secrets,
@@ -156,6 +162,47 @@ impl Operators {
         self.lists.push(Vec::new());
     }
 
+    /// Publishes versions until an upload of the latest one has expired.
+    pub fn publish_until_expiry(&mut self) {
+        (0..self.deployment.get_parameters().max_staleness).for_each(|_| self.publish_version());
+    }
+
+    pub(super) fn answer_outcome_query(&self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
+        self.query_failure.map_or(Ok(()), Err)?;
+        let round = self.find_round(query.upload_id).ok_or(ErrorCode::Expired)?;
+        Ok(self.create_ack(query.upload_id, round).encode())
+    }
+
+    pub(super) fn answer_expiry_query(&self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
+        self.query_failure.map_or(Ok(()), Err)?;
+        if !self.forges_expiries && self.find_round(query.upload_id).is_some() {
+            return Err(ErrorCode::NotFound);
+        }
+        if !self.forges_expiries && !self.is_expired(query.base_version) {
+            return Err(ErrorCode::UnknownVersion);
+        }
+        Ok(encode(&self.derive_receipt_key(!self.forges_expiries).sign(self.deployment.get_id(), &Expiry(query))))
+    }
+
+    fn derive_receipt_key(&self, is_helper: bool) -> SigningKey {
+        let index = usize::from(is_helper);
+        self.secrets[index].derive_worker_secrets(&self.deployment, PARTIES[index]).derive_receipt_key()
+    }
+
+    fn find_round(&self, upload_id: UploadId) -> Option<Round> {
+        self.lists.iter().position(|list| list.contains(&upload_id)).map(|index| Round(index as u64))
+    }
+
+    fn is_expired(&self, base_version: Version) -> bool {
+        self.versions.len() as u64 > base_version.0 + u64::from(self.deployment.get_parameters().max_staleness)
+    }
+
+    fn create_ack(&self, upload_id: UploadId, round: Round) -> Ack {
+        let tree = UploadTree::from_list(round, &[upload_id]);
+        let header = self.sign_header(tree.get_root(), Digest::default());
+        Ack { header, record: None, proof: tree.find_proof(upload_id).unwrap() }
+    }
+
     pub(super) fn answer_request(
         &mut self,
         kind: RequestKind,
@@ -177,6 +224,12 @@ impl Operators {
             (Some(Fault::Error(code)), _) => Err(code),
             (Some(Fault::FalseRejection), RequestKind::Upload) => {
                 self.commit_upload(&request);
+                Err(ErrorCode::Expired)
+            }
+            (_, RequestKind::Upload)
+                if self.is_expired(request.get_header().version)
+                    && self.find_round(request.get_upload_id()).is_none() =>
+            {
                 Err(ErrorCode::Expired)
             }
             (_, RequestKind::Upload) => Ok(self.answer_upload(&request, fault).encode()),
@@ -221,14 +274,13 @@ impl Operators {
 
     fn answer_upload(&mut self, request: &Request, fault: Option<Fault>) -> Ack {
         let upload_id = if fault == Some(Fault::WrongUpload) { UploadId::default() } else { request.get_upload_id() };
-        let listed_index = self.lists.iter().position(|list| list.contains(&upload_id));
-        if listed_index.is_none() && !matches!(fault, Some(Fault::WrongUpload | Fault::ForgedSignature)) {
+        let listed_round = self.find_round(upload_id);
+        if listed_round.is_none() && !matches!(fault, Some(Fault::WrongUpload | Fault::ForgedSignature)) {
             self.commit_upload(request);
         }
-        let tree = UploadTree::from_list(Round(listed_index.unwrap_or(self.lists.len() - 1) as u64), &[upload_id]);
-        let mut header = self.sign_header(tree.get_root(), Digest::default());
-        forge_signature(&mut header, fault);
-        Ack { header, record: None, proof: tree.find_proof(upload_id).unwrap() }
+        let mut ack = self.create_ack(upload_id, listed_round.unwrap_or(Round(self.lists.len() as u64 - 1)));
+        forge_signature(&mut ack.header, fault);
+        ack
     }
 
     fn commit_upload(&mut self, request: &Request) {

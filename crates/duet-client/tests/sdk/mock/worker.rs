@@ -6,15 +6,15 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, thread};
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use duet_protocol::http::{
-    ErrorCode, FETCH_PATH, LISTS_PATH, Problem, SERVICE_PATH, ServiceInfo, ServiceQuery, TREE_HEADER, UPLOAD_PATH,
-    VERSIONS_PATH, Window,
+    EXPIRY_PATH, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH, ServiceInfo, ServiceQuery,
+    TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
 };
 use duet_protocol::{RequestKind, encode_list};
 use duet_transport::{Tls, serve_https};
@@ -41,6 +41,8 @@ impl MockWorker {
             .route(SERVICE_PATH, get(answer_service))
             .route(FETCH_PATH, post(|state, headers, body| answer_post(state, RequestKind::Fetch, headers, body)))
             .route(UPLOAD_PATH, post(|state, headers, body| answer_post(state, RequestKind::Upload, headers, body)))
+            .route(OUTCOME_PATH, post(|state, body| answer_query(state, body, Operators::answer_outcome_query)))
+            .route(EXPIRY_PATH, post(|state, body| answer_query(state, body, Operators::answer_expiry_query)))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(answer_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(answer_list))
             .with_state(operators);
@@ -131,6 +133,14 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
         _ => {}
     }
     body.into_response()
+}
+
+async fn answer_query<T: borsh::BorshDeserialize>(
+    State(operators): SharedOperators,
+    body: Bytes,
+    answer: fn(&Operators, T) -> Result<Vec<u8>, ErrorCode>,
+) -> Response {
+    answer(&operators.lock(), duet_protocol::decode(&body).unwrap()).map_or_else(create_problem, Vec::into_response)
 }
 
 async fn answer_service(State(operators): SharedOperators, Query(query): Query<ServiceQuery>) -> Json<ServiceInfo> {

@@ -7,11 +7,10 @@ use duet_client::{
     VerifiedAck, Version,
 };
 use duet_config::{IssuerPair, files};
-use duet_dpf::LANE_COUNT;
 
 use super::TEST_TIMEOUT;
 
-/// Every upload adds 1 to each lane of this row.
+/// Every upload adds 1 to each lane of this row up to `COUNTER_LANE`, which is within the limits of every rule.
 const COUNTER_ROW: u32 = 7;
 /// This lane is served exactly, and is 0 in version 0.
 const COUNTER_LANE: usize = 66;
@@ -51,7 +50,8 @@ impl Phones {
     pub async fn prepare_upload_in(&self, storage: impl Storage) -> Phone {
         let mut phone = self.open_phone(storage);
         let version = phone.fetch_rows(&[COUNTER_ROW]).await.unwrap().version;
-        phone.prepare_rows(version, vec![(COUNTER_ROW, [1; LANE_COUNT])]).await.unwrap();
+        let lanes = std::array::from_fn(|lane| (lane <= COUNTER_LANE).into());
+        phone.prepare_rows(version, vec![(COUNTER_ROW, lanes)]).await.unwrap();
         phone
     }
 
@@ -77,6 +77,7 @@ impl Phones {
         };
         let options = PhoneOptions { retry, upload_delay: Default::default()..=Default::default() };
         let mut phone = Phone::open(self.connection.clone(), storage, options).unwrap();
+        phone.allow_any_update();
         let device_key = phone.get_public_key();
         phone.set_token(self.issuer.issue_token(&device_key.to_string(), &device_key, TEST_TIMEOUT));
         phone

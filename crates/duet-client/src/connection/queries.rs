@@ -1,0 +1,46 @@
+//! Single queries about a phone's earlier uploads.
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use duet_protocol::http::{EXPIRY_PATH, OUTCOME_PATH};
+use duet_protocol::{ACK_BYTES, Expiry, OutcomeQuery, SIGNED_EXPIRY_BYTES, decode, encode};
+use futures::{StreamExt, stream};
+
+use super::exchange::Traffic;
+use super::{Connection, VerifiedAck, Worker, create_post};
+use crate::Error;
+
+impl Connection {
+    /// Asks once for the ack of an upload that can no longer be sent. [`ErrorCode::Expired`](crate::ErrorCode::Expired)
+    /// means that it is in no round.
+    pub async fn query_outcome(
+        &self,
+        worker: &Worker,
+        token: &str,
+        query: &OutcomeQuery,
+    ) -> Result<VerifiedAck, Error> {
+        let body = self.post_query(worker, OUTCOME_PATH, token, query, ACK_BYTES).await?;
+        self.verify_ack(&body, query.upload_id).map_err(|cause| worker.reject_response(cause))
+    }
+
+    /// Asks once for the [`Expiry`] of an upload, and succeeds only if the helper has signed it.
+    pub async fn query_expiry(&self, worker: &Worker, token: &str, query: &OutcomeQuery) -> Result<(), Error> {
+        let body = self.post_query(worker, EXPIRY_PATH, token, query, SIGNED_EXPIRY_BYTES).await?;
+        let result =
+            decode(&body).and_then(|signature| Expiry(query.clone()).verify(self.get_deployment(), &signature));
+        result.map_err(|cause| worker.reject_response(cause))
+    }
+
+    async fn post_query(
+        &self,
+        worker: &Worker,
+        path: &str,
+        token: &str,
+        query: &impl BorshSerialize,
+        max_body_bytes: usize,
+    ) -> Result<Bytes, Error> {
+        let bytes = Bytes::from(encode(query));
+        let message = create_post(path, token, bytes.len(), stream::iter([Ok(bytes)]).boxed())?;
+        worker.send(self.get_pool(), message, max_body_bytes, &mut Traffic::default()).await
+    }
+}

@@ -1,0 +1,94 @@
+//! Updates that the app computes. The training rule has neither clipped them nor counted them as a session.
+
+use duet_dpf::{KeyShares, SessionTree};
+use duet_model::{PendingUpdate, Rule};
+use duet_protocol::{MutableParameters, Party, UploadId, Version};
+
+use super::outbox::Draft;
+use super::{FetchedTree, Phone, PreparedUpload, TrainingInput};
+use crate::{Error, Row};
+
+impl Phone {
+    /// Puts an upload that adds `rows` into the outbox, for a caller that computes its own update.
+    ///
+    /// It fails unless `base_version` has `rule = "app_supplied"`. It also fails in the differential-privacy mode, whose
+    /// bound holds only for the SDK's own updates.
+    pub async fn prepare_rows(
+        &mut self,
+        base_version: Version,
+        rows: Vec<(u32, Row)>,
+    ) -> Result<PreparedUpload, Error> {
+        self.prepare_supplied_rows(base_version, FetchedTree::default(), rows).await
+    }
+
+    /// Does the same as [`Phone::prepare_rows`] in fewer bytes. It fails unless the fetch of `input` requested all `rows`.
+    pub async fn prepare_fetched_rows(
+        &mut self,
+        input: &TrainingInput,
+        rows: Vec<(u32, Row)>,
+    ) -> Result<PreparedUpload, Error> {
+        self.prepare_supplied_rows(input.version, input.tree.clone(), rows).await
+    }
+
+    /// Does the same as [`Phone::prepare_rows`], for a caller that generates its own update key.
+    pub async fn prepare_shares(&mut self, base_version: Version, shares: KeyShares) -> Result<UploadId, Error> {
+        let create_draft = |_| Ok(Draft::from_shares(shares));
+        Ok(self.prepare_supplied_update(base_version, FetchedTree::default(), create_draft).await?.upload_id)
+    }
+
+    /// Lets [`Phone::prepare_rows`] and its siblings succeed under every rule. It is for tests and simulators, which need a
+    /// phone that breaks the rule. The operators reject or reverse such updates.
+    #[doc(hidden)]
+    pub fn allow_any_update(&mut self) {
+        self.allows_any_update = true;
+    }
+
+    pub(super) fn get_rule(&self, changed_parameters: Option<MutableParameters>) -> Rule {
+        self.connection.get_deployment().get_parameters().apply_changes(changed_parameters).learning.rule
+    }
+
+    async fn prepare_supplied_rows(
+        &mut self,
+        base_version: Version,
+        tree: FetchedTree,
+        rows: Vec<(u32, Row)>,
+    ) -> Result<PreparedUpload, Error> {
+        let catalog = self.connection.get_deployment().get_catalog().clone();
+        let create_draft = move |tree| Draft::new(&catalog, tree, rows, PendingUpdate::default());
+        self.prepare_supplied_update(base_version, tree, create_draft).await
+    }
+
+    async fn prepare_supplied_update(
+        &mut self,
+        base_version: Version,
+        tree: FetchedTree,
+        create_draft: impl FnOnce(Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
+    ) -> Result<PreparedUpload, Error> {
+        if !self.allows_any_update {
+            self.check_supplied_update(base_version).await?;
+        }
+        self.fill_outbox(base_version, tree, |_, tree| create_draft(tree)).await
+    }
+
+    async fn check_supplied_update(&self, base_version: Version) -> Result<(), Error> {
+        if self.connection.get_deployment().get_parameters().learning.noise.is_some() {
+            let message = "an app-supplied update is not allowed in the differential-privacy mode: call run_session";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        let rule = match self.fetched_rule {
+            Some((version, rule)) if version == base_version => rule,
+            // A change of the rule expires every earlier base version, so only the latest rule can apply to the upload.
+            _ => {
+                let latest = self.retry_attempt(None, |_| self.connection.get_version(Party::Leader, None)).await?;
+                self.get_rule(latest.record.changes.parameters)
+            }
+        };
+        if rule != Rule::AppSupplied {
+            return Err(Error::InvalidArgument(format!(
+                "version {base_version} has a built-in rule, and an app-supplied update needs rule=app_supplied: \
+                 call run_session"
+            )));
+        }
+        Ok(())
+    }
+}

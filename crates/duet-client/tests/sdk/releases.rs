@@ -1,0 +1,67 @@
+//! The states that earlier releases wrote.
+//!
+//! The SDK of 0.4.0 wrote both files against this suite's mock, each with a full outbox and a count of sent bytes. One outbox is the
+//! first session of `create_ratings(10)`. The other follows two acked sessions with those ratings, and adds an eleventh.
+
+use duet_client::*;
+
+use crate::mock::*;
+
+const FIRST_SESSION: &[u8] = include_bytes!("../releases/0.4.0/first-session.state");
+const THIRD_SESSION: &[u8] = include_bytes!("../releases/0.4.0/third-session.state");
+const THIRD_SESSION_KEY: &str = "42a09ac91bd29b8164945f045e52e59faad4e0aef634e1f05694c138e7bc1f80";
+const THIRD_SESSION_UPLOAD_ID: &str = "976051b942d45de8fd8fa09ffde440d5";
+
+/// Returns the contents of a state `file`, bound to the deployment of `cluster`, whose keys are random.
+fn read_state(cluster: &MockCluster, file: &[u8]) -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("state"), file).unwrap();
+    let mut bytes = FileStorage::open(&directory).unwrap().load().unwrap().unwrap().to_vec();
+    assert_eq!(bytes[0], 4);
+    bytes[1..33].copy_from_slice(&cluster.deployment.get_id().0);
+    bytes
+}
+
+fn open_state(cluster: &MockCluster, bytes: Vec<u8>) -> Phone {
+    let mut storage = MemoryStorage::default();
+    storage.store(bytes.into()).unwrap();
+    open_phone(cluster.connect(), storage)
+}
+
+#[tokio::test]
+async fn a_state_of_0_4_0_keeps_its_key_its_history_and_its_listed_upload() {
+    let (cluster, ratings) = (MockCluster::start(1), create_ratings(11));
+    let mut phone = open_state(&cluster, read_state(&cluster, THIRD_SESSION));
+    assert_eq!(phone.get_public_key().to_string(), THIRD_SESSION_KEY);
+    assert_eq!(phone.get_min_version().await.unwrap(), Version(2));
+    cluster.lock().publish_until_expiry();
+    cluster.lock().lists[3].push(THIRD_SESSION_UPLOAD_ID.parse().unwrap());
+    assert_eq!(phone.flush_outbox().await.unwrap().unwrap().get_round(), Round(3));
+    phone.run_session(&ratings).await.unwrap();
+    assert_eq!(cluster.publish_rater_counts(&ratings), [0; 11]);
+}
+
+#[tokio::test]
+async fn the_expired_outbox_of_0_4_0_restores_only_the_rows_that_were_new_in_its_session() {
+    let (cluster, ratings) = (MockCluster::start(1), create_ratings(11));
+    let mut phone = open_state(&cluster, read_state(&cluster, THIRD_SESSION));
+    (0..2).for_each(|_| cluster.lock().publish_until_expiry());
+    for _ in 0..2 {
+        phone.run_session(&ratings).await.unwrap();
+        assert_eq!(cluster.publish_rater_counts(&ratings), [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    }
+}
+
+/// Format 4 ends with a count of 26 bytes. Format 3 lacks that, and the earlier ones also the preceding `None`.
+#[tokio::test]
+async fn the_expired_first_session_of_each_earlier_format_is_sent_again() {
+    for (format_version, later_size_bytes) in [(1, 27), (2, 27), (3, 26), (4, 0)] {
+        let (cluster, ratings) = (MockCluster::start(1), create_ratings(10));
+        let mut bytes = read_state(&cluster, FIRST_SESSION);
+        bytes[0] = format_version;
+        bytes.truncate(bytes.len() - later_size_bytes);
+        cluster.lock().publish_until_expiry();
+        open_state(&cluster, bytes).run_session(&ratings).await.unwrap();
+        assert_eq!(cluster.publish_rater_counts(&ratings), [1; 10], "format_version={format_version}");
+    }
+}
