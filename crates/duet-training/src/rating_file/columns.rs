@@ -47,6 +47,8 @@ impl fmt::Display for Columns {
 }
 
 impl Columns {
+    pub(super) const FIRST_THREE: Self = Self { user: 0, track: 1, rating: Some(2) };
+
     /// Returns the columns of the user, the track and any rating.
     pub(super) fn list_indices(self) -> impl Iterator<Item = usize> {
         [self.user, self.track].into_iter().chain(self.rating)
@@ -97,7 +99,7 @@ impl Columns {
         match row.count_used_fields() {
             2 if is_rating_optional && row.fields.len() == 2 => Ok(Self { user: 0, track: 1, rating: None }),
             count if count <= TIME_COLUMN || count == TIME_COLUMN + 1 && is_time(&row.fields[TIME_COLUMN]) => {
-                Ok(Self { user: 0, track: 1, rating: Some(2) })
+                Ok(Self::FIRST_THREE)
             }
             count => Err(format!(
                 "found {count} columns, but a file without a header has a user, a track, a rating and at most a time"

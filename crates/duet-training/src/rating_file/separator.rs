@@ -63,8 +63,9 @@ impl Reading {
     /// Returns the user and the track of each record that has the expected columns.
     fn list_ids(&self, options: ReadOptions) -> impl Iterator<Item = [&str; 2]> {
         self.records.iter().filter_map(move |record| {
-            let Columns { user, track, rating } =
-                options.columns.or_else(|| Columns::from_contract(record, options.is_rating_optional).ok())?;
+            // Further columns make a reading invalid, but do not show that another separator is right.
+            let contract = Columns::from_contract(record, options.is_rating_optional).unwrap_or(Columns::FIRST_THREE);
+            let Columns { user, track, rating } = options.columns.unwrap_or(contract);
             let is_rating =
                 |column| record.fields.get(column).is_some_and(|text| !text.ends_with(',') && is_number(text));
             rating.is_none_or(is_rating).then_some([record.fields.get(user)?, record.fields.get(track)?])

@@ -148,7 +148,7 @@ fn an_ambiguous_file_is_refused_until_the_named_option_settles_it() {
         ("#Export of 1998\n1 7 5\n", "line 1:", set_comments(true), "1/7=5"),
         ("track,user,rating\n# 1 Crush,a,5\n", "line 2:", set_comments(false), "a/# 1 Crush=5"),
         ("\na,music::track::17,5\n", "line 2:", split_by("comma"), "a/music::track::17=5"),
-        ("a|7|3,5,1\n", "line 1:", split_by("comma"), "a|7|3/5=1"),
+        ("a 7 3,5 0,25\n", "line 1:", split_by("comma"), "a 7 3/5 0=25"),
         ("user_id,track_id,liked,skip_count\na,7,1,4\n", "line 1:", select_columns("1,2,3"), "a/7=1"),
         ("user_id,track_id,plays,track_rating\na,7,1,4\n", "line 1:", select_columns("1,2,3"), "a/7=1"),
         ("user_id,artist,title,plays\na,b,t,4\n", "line 1:", select_columns("1,3,4"), "a/t=4"),
