@@ -19,6 +19,7 @@ mod mark;
 mod noise;
 mod participation;
 mod regression;
+mod rescaling;
 mod row;
 mod rule;
 mod settings;
@@ -37,6 +38,7 @@ pub use mark::{ConfirmedRate, Mark};
 #[cfg(feature = "noise")]
 pub use noise::NoiseSampler;
 pub use participation::*;
+pub use rescaling::Rescaling;
 pub use row::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT, Row,
     SATURATION, Track, convert_to_max_unit, generate_initial_rows,

@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Row;
-use duet_model::{Rule, Settings};
+use duet_model::{Rescaling, Rule, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, Error, ParameterOptions, Parameters, UploadId, Version, hash_value};
 
-/// The first byte of an encoded [`UpdatePart`].
+/// The first byte of an encoded [`UpdatePart`] without a rescaling, and of one with it.
 const PART_FORMAT_VERSION: u8 = 1;
+const RESCALED_PART_FORMAT_VERSION: u8 = 2;
 
 /// What a version's record says about the operators' own changes. It has the default value until they make one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -154,16 +155,6 @@ pub enum UpdateOrigin {
     Restore(u64),
 }
 
-impl UpdateOrigin {
-    /// Returns what an update with `values` adds to `row`.
-    fn compute_change(self, row: &Row, values: &Row) -> Row {
-        match self {
-            Self::Reversal(_) => *values,
-            Self::Restore(_) => std::array::from_fn(|lane| values[lane].wrapping_sub(row[lane])),
-        }
-    }
-}
-
 /// A public change to some rows, which both operators apply in one round.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct OperatorUpdate {
@@ -185,41 +176,57 @@ impl OperatorUpdate {
     }
 }
 
-/// The rows of an operator update that lie in one shard: each row's index in the catalog, and its values.
+/// The rows of an operator update that lie in one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct UpdatePart(pub Vec<(u32, Row)>);
+pub struct UpdatePart {
+    /// Each row's index in the catalog, and its values.
+    pub rows: Vec<(u32, Row)>,
+    /// If a restore has it, the rows keep their counts, and the values are rescaled to those.
+    pub rescaling: Option<Rescaling>,
+}
 
 impl UpdatePart {
-    /// Returns the length of an encoded part with `row_count` rows.
-    pub fn get_length(row_count: usize) -> usize {
-        size_of::<u8>() + size_of::<u32>() + row_count * size_of::<(u32, Row)>()
-    }
-
     /// Returns the bytes that workers store. The indices must be ascending.
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(PART_FORMAT_VERSION, &self.0)).expect("a part has a Borsh encoding")
+        match self.rescaling {
+            None => borsh::to_vec(&(PART_FORMAT_VERSION, &self.rows)),
+            Some(rescaling) => borsh::to_vec(&(RESCALED_PART_FORMAT_VERSION, rescaling, &self.rows)),
+        }
+        .expect("a part has a Borsh encoding")
     }
 
     /// Decodes the part of the shard that holds `shard_rows`.
     pub fn decode(bytes: &[u8], shard_rows: Range<u32>) -> Result<Self, Error> {
         let fail = |message| Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
-        let Some((&PART_FORMAT_VERSION, bytes)) = bytes.split_first() else {
-            return fail(format!("an operator update does not have the format version {PART_FORMAT_VERSION}"));
+        let (rescaling, rows): (_, Vec<(u32, Row)>) = match bytes {
+            [PART_FORMAT_VERSION, fields @ ..] => (None, borsh::from_slice(fields)?),
+            [RESCALED_PART_FORMAT_VERSION, fields @ ..] => {
+                borsh::from_slice(fields).map(|(rescaling, rows)| (Some(rescaling), rows))?
+            }
+            _ => {
+                return fail(format!(
+                    "an operator update has neither the format version {PART_FORMAT_VERSION} nor {RESCALED_PART_FORMAT_VERSION}"
+                ));
+            }
         };
-        let rows: Vec<(u32, Row)> = borsh::from_slice(bytes)?;
         if !rows.is_sorted_by(|left, right| left.0 < right.0) || !rows.iter().all(|row| shard_rows.contains(&row.0)) {
             return fail(format!("the rows of an operator update must be ascending and in {shard_rows:?}"));
         }
-        Ok(Self(rows))
+        Ok(Self { rows, rescaling })
     }
 
     /// Applies the part to `rows`, of which the first has the index `first_index`. Returns what was added to each row.
     pub fn apply_to(mut self, origin: UpdateOrigin, first_index: u32, rows: &mut [Row]) -> Vec<(u32, Row)> {
-        for (index, values) in &mut self.0 {
+        for (index, values) in &mut self.rows {
             let row = &mut rows[(*index - first_index) as usize];
-            *values = origin.compute_change(row, values);
-            *row = std::array::from_fn(|lane| row[lane].wrapping_add(values[lane]));
+            let new_row = match (origin, self.rescaling) {
+                (UpdateOrigin::Reversal(_), _) => std::array::from_fn(|lane| row[lane].wrapping_add(values[lane])),
+                (UpdateOrigin::Restore(_), None) => *values,
+                (UpdateOrigin::Restore(_), Some(rescaling)) => rescaling.rescale_row(values, row),
+            };
+            *values = std::array::from_fn(|lane| new_row[lane].wrapping_sub(row[lane]));
+            *row = new_row;
         }
-        self.0
+        self.rows
     }
 }

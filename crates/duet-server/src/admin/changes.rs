@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use duet_dpf::Row;
 use duet_ledger::{Approval, BlobId, Change, CosignedChange};
+use duet_model::Rescaling;
 use duet_protocol::{Digest, OperatorUpdate, Payload, UpdatePart, Version, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -28,14 +29,23 @@ impl Restore {
 impl Admin {
     /// Returns the restore that gives each row the values that `get_row` returns for its index, if it returns any.
     pub fn prepare_restore(&self, get_row: impl Fn(u32) -> Option<Row>) -> Result<Restore> {
+        self.prepare_rescaled_restore(None, get_row)
+    }
+
+    /// Like [`Admin::prepare_restore`], but with a `rescaling` each row keeps the counts that it has when the restore applies.
+    pub fn prepare_rescaled_restore(
+        &self,
+        rescaling: Option<Rescaling>,
+        get_row: impl Fn(u32) -> Option<Row>,
+    ) -> Result<Restore> {
         let parameters = self.deployment.get_parameters();
         let (mut row_count, mut hashes, mut parts) = (0, Vec::new(), Vec::new());
         for shard_index in 0..parameters.get_shard_count() {
             let rows = parameters.get_shard_rows(shard_index).filter_map(|index| Some((index, get_row(index)?)));
-            let part = UpdatePart(rows.collect());
-            if !part.0.is_empty() {
+            let part = UpdatePart { rows: rows.collect(), rescaling };
+            if !part.rows.is_empty() {
                 let bytes = part.encode();
-                row_count += part.0.len() as u32;
+                row_count += part.rows.len() as u32;
                 hashes.push((shard_index, hash_bytes(&bytes)));
                 parts.push(bytes);
             }

@@ -2,7 +2,7 @@
 
 use duet_model::{
     ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, DIMENSION, Findings, Guard, GuardOptions, GuardState, MARK_LANE,
-    Participation, Rating, Row, SessionInput, Settings, Track, Update, train,
+    Participation, Rating, Rescaling, Row, SessionInput, Settings, Track, Update, train,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -117,7 +117,7 @@ fn one_forged_upload_makes_no_rater_repeat_a_rare_row() {
 }
 
 #[test]
-fn a_frequent_row_keeps_learning_after_a_restore() {
+fn a_frequent_row_keeps_learning_after_an_exact_restore() {
     for rounds_per_epoch in [1, 3, 10] {
         let mut deployment = Deployment::new(rounds_per_epoch, 400 * rounds_per_epoch as usize);
         deployment.run_epochs(2);
@@ -130,6 +130,22 @@ fn a_frequent_row_keeps_learning_after_a_restore() {
             let counts = [(); 4].map(|()| deployment.run_epochs(1));
             assert_eq!(counts, [deployment.phones.len(); 4], "rounds_per_epoch={rounds_per_epoch}");
         }
+    }
+}
+
+#[test]
+fn a_row_keeps_its_raters_and_learns_again_after_a_restore_to_before_them() {
+    for (rounds_per_epoch, phone_count) in [(1, 20), (3, 1_200), (10, 4_000)] {
+        let mut deployment = Deployment::new(rounds_per_epoch, phone_count);
+        deployment.run_epochs(1);
+        let get_bias = |deployment: &Deployment| Track::decode(&deployment.settings, &deployment.row).bias;
+        let learned_bias = get_bias(&deployment);
+        deployment.row = Rescaling::from_settings(&deployment.settings).rescale_row(&ZERO, &deployment.row);
+        deployment.publish_version(0, &ZERO);
+        assert_eq!(get_bias(&deployment), 0.0);
+        deployment.run_epochs(6);
+        assert_eq!(deployment.row[COUNT_LANE], phone_count as i32, "the row has lost its raters");
+        assert!(get_bias(&deployment) > 0.9 * learned_bias, "rounds_per_epoch={rounds_per_epoch}");
     }
 }
 
@@ -281,17 +297,6 @@ fn a_forgery_of_any_size_removes_no_noise_from_a_rare_row() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the row has lost its raters")]
-    fn raters_count_themselves_again_after_a_restore_removes_them() {
-        let mut deployment = Deployment::new(1, 20);
-        deployment.run_epochs(1);
-        deployment.restore_row(ZERO);
-        deployment.run_epochs(6);
-        assert_eq!(deployment.row[COUNT_LANE], 20, "the row has lost its raters");
-    }
 
     #[test]
     #[ignore = "known issue"]

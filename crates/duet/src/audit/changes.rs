@@ -70,7 +70,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let Some(bytes) = self.records.download_update_part(party, round, hash).await? else { return Ok(None) };
         ensure!(hash_bytes(&bytes) == hash, "the rows of shard {shard_index} are not the signed ones");
         let part = UpdatePart::decode(&bytes, self.deployment.get_parameters().get_shard_rows(shard_index))?;
-        Ok(Some(part.0.len() as u64))
+        Ok(Some(part.rows.len() as u64))
     }
 }
 

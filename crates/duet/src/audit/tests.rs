@@ -141,7 +141,7 @@ fn build_list(bytes: &[u8]) -> Vec<UploadId> {
 }
 
 fn build_update() -> (OperatorUpdate, Vec<u8>) {
-    let part = UpdatePart(vec![(3, [1; _])]).encode();
+    let part = UpdatePart { rows: vec![(3, [1; _])], rescaling: None }.encode();
     (OperatorUpdate { origin: UpdateOrigin::Reversal(Version(1)), parts: [(0, hash_bytes(&part))].into() }, part)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use duet_client::{ErrorCode, MemoryStorage};
 use duet_config::PARTIES;
 use duet_local::LocalCluster;
-use duet_model::{ACTIVITY_LANE, COUNT_LANE, Row, Rule};
+use duet_model::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, Row, Rule};
 use duet_protocol::{Party, Version};
 use duet_training::model_file::export_embeddings;
 
@@ -46,7 +46,7 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
     fail("model restore --model-version 9", "version 9").await;
     fail("model restore --model-version 0 --rows 2000", "row 2000 does not exist").await;
     fail("withdraw", "no pending approval").await;
-    let restore = "model restore --model-version 0 --rows 7,1500-1501";
+    let restore = "model restore --exact --model-version 0 --rows 7,1500-1501";
     assert_contains(run(Party::Leader, restore).await, "the other operator has not approved it yet");
     run(Party::Helper, "model restore --model-version 0").await;
     let shows_both = async || run(Party::Leader, "status").await.contains("restore 2000 rows");
@@ -63,7 +63,7 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
     // The version supplies the rater counts that the first file lacks, on which the rounding of embeddings depends.
     for (file, version) in [("second.npy", 3), ("first.safetensors", 4)] {
         let [restore, export] =
-            ["restore --model-version 1 ", "export copy-"].map(|action| format!("model {action}{file}"));
+            ["restore --exact --model-version 1 ", "export copy-"].map(|action| format!("model {action}{file}"));
         for party in PARTIES {
             run_duet(path, &format_command(&cluster, party, &restore)).await;
         }
@@ -83,7 +83,7 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
 }
 
 #[tokio::test]
-async fn a_restore_takes_contribution_counts_only_from_an_export_of_its_own_deployment() {
+async fn an_exact_restore_takes_contribution_counts_only_from_an_export_of_its_own_deployment() {
     let (directory, cluster) = start_cluster_with(|options| options.retained_models = 10).await;
     let (path, settings) = (directory.path(), &cluster.get_deployment().get_parameters().learning);
     Phones::open(path).upload().await.unwrap();
@@ -94,11 +94,53 @@ async fn a_restore_takes_contribution_counts_only_from_an_export_of_its_own_depl
     export_embeddings(&path.join("foreign.safetensors"), settings, Some("another deployment"), &rows).unwrap();
     for (version, (name, expected)) in (2..).zip([("trained", [500, 0]), ("own", [1, 1]), ("foreign", [500, 0])]) {
         for party in PARTIES {
-            run_duet(path, &format_command(&cluster, party, &format!("model restore {name}.safetensors"))).await;
+            run_duet(path, &format_command(&cluster, party, &format!("model restore --exact {name}.safetensors")))
+                .await;
         }
         let row = download_model(&cluster, version).await[7];
         assert_eq!([row[COUNT_LANE], row[ACTIVITY_LANE]], expected, "{name}");
     }
+}
+
+/// Publishes two contributions to row 7 under `rule`, and restores version 1, which has the first. Returns the row in
+/// versions 1 to 3, and the output of the leader's command.
+async fn restore_contributed_row(rule: Rule) -> ([Row; 3], String) {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.parameters.learning.rule, options.retained_models) = (rule, 10);
+    })
+    .await;
+    let (path, phones) = (directory.path(), Phones::open(directory.path()));
+    for (version, bias) in [(0, 24), (1, -30)] {
+        let (mut phone, mut row) = (phones.open_phone(MemoryStorage::default()), [1; _]);
+        row[BIAS_LANE..].copy_from_slice(&[bias, 1, 1, 0]);
+        phone.prepare_rows(Version(version), vec![(7, row)]).await.unwrap();
+        phone.flush_outbox().await.unwrap();
+        download_model(&cluster, version + 1).await;
+    }
+    let run_restore =
+        async |party| run_duet(path, &format_command(&cluster, party, "model restore --model-version 1")).await;
+    let output = run_restore(Party::Leader).await;
+    run_restore(Party::Helper).await;
+    let get_row = async |version| download_model(&cluster, version).await[7];
+    ([get_row(1).await, get_row(2).await, get_row(3).await], output)
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_counts_under_the_rating_rule() {
+    let ([first, second, restored], _) = restore_contributed_row(Rule::BuiltIn).await;
+    // The bias is 24 / 6 in version 1, and 28 / 7 with a second rater.
+    assert_eq!(
+        [first, second, restored].map(|row| row[BIAS_LANE..=ACTIVITY_LANE].to_vec()),
+        [[24, 1, 1], [-6, 2, 2], [28, 2, 2]]
+    );
+    assert_eq!(restored[..BIAS_LANE], first[..BIAS_LANE], "these lanes are too small for 130 / 129 to change them");
+}
+
+#[tokio::test]
+async fn a_restore_is_exact_and_counts_what_it_discards_under_the_ranking_rule() {
+    let ([first, second, restored], output) = restore_contributed_row(Rule::Ranking).await;
+    assert!(restored == first && restored != second);
+    assert!(output.starts_with("The restore discards 1 contributions of version 2"), "{output}");
 }
 
 #[tokio::test]

@@ -187,9 +187,10 @@ impl Builder {
         let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&base_bytes);
         drop(base_bytes);
         for (origin, part) in updates {
+            let replaces_counts = matches!(origin, UpdateOrigin::Restore(_)) && part.rescaling.is_none();
             let changes = part.apply_to(origin, first_row, &mut rows);
             changes.iter().for_each(|(row_index, change)| fingerprint.add_change(row_index - first_row, change));
-            if matches!(origin, UpdateOrigin::Restore(_)) {
+            if replaces_counts {
                 changes.iter().for_each(|(row_index, _)| guard_state.record_restore(row_index - first_row, round.0));
             }
         }
@@ -211,7 +212,9 @@ impl Builder {
         let (mut next_reversal, mut trailer) = (UpdatePart::default(), Vec::new());
         if let Some(findings) = check.map(|check| check.finish()) {
             self.report_findings(&findings, first_row);
-            next_reversal.0.extend(findings.reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
+            next_reversal
+                .rows
+                .extend(findings.reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
             for (offset, mark) in findings.marks {
                 serving_rows[offset as usize].set_mark(mark.encode());
             }
@@ -222,7 +225,7 @@ impl Builder {
         let mut serving_bytes: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
         serving_bytes.reserve_exact(trailer.len());
         serving_bytes.extend(trailer);
-        let (version, has_reversal) = (round.get_output_version(), !next_reversal.0.is_empty());
+        let (version, has_reversal) = (round.get_output_version(), !next_reversal.rows.is_empty());
         let mut blobs = vec![
             (BlobId::Shard { version, index, hash: hash_bytes(&rows) }, rows),
             (
@@ -243,8 +246,8 @@ impl Builder {
             self.metrics.guard_suspect_rows.inc_by(offsets.len() as u64);
             let rows = Vec::from_iter(offsets.iter().map(|offset| (first_row + offset).to_string())).join(",");
             tracing::warn!(
-                "rows keep an unusual change that the next round does not confirm; if it is forged, both operators run \
-                 `duet model restore --model-version {version} --rows {rows}`"
+                "rows keep a surge that the next round does not confirm; if it is forged, both operators run \
+                 `duet model restore --exact --model-version {version} --rows {rows}`"
             );
         }
     }

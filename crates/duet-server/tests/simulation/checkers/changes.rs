@@ -102,7 +102,7 @@ impl ChangeChecker {
         let decode = |(index, hash)| {
             count_occurrence("reversal");
             let shard_rows = self.topology.deployment.get_parameters().get_shard_rows(index);
-            UpdatePart::decode(&self.reversal_parts[&hash], shard_rows).unwrap().0
+            UpdatePart::decode(&self.reversal_parts[&hash], shard_rows).unwrap().rows
         };
         self.due_reversal.clone().into_iter().flat_map(|update| update.parts).flat_map(decode).collect()
     }
