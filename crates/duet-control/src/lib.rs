@@ -10,6 +10,7 @@
 pub mod aggregation;
 mod clock;
 mod cosigning;
+mod device_limit;
 mod directory;
 mod eviction;
 mod health;
@@ -30,6 +31,7 @@ pub use cosigning::{
     UnresolvedBlock, WithdrawalError, WorkerShortage, check_agreement, check_pause, check_withdrawal, list_block_blobs,
     may_be_acked, needs_witnesses,
 };
+pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
 pub use eviction::EvictionTimer;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};

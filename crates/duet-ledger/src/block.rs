@@ -158,6 +158,8 @@ pub enum Decline {
     DeviceBusy,
     /// Two sealed rounds await publication.
     RoundsFull,
+    /// The leader's primary has withheld the upload, because its device has reached a limit. No block has this verdict.
+    DeviceLimit,
 }
 
 /// What the worker that made a submission needs to answer its phones.

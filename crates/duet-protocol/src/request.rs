@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use duet_dpf::{Catalog, FetchKey, KeyShares, LegacyUpdateKey, UpdateKey};
 
-use crate::codec::{check_length, read_wire_version};
+use crate::codec::{WIRE_VERSION, check_length, read_wire_version};
 use crate::sealing::SEALING_OVERHEAD_BYTES;
 use crate::{
     Deployment, Digest, Domain, Error, MaskSecret, OpeningKey, Party, PublicKey, SealingKeyId, SealingKeys, Secret,
@@ -111,7 +111,12 @@ impl Request {
 
     /// Checks the length of an upload of wire version 2, which 0.3.0 or 0.4.0 has checked and stored.
     pub fn decode_version_2_upload(catalog: &Catalog, bytes: Bytes) -> Result<Self, Error> {
-        Self::parse(Layout::new(catalog, RequestKind::Upload), bytes)
+        Self::parse(Layout::new_version_2(catalog), bytes)
+    }
+
+    /// Returns the length of every upload of wire version 2.
+    pub fn get_version_2_upload_length(catalog: &Catalog) -> usize {
+        Layout::new_version_2(catalog).helper_share_end + SIGNATURE_BYTES
     }
 
     /// Returns the encoding.
@@ -147,7 +152,9 @@ impl Request {
 
     /// Returns the update key of `party`.
     pub fn open_update(&self, catalog: &Catalog, party: Party, key: &OpeningKey) -> Result<UpdateKey, Error> {
-        Ok(UpdateKey::decode(catalog, party, self.get_public_share(), &self.open_share(party, key)?)?)
+        // A key of an earlier format has no range check, so no request of the current wire version may hold one.
+        let decode = if self.bytes[0] == WIRE_VERSION { UpdateKey::decode } else { UpdateKey::decode_stored };
+        Ok(decode(catalog, party, self.get_public_share(), &self.open_share(party, key)?)?)
     }
 
     /// Returns the fetch key of `party` and, for the helper, the secret with which it masks its answer.
@@ -269,6 +276,11 @@ impl Layout {
             ),
         };
         Self::from_lengths(public_bytes, leader_bytes, helper_bytes)
+    }
+
+    fn new_version_2(catalog: &Catalog) -> Self {
+        let [leader_bytes, helper_bytes] = [Party::Leader, Party::Helper].map(UpdateKey::count_version_2_secret_bytes);
+        Self::from_lengths(catalog.update_public_bytes(), leader_bytes, helper_bytes)
     }
 
     fn new_legacy(catalog: &Catalog) -> Self {

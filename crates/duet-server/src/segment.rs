@@ -49,6 +49,7 @@ impl Segment {
     pub fn split_uploads(&self, deployment: &Deployment) -> Result<Vec<Bytes>> {
         let upload_bytes = match self.bytes.first() {
             Some(1) => LegacyUpload::get_length(deployment.get_catalog()),
+            Some(2) => Request::get_version_2_upload_length(deployment.get_catalog()),
             _ => Request::get_length(deployment.get_catalog(), RequestKind::Upload),
         };
         let body = self.bytes.get(PREFIX_BYTES..).unwrap_or_default();

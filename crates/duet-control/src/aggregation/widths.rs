@@ -1,10 +1,12 @@
 //! Which rows of a shard a total covers, and how wide.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Width;
+use duet_model::CheckPeriod;
 use duet_protocol::{Round, Version};
 
 const BITS_PER_ROW: usize = 2;
@@ -37,13 +39,15 @@ pub enum PassKind {
     Replicated,
 }
 
-/// The widths that a published version fixes, for all rows of the catalog.
+/// The widths and the checked rows that a published version fixes, for all rows of the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VersionWidths {
     /// The version N.
     pub version: Version,
     /// The widths in rounds N and N + 1.
     pub rounds: [RowWidths; 2],
+    /// The public checked rows of the versions from N - `max_staleness` to N. A period that is absent has none.
+    pub checked_rows: Arc<BTreeMap<CheckPeriod, Vec<u32>>>,
 }
 
 /// The width of each of some consecutive rows, or `None` for a row that is not evaluated. It is cheap to clone.

@@ -5,6 +5,7 @@ mod builds;
 mod cosigning;
 mod deadlines;
 mod decoding;
+mod device_limit;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../duet-ledger/tests/ledger/fixture.rs"]
 mod fixture;

@@ -1,6 +1,6 @@
 //! Calls that every coordinator answers, whether it is the primary or not.
 
-use duet_control::{Fitness, WorkerCondition};
+use duet_control::{DeviceLimiter, Fitness, WorkerCondition};
 use duet_transport::Padding;
 
 use super::method::{ADMIN, COORDINATOR, PEER_COORDINATOR, WORKER, define_methods};
@@ -22,6 +22,8 @@ define_methods! {
     Coordinator CheckInWithHelper { is_primary: bool, was_answered: bool } -> bool, callers: [PEER_COORDINATOR];
     /// Returns this coordinator's fitness, and its own clock's Unix time in milliseconds.
     Coordinator GetFitness {} -> (Fitness, u64), callers: [COORDINATOR];
+    /// Leader: returns this coordinator's device counts, if they start before `start_height`.
+    Coordinator GetDeviceCounts { start_height: u64 } -> Option<DeviceLimiter>, callers: [COORDINATOR], bulk: true;
     /// Succeeds if a quorum confirms this primary during the call.
     Primary ConfirmQuorum {} -> (), callers: [COORDINATOR];
 }

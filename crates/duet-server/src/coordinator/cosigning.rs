@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Objection, TIMING, may_be_acked};
+use duet_control::{DeviceLimiter, Objection, TIMING, may_be_acked};
 use duet_ledger::{
     Block, BlockBody, Checkpoint, Command, CosignReply, EPOCH_DURATION, LedgerError, NextBlock, Proposal,
     SubmissionResult,
@@ -94,10 +94,12 @@ impl PrimaryState {
                 )
             })
         };
-        let Some(NextBlock { body, responders }) = next_block else {
+        let Some(NextBlock { mut body, responders }) = next_block else {
             wait_for_signal(&self.proposer_signal, IDLE_INTERVAL).await;
             return Ok(BlockResponders::default());
         };
+        let replica = &self.coordinator.replica;
+        replica.read(|state| state.device_limiter.lock().limit_block(state.ledger.get_chain(), &mut body));
         let block_interval = self.scheduler.lock().get_batch_interval() / MAX_BLOCKS_PER_BATCH_INTERVAL;
         *next_block_time = Instant::now() + block_interval.clamp(MIN_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL);
         self.commit_command(Command::Propose(BlockBody { term_id: self.term_id, ..body })).await?;
@@ -153,7 +155,8 @@ impl PrimaryState {
                 )?;
                 let head = proposal.attach_signature(signature);
                 self.check_block_releases(|| Command::Commit(Box::new(head.clone()))).await?;
-                let results = block.list_results(&head);
+                let results = proposal.body.submissions.iter().zip(block.list_results(&head));
+                let results = results.map(|(submission, result)| DeviceLimiter::mark_deferrals(submission, result));
                 // No ack precedes this commit, so a pending block can be voided even if a ledger that the helper has lost
                 // held it. See `may_be_acked` for the blocks of earlier releases.
                 self.commit_command(Command::Commit(Box::new(head))).await?;

@@ -4,6 +4,7 @@ mod acks;
 mod backfill;
 mod commands;
 mod cosigning;
+mod device_counts;
 pub(crate) mod embedded;
 mod eviction;
 mod finality;
@@ -32,11 +33,13 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine};
+use duet_control::DeviceLimiter;
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
 use leadership::LeadershipMonitor;
 pub use ownership::bind_coordinator_directory;
+use parking_lot::Mutex;
 use quorum::wait_for_term_end;
 use term::PrimaryState;
 use tokio::sync::watch;
@@ -99,7 +102,8 @@ impl Coordinator {
         compaction_threshold_bytes: usize,
     ) -> Result<(Arc<Self>, Router)> {
         let (deployment, address) = (Arc::new(deployment), group.address.clone());
-        let ledger = ReplicatedLedger(Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy));
+        let ledger = Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy);
+        let ledger = ReplicatedLedger::new(ledger, party);
         let (replica, raft_router) =
             Replica::start_with_compaction_threshold(group, client.clone(), ledger, compaction_threshold_bytes).await?;
         let leadership = Arc::new(LeadershipMonitor::new(
@@ -123,6 +127,7 @@ impl Coordinator {
             error = self.replica.wait_for_failure() => Err(error),
             result = self.run_terms() => result,
             result = self.leadership.run(stall_monitor) => result,
+            never = self.run_device_count_recovery() => match never {},
             result = self.update_monitor(monitor) => result,
         }
     }
@@ -141,6 +146,7 @@ impl Coordinator {
                 }
             })
             .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
+            .merge(self.create_device_count_router())
             .merge(proxy::create_router(&self.client))
             .merge(self.route_ungated(PrimaryState::handle_register))
             .merge(self.route_ungated(PrimaryState::handle_report))
@@ -237,7 +243,7 @@ impl Coordinator {
     }
 
     fn read_ledger<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
-        self.replica.read(|ledger| read(&ledger.0))
+        self.replica.read(|ledger| read(&ledger.ledger))
     }
 
     fn read_chain<T>(&self, read: impl FnOnce(&Chain) -> T) -> T {
@@ -245,7 +251,18 @@ impl Coordinator {
     }
 }
 
-struct ReplicatedLedger(Ledger);
+struct ReplicatedLedger {
+    ledger: Ledger,
+    party: Party,
+    /// Follows the leader's `ledger`, but is neither in a snapshot nor the same on every replica.
+    device_limiter: Mutex<DeviceLimiter>,
+}
+
+impl ReplicatedLedger {
+    fn new(ledger: Ledger, party: Party) -> Self {
+        Self { device_limiter: Mutex::new(DeviceLimiter::new(ledger.get_chain())), ledger, party }
+    }
+}
 
 impl StateMachine for ReplicatedLedger {
     type Command = LogEntry;
@@ -253,17 +270,23 @@ impl StateMachine for ReplicatedLedger {
     type Snapshot = LedgerSnapshot;
 
     fn apply(&mut self, entry: LogEntry) -> Result<Self::Output> {
-        match self.0.apply(entry) {
+        let result = self.ledger.apply(entry);
+        if self.party == Party::Leader {
+            self.device_limiter.get_mut().observe_ledger(&self.ledger);
+        }
+        match result {
             Err(error @ LedgerError::Diverged { .. }) => Err(error.into()),
             result => Ok(result),
         }
     }
 
     fn take_snapshot(&self) -> LedgerSnapshot {
-        self.0.take_snapshot()
+        self.ledger.take_snapshot()
     }
 
     fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<()> {
-        Ok(self.0.restore_snapshot(snapshot)?)
+        self.ledger.restore_snapshot(snapshot)?;
+        *self.device_limiter.get_mut() = DeviceLimiter::new(self.ledger.get_chain());
+        Ok(())
     }
 }

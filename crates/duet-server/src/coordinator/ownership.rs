@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_consensus::{StateMachine, StoredState, has_store, read_stored_state};
+use duet_consensus::{StoredState, has_store, read_stored_state};
 use duet_ledger::{Ledger, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 
@@ -28,12 +28,12 @@ pub fn bind_coordinator_directory(
         let stored = read_stored_state(directory)
             .context("its ledger cannot be verified; with an empty directory a coordinator rejoins its group")?;
         let ledger = Ledger::new(Arc::new(deployment.clone()), party, secret.derive_identity_key(), policy);
-        verify_ledger(stored, ReplicatedLedger(ledger), party)
+        verify_ledger(stored, ledger, party)
     })
 }
 
 /// Replays `stored` on the empty `ledger`. The kinds of commands show the party, and the signatures the deployment.
-fn verify_ledger(stored: StoredState<ReplicatedLedger>, mut ledger: ReplicatedLedger, party: Party) -> Result<()> {
+fn verify_ledger(stored: StoredState<ReplicatedLedger>, mut ledger: Ledger, party: Party) -> Result<()> {
     let StoredState { compacted_commands, snapshot, commands } = stored;
     let all_commands = || compacted_commands.iter().chain(&commands);
     if let Some(author) = all_commands().filter_map(LogEntry::get_author).find(|author| *author != party) {
@@ -46,8 +46,8 @@ fn verify_ledger(stored: StoredState<ReplicatedLedger>, mut ledger: ReplicatedLe
         ledger.restore_snapshot(snapshot).context(FOREIGN_LEDGER)?;
     }
     // A log also holds commands that had no effect, so only the resulting state is judged.
-    commands.into_iter().for_each(|command| _ = ledger.0.apply(command));
-    let chain = ledger.0.get_chain();
+    commands.into_iter().for_each(|command| _ = ledger.apply(command));
+    let chain = ledger.get_chain();
     if chain.get_height() > 0 || has_signatures {
         chain.get_checkpoint().verify(chain.get_deployment()).context(FOREIGN_LEDGER)?;
         ensure!(has_author, "its log does not show the party; with an empty directory a coordinator rejoins its group");

@@ -1,5 +1,6 @@
 //! One version in a worker's memory.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use duet_control::ModelLocations;
 use duet_control::aggregation::{RowWidths, WidthHistory};
 use duet_dpf::{FETCH_RANGE_ROWS, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable};
 use duet_ledger::BlobId;
+use duet_model::{CheckPeriod, GuardState};
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, RwLock};
@@ -33,6 +35,8 @@ pub(super) struct Shard {
     hash: Mutex<Digest>,
     /// The guard's state, which follows the rows in that shard. It is kept only so that the shard can be passed on.
     trailer: Mutex<Vec<u8>>,
+    /// What that state says about the range check, with indices in the shard.
+    checked_rows: Mutex<BTreeMap<CheckPeriod, Vec<u32>>>,
     /// The widths of its rows in the version's two rounds. They are set once the shard is in memory.
     pub(super) widths: OnceCell<[RowWidths; 2]>,
 }
@@ -52,6 +56,7 @@ impl Table {
             rows: parameters.get_shard_rows(index),
             hash: Mutex::default(),
             trailer: Mutex::default(),
+            checked_rows: Mutex::default(),
             widths: OnceCell::new(),
         };
         let shards = (0..).zip(sources).map(create_shard).collect();
@@ -80,6 +85,7 @@ impl Table {
             let (serving_bytes, hash) = shard.convert_source(bytes)?;
             let (rows, trailer) = split_serving_shard(&serving_bytes, shard.rows.len())?;
             memory.write_rows(shard.rows.start, rows);
+            *shard.checked_rows.lock() = GuardState::decode_checked_rows(trailer)?;
             *shard.hash.lock() = hash;
             *shard.trailer.lock() = trailer.to_vec();
             let get_width = |row: &ServingRow, offset: usize| {
@@ -89,6 +95,17 @@ impl Table {
                 .map(|offset| RowWidths::new(&Vec::from_iter(rows.iter().map(|row| Some(get_width(row, offset)))))))
         };
         compute.run_with(self, Priority::Publication, write).await
+    }
+
+    /// Returns the public checked rows of each recent period, once all shards are stored.
+    pub(super) fn list_checked_rows(&self) -> BTreeMap<CheckPeriod, Vec<u32>> {
+        let mut checked_rows = BTreeMap::<_, Vec<u32>>::new();
+        for shard in &self.shards {
+            for (period, indices) in shard.checked_rows.lock().iter() {
+                checked_rows.entry(*period).or_default().extend(indices.iter().map(|index| shard.rows.start + index));
+            }
+        }
+        checked_rows
     }
 
     /// Hashes the rows once all shards are stored. Each job has one range for each thread, so no sum waits long behind it.

@@ -114,7 +114,8 @@ impl ServingTables {
     pub(super) fn add_table(&self, table: Arc<Table>) {
         let shards = Vec::from_iter(table.shards.iter().filter_map(|shard| shard.widths.get()));
         let rounds = [0, 1].map(|offset| RowWidths::concatenate(shards.iter().map(|widths| &widths[offset])));
-        self.widths.send_replace(Some(VersionWidths { version: table.get_version(), rounds }));
+        let checked_rows = Arc::new(table.list_checked_rows());
+        self.widths.send_replace(Some(VersionWidths { version: table.get_version(), rounds, checked_rows }));
         self.loaded.send_modify(|loaded| loaded.push(table));
     }
 

@@ -27,13 +27,7 @@ impl Ingest {
         verdict: Verdict,
         result: &SubmissionResult,
     ) -> Result<Ack, Failure> {
-        let expired = || {
-            let max_staleness = self.identity.deployment.get_parameters().max_staleness;
-            let detail = format!(
-                "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes a restore or a change of parameters"
-            );
-            Failure::new(ErrorCode::Expired, detail)
-        };
+        let expired = || self.create_expiry_failure(base_version);
         match verdict {
             Verdict::Included(_) => {
                 let proof = result.proofs.iter().find(|proof| proof.uploads.contains(&upload_id)).cloned();
@@ -52,8 +46,20 @@ impl Ingest {
                 Decline::UnknownVersion => create_unknown_version_failure(base_version),
                 Decline::DeviceBusy => create_device_busy_failure(),
                 Decline::RoundsFull => Failure::new(ErrorCode::Overloaded, "two sealed rounds await publication"),
+                Decline::DeviceLimit => Failure::new(
+                    ErrorCode::DeviceLimit,
+                    "the device has reached max_device_listings or max_device_failures in this epoch",
+                ),
             }),
         }
+    }
+
+    pub(super) fn create_expiry_failure(&self, base_version: Version) -> Failure {
+        let max_staleness = self.identity.deployment.get_parameters().max_staleness;
+        let detail = format!(
+            "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes a restore or a change of parameters"
+        );
+        Failure::new(ErrorCode::Expired, detail)
     }
 
     pub(crate) async fn get_signed_version(&self, version: Version) -> Result<Option<SignedVersion>, Failure> {
@@ -106,7 +112,7 @@ impl Ingest {
 
     /// Searches the published lists from the round of `base_version` up to `end`, exclusive. Returns `None` only if every
     /// list was searched. An unreachable list takes precedence over a deleted one, because a retry may find the upload in it.
-    async fn search_lists(
+    pub(super) async fn search_lists(
         &self,
         upload_id: UploadId,
         base_version: Version,

@@ -138,7 +138,7 @@ impl FirstPass {
     }
 
     /// Plans the passes of the two rounds whose widths a version fixes.
-    pub(super) async fn prepare_layouts(self: &Arc<Self>, VersionWidths { version, rounds }: VersionWidths) {
+    pub(super) async fn prepare_layouts(self: &Arc<Self>, VersionWidths { version, rounds, .. }: VersionWidths) {
         let create_layouts = move |first_pass: &Self| {
             for (round, widths) in (version.0..).map(Round).zip(rounds) {
                 if !first_pass.state.lock().layouts.contains_key(&round) {
