@@ -1,10 +1,39 @@
 //! The co-signed settings of the range check, with their defaults.
 
-use duet_model::{DeviceLimits, Rule};
+use duet_dpf::{Catalog, CheckedRows, RangeChallenge, RangeLimits};
+use duet_model::{DeviceLimits, Rule, UploadLimits};
 
 use crate::Parameters;
 
 impl Parameters {
+    /// Returns the range check's bounds on one row, or `None` under a rule whose uploads have no range check.
+    pub fn get_range_limits(&self) -> Option<RangeLimits> {
+        UploadLimits::from_settings(&self.learning).map(|limits| RangeLimits {
+            embedding_norm: limits.max_embedding_norm,
+            bias: limits.max_bias,
+            count: 1,
+            activity: limits.max_activity,
+        })
+    }
+
+    /// Returns whether the range check tests all lanes of every row, so that no version's public checked rows matter.
+    pub fn is_every_row_checked(&self) -> bool {
+        duet_model::is_every_row_checked(&self.learning, self.catalog_rows, self.options.checks_every_row == Some(true))
+    }
+
+    /// Returns the challenge of a base version in which these parameters are in force. `public_rows` are the checked rows of
+    /// that version's [`CheckPeriod`](duet_model::CheckPeriod) in all shards, as indices in the catalog.
+    pub fn create_range_challenge(
+        &self,
+        catalog: &Catalog,
+        secret: &[u8; 32],
+        public_rows: Vec<u32>,
+    ) -> RangeChallenge {
+        let checked_rows =
+            if self.is_every_row_checked() { CheckedRows::All } else { CheckedRows::Sampled { public_rows } };
+        RangeChallenge::new(catalog, secret, self.get_range_limits(), &checked_rows)
+    }
+
     /// Returns the limits of a device in an epoch, or `None` under a rule whose uploads have no range check.
     pub fn get_device_limits(&self) -> Option<DeviceLimits> {
         (self.learning.rule != Rule::AppSupplied).then(|| DeviceLimits {
