@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, CheckPeriod, DIMENSION, Findings, Guard, GuardOptions, GuardState,
-    LANE_COUNT, MAX_FULLY_CHECKED_ROWS, Mark, NoiseSettings, Row, Rule, Settings,
+    LANE_COUNT, Mark, NoiseSettings, Row, Rule, Settings,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -154,11 +154,8 @@ fn each_limit_fails_at_once_and_only_when_it_is_exceeded() {
 #[test]
 fn nothing_is_reversed_if_every_row_of_every_upload_is_checked() {
     let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 9 });
-    for (settings, options) in [
-        (Settings::default(), GuardOptions { catalog_rows: MAX_FULLY_CHECKED_ROWS, ..LARGE_CATALOG }),
-        (Settings::default(), GuardOptions { checks_every_row: true, ..LARGE_CATALOG }),
-        (Settings { noise, ..Settings::default() }, LARGE_CATALOG),
-    ] {
+    let options = GuardOptions { checks_every_row: true, ..LARGE_CATALOG };
+    for settings in [Settings::default(), Settings { noise, ..Settings::default() }] {
         for has_unchecked_uploads in [false, true] {
             let mut model = Model::with_options(&settings, GuardOptions { has_unchecked_uploads, ..options }, 0, 1);
             assert_eq!(model.list_failures(&[GARBAGE]), [has_unchecked_uploads], "{options:?}");

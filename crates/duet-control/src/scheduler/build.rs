@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain, Manifest};
 use duet_model::Rule;
-use duet_protocol::{Parameters, UpdateOrigin, Version};
+use duet_protocol::{UpdateOrigin, Version};
 
 use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
 use super::membership::Membership;
@@ -60,8 +60,8 @@ impl Build {
         let sealed_round = self.version.get_source_round().and_then(|round| chain.get_sealed_round(round));
         let manifest = chain.get_latest_version().and_then(|latest| chain.get_manifest(latest.record.version));
         let Some((sealed_round, manifest)) = sealed_round.zip(manifest) else { return self.bases.clear() };
-        let (updates, Parameters { learning, options, .. }) =
-            (chain.list_next_updates(), chain.get_published_parameters());
+        let (updates, parameters) = (chain.list_next_updates(), chain.get_published_parameters());
+        let learning = &parameters.learning;
         // An upload under `Rules::V1` was acked before there was a guard, whatever rule had computed it.
         let is_legacy = self.version.get_source_round().is_some_and(|round| chain.holds_legacy_uploads(round));
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
@@ -72,7 +72,7 @@ impl Build {
             upload_count: sealed_round.summary.upload_count,
             rule,
             rounds_per_epoch: learning.rounds_per_epoch,
-            checks_every_row: options.checks_every_row == Some(true),
+            checks_every_row: parameters.is_every_row_checked(),
             has_unchecked_uploads: true,
             reversal_hash: manifest.reversal_parts.get(&index).copied(),
             restore: updates.iter().find_map(|update| match update.origin {

@@ -17,9 +17,11 @@ use crate::{MAX_RATING_COUNT, Settings};
 const PERIOD_LENGTH: u64 = 16;
 /// Up to this many rows, checking all costs little beside the fixed cost of an upload.
 pub const MAX_FULLY_CHECKED_ROWS: u32 = 1 << 15;
-/// The selection's *budget* is one in this many rows of the catalog, and at least [`MIN_BUDGET_ROWS`].
+/// The selection's *budget* is one in this many rows of the catalog, and at least [`MIN_BUDGET_ROWS`] or, if that is less, one
+/// in [`SMALL_BUDGET_DIVISOR`].
 const BUDGET_DIVISOR: u32 = 64;
 const MIN_BUDGET_ROWS: u32 = MAX_FULLY_CHECKED_ROWS / 2;
+const SMALL_BUDGET_DIVISOR: u32 = 4;
 
 /// Returns whether the range check tests every row. `checks_every_row` is the operators' co-signed setting.
 ///
@@ -96,7 +98,8 @@ impl CheckedRows {
         popularities: &[Popularity],
         reversed_indices: impl Iterator<Item = u32>,
     ) {
-        let budget_rows = (catalog_rows / BUDGET_DIVISOR).max(MIN_BUDGET_ROWS);
+        let budget_rows =
+            (catalog_rows / BUDGET_DIVISOR).max(MIN_BUDGET_ROWS.min(catalog_rows.div_ceil(SMALL_BUDGET_DIVISOR)));
         let quota = (popularities.len() as u64 * u64::from(budget_rows)).div_ceil(catalog_rows.into()) as usize;
         let list_rows = || (0_u32..).zip(popularities);
         let get_rank = |(index, row): (u32, &Popularity)| (Reverse((row.contribution_count, row.rater_count)), index);

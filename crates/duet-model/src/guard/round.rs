@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::checked_rows::{CheckPeriod, Popularity, is_every_row_checked};
+use super::checked_rows::{CheckPeriod, Popularity};
 use super::raters::RaterHistory;
 use super::state::GuardState;
 use super::sum_limits::SumLimits;
@@ -23,9 +23,6 @@ pub struct Guard {
     has_activity: bool,
     /// Whether a phone's noise and repeats depend on a row's rate.
     has_rate_marks: bool,
-    is_every_row_checked: bool,
-    /// Whether some value of the co-signed setting leaves rows unchecked.
-    selects_rows: bool,
 }
 
 /// What the guard knows about the range check of a round's uploads.
@@ -35,7 +32,7 @@ pub struct GuardOptions {
     pub catalog_rows: u32,
     /// An upload in round `n` was trained on one of this many versions up to `n`.
     pub max_staleness: u32,
-    /// The operators' co-signed setting.
+    /// Whether the check tests all lanes of every row, by a co-signed setting or by default.
     pub checks_every_row: bool,
     /// Whether the round has an upload that 0.4.0 or an earlier release acked, without a range check.
     pub has_unchecked_uploads: bool,
@@ -82,8 +79,6 @@ impl Guard {
             rounds_per_epoch: settings.rounds_per_epoch,
             has_activity: settings.noise.is_none(),
             has_rate_marks: settings.noise.is_none() && settings.rule == Rule::BuiltIn,
-            is_every_row_checked: is_every_row_checked(settings, options.catalog_rows, options.checks_every_row),
-            selects_rows: !is_every_row_checked(settings, options.catalog_rows, false),
         })
     }
 
@@ -112,7 +107,7 @@ impl Guard {
             round,
             upload_count,
             findings: Findings::default(),
-            new_period: (self.selects_rows && period.get_first_version() == round + 1).then_some(period),
+            new_period: (self.has_activity && period.get_first_version() == round + 1).then_some(period),
             popularities: Vec::new(),
             closed_rows: Vec::new(),
             rate_limits: Vec::new(),
@@ -179,10 +174,9 @@ impl RoundCheck<'_> {
 
     /// Returns whether the range check has tested the row `index` in every upload that this round can have.
     fn is_checked_in_every_upload(&self, index: u32) -> bool {
-        let GuardOptions { max_staleness, has_unchecked_uploads, .. } = self.guard.options;
+        let GuardOptions { max_staleness, checks_every_row, has_unchecked_uploads, .. } = self.guard.options;
         let versions = (self.round + 1).saturating_sub(max_staleness.max(1).into())..=self.round;
-        !has_unchecked_uploads
-            && (self.guard.is_every_row_checked || self.state.checked_rows.is_always_checked(index, versions))
+        !has_unchecked_uploads && (checks_every_row || self.state.checked_rows.is_always_checked(index, versions))
     }
 
     /// Advances the histories of the row `index` by `sum`, which is `None` if it has failed.
