@@ -1,8 +1,11 @@
 //! Names for the immutable files that workers store. Each name holds the hash of the file.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::Gram;
 use duet_protocol::{Digest, OperatorUpdate, Round, UpdateOrigin, Version, VersionRecord};
 
 /// Names a segment: uploads that were checked and stored together, with the same bytes on both operators.
@@ -31,8 +34,12 @@ pub enum BlobId {
     UpdatePart { origin: UpdateOrigin, index: u32, hash: Digest },
 }
 
-/// The hashes of the blobs of one version.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// In an encoded [`Manifest`], this bit of the number of shards says that a Gram matrix follows the other fields. A manifest
+/// without one thus has the encoding of every release.
+const GRAM_FLAG: u32 = 1 << 31;
+
+/// The hashes of the blobs of one version, and its Gram matrix.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Manifest {
     /// The hash of each [`BlobId::Shard`].
     pub shards: Vec<Digest>,
@@ -40,6 +47,8 @@ pub struct Manifest {
     pub serving_shards: Vec<Digest>,
     /// The parts of the reversal that the next version applies. See [`OperatorUpdate::parts`].
     pub reversal_parts: BTreeMap<u32, Digest>,
+    /// The Gram matrix of the serving rows, if the version was built under the ranking rule.
+    pub gram: Option<Arc<Gram>>,
 }
 
 impl BlobId {
@@ -81,6 +90,11 @@ impl Manifest {
         (!self.serving_shards.is_empty()).then(|| VersionRecord::compute_model_hash(&self.serving_shards))
     }
 
+    /// Returns the version's [`VersionRecord::gram_hash`].
+    pub fn compute_gram_hash(&self) -> Option<Digest> {
+        self.gram.as_deref().map(VersionRecord::compute_gram_hash)
+    }
+
     /// Returns the serving shards, if this is the manifest of `version`.
     pub fn list_serving_shards(&self, version: Version) -> impl Iterator<Item = BlobId> {
         (0..).zip(&self.serving_shards).map(move |(index, &hash)| {
@@ -113,6 +127,27 @@ impl Manifest {
     /// Returns whether `record` commits to exactly this manifest.
     pub fn matches(&self, record: &VersionRecord) -> bool {
         (self.compute_model_hash(), self.compute_serving_hash()) == (record.model_hash, record.serving_hash)
+            && self.compute_gram_hash() == record.gram_hash
             && self.get_reversal(record.version).map(|update| update.compute_hash()) == record.changes.next_reversal
+    }
+}
+
+impl BorshSerialize for Manifest {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { shards, serving_shards, reversal_parts, gram } = self;
+        (shards.len() as u32 | gram.as_ref().map_or(0, |_| GRAM_FLAG)).serialize(writer)?;
+        shards.iter().try_for_each(|hash| hash.serialize(writer))?;
+        (serving_shards, reversal_parts).serialize(writer)?;
+        gram.iter().try_for_each(|gram| gram.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = u32::deserialize_reader(reader)?;
+        let shards = (0..prefix & !GRAM_FLAG).map(|_| Digest::deserialize_reader(reader)).collect::<io::Result<_>>()?;
+        let (serving_shards, reversal_parts) = BorshDeserialize::deserialize_reader(reader)?;
+        let gram = (prefix & GRAM_FLAG != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        Ok(Self { shards, serving_shards, reversal_parts, gram })
     }
 }

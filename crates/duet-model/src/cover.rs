@@ -1,4 +1,4 @@
-//! Cover rows: rows that a phone contributes noise to as if it had rated them.
+//! Cover rows of the rating rule: rows that a phone contributes noise to as if it had rated them.
 //!
 //! Without cover, only the phones with rare rows left would make singleton updates: the few large libraries, or the newest
 //! devices. Two singleton updates would then often be from one phone, and the lists would show which phones are candidates.
@@ -11,10 +11,8 @@ use crate::{MAX_RATING_COUNT, Participation, Rating};
 /// The most cover rows of one phone. It bounds the share of cover in the model, however long training lasts.
 const MAX_COVER_ROW_COUNT: usize = 16;
 
-/// Returns the unrated rows that a session fetches besides `ratings`, the result of [`select_ratings`]: the phone's
+/// Returns the unrated rows that a session fetches besides the selected `ratings`: the phone's
 /// cover rows and a candidate for a new one. Together they are at most [`MAX_RATING_COUNT`] distinct rows.
-///
-/// [`select_ratings`]: crate::select_ratings
 pub fn select_cover_rows(
     participation: &Participation,
     ratings: &[Rating],

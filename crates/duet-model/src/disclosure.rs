@@ -73,7 +73,7 @@ pub(crate) fn choose_disclosures(
     is_sampled: bool,
     rng: &mut impl Rng,
 ) -> Vec<(Option<Disclosure>, RowHistory)> {
-    let SessionInput { version, has_changed_parameters, ratings, rated_rows, .. } = *input;
+    let SessionInput { version, ratings, rated_rows, .. } = *input;
     let session = participation.session_count;
     let policy = Policy::new(settings.rounds_per_epoch, version);
     // A row that is new in a sampled session may have been rated long ago, so it is treated as old.
@@ -116,9 +116,7 @@ pub(crate) fn choose_disclosures(
         choices.push((disclosure, history));
     }
     // In the first epoch every phone is new. Later the lists show which few phones are, so they get no larger budget.
-    // A change of parameters ends that epoch, because a phone cannot tell whether it had ended under the earlier ones.
-    let is_first_epoch = !has_changed_parameters && version < settings.rounds_per_epoch.into();
-    let chosen_indices = if session == 0 && is_first_epoch {
+    let chosen_indices = if session == 0 && input.is_first_epoch(settings) {
         choose_bootstrap_rows(rare_indices, version, rated_rows, rng).into_iter().chain(cover_index).collect()
     } else {
         // A single row cannot be grouped with another row of its round.

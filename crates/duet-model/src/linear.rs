@@ -6,19 +6,55 @@ use crate::DIMENSION;
 pub type Vector = [f32; DIMENSION];
 pub(crate) type Matrix = [Vector; DIMENSION];
 
-/// Returns the inner product. Eight partial sums in a fixed order let the compiler vectorize it.
+/// The factor `L` of a positive definite matrix `L L^T`.
+pub(crate) struct Cholesky {
+    /// Row `i` has the `i + 1` entries up to the diagonal.
+    rows: Vec<Vec<f32>>,
+}
+
+#[cfg(test)]
+thread_local! {
+    /// The number of products that this thread has computed here. Tests of constant work read it.
+    pub(crate) static PRODUCT_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+/// Returns the inner product.
+#[inline]
 pub fn dot(left: &Vector, right: &Vector) -> f32 {
+    dot_slices(left, right)
+}
+
+/// Adds `factor * source` to `target`.
+#[inline]
+pub fn add_scaled(target: &mut Vector, factor: f32, source: &Vector) {
+    add_scaled_slice(target, factor, source);
+}
+
+/// Returns `vector` with the norm 1, or zeros if it has none.
+pub(crate) fn normalize(vector: &Vector) -> Vector {
+    let norm = dot(vector, vector).sqrt().max(f32::MIN_POSITIVE);
+    vector.map(|value| value / norm)
+}
+
+/// Returns the inner product of two slices of one length. Eight partial sums in a fixed order let the compiler vectorize it.
+#[inline]
+pub(crate) fn dot_slices(left: &[f32], right: &[f32]) -> f32 {
+    #[cfg(test)]
+    PRODUCT_COUNT.set(PRODUCT_COUNT.get() + left.len());
+    let ((left_chunks, left_tail), (right_chunks, right_tail)) = (left.as_chunks::<8>(), right.as_chunks::<8>());
     let mut sums = [0.0; 8];
-    for (left, right) in left.chunks_exact(8).zip(right.chunks_exact(8)) {
+    for (left, right) in left_chunks.iter().zip(right_chunks) {
         for index in 0..8 {
             sums[index] += left[index] * right[index];
         }
     }
-    sums.iter().sum()
+    left_tail.iter().zip(right_tail).fold(sums.iter().sum(), |sum, (left, right)| sum + left * right)
 }
 
-/// Adds `factor * source` to `target`.
-pub fn add_scaled(target: &mut Vector, factor: f32, source: &Vector) {
+#[inline]
+fn add_scaled_slice(target: &mut [f32], factor: f32, source: &[f32]) {
+    #[cfg(test)]
+    PRODUCT_COUNT.set(PRODUCT_COUNT.get() + source.len());
     for (target, source) in target.iter_mut().zip(source) {
         *target += factor * source;
     }
@@ -55,19 +91,55 @@ pub(crate) fn invert(matrix: &mut Matrix) {
     }
 }
 
+impl Cholesky {
+    /// Factors the matrix of `size` rows. `get_entry` is called with a row, and a column up to that row.
+    pub fn new(size: usize, get_entry: impl Fn(usize, usize) -> f32) -> Self {
+        /// Replaces a pivot that rounding, or a matrix that is not positive definite, has made smaller.
+        const MIN_PIVOT: f32 = 1e-6;
+        let mut factor = Self { rows: Vec::with_capacity(size) };
+        for index in 0..size {
+            let mut row = Vec::from_iter((0..=index).map(|column| get_entry(index, column)));
+            factor.solve_lower(&mut row[..index]);
+            row[index] = (row[index] - dot_slices(&row[..index], &row[..index])).max(MIN_PIVOT).sqrt();
+            factor.rows.push(row);
+        }
+        factor
+    }
+
+    /// Replaces `values` with `L^-1 values`.
+    pub fn solve_lower(&self, values: &mut [f32]) {
+        for (index, row) in self.rows.iter().enumerate() {
+            values[index] = (values[index] - dot_slices(&row[..index], &values[..index])) / row[index];
+        }
+    }
+
+    /// Replaces `values` with `L^-T values`.
+    pub fn solve_upper(&self, values: &mut [f32]) {
+        for (index, row) in self.rows.iter().enumerate().rev() {
+            values[index] /= row[index];
+            let solved = values[index];
+            add_scaled_slice(&mut values[..index], -solved, &row[..index]);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn inverse_undoes_the_product() {
+    fn the_inverse_and_the_cholesky_factor_undo_the_product() {
         let matrix: Matrix =
             std::array::from_fn(|row| std::array::from_fn(|column| 0.5_f32.powi(row.abs_diff(column) as i32)));
         let mut inverse = matrix;
         invert(&mut inverse);
         let expected: Vector = std::array::from_fn(|index| (index as f32).sin());
-        for (actual, expected) in multiply(&inverse, &multiply(&matrix, &expected)).iter().zip(expected) {
-            assert!((actual - expected).abs() < 1e-5);
+        let (factor, mut solved) =
+            (Cholesky::new(DIMENSION, |row, column| matrix[row][column]), multiply(&matrix, &expected));
+        factor.solve_lower(&mut solved);
+        factor.solve_upper(&mut solved);
+        for actual in [multiply(&inverse, &multiply(&matrix, &expected)), solved] {
+            assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 1e-5));
         }
     }
 }

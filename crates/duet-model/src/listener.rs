@@ -1,12 +1,13 @@
-//! The listener's own parameters, which never leave the phone.
+//! The listener's own parameters under the rating rule, which never leave the phone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::calibration::Calibration;
-use crate::linear::{Vector, dot};
+use crate::linear::{Vector, dot, normalize};
 use crate::mark::awaits_reversal;
 use crate::regression::Regression;
 use crate::rule::select_usable_rows;
+use crate::scorer::{RatedPositions, Scorer};
 use crate::{MAX_RATING_COUNT, Rating, Row, Settings, Track};
 
 /// The weight in a ranking of the cosine between a track and the rated tracks (`journal/training-rule.md`).
@@ -25,13 +26,19 @@ pub struct Listener {
     history_direction: Vector,
 }
 
+/// Rows that are scored by fitting a [`Listener`].
+pub(crate) struct RatingScorer {
+    settings: Settings,
+    rows: Vec<Row>,
+}
+
 impl Listener {
     /// Fits a listener to any number of ratings. `fetched[i]` is the row of `ratings[i]`.
     pub fn fit(settings: &Settings, ratings: &[Rating], fetched: &[Row]) -> Self {
         Self::fit_sample(settings, ratings, fetched, ratings.len())
     }
 
-    /// Like [`Self::fit`] for the result of [`select_prediction_ratings`](crate::select_prediction_ratings) on
+    /// Like [`Self::fit`] for the ratings of a [`Library`](crate::Library), which were selected from
     /// `total_rating_count` ratings. The vector is shrunk no more than in a fit to all of them.
     pub fn fit_sample(settings: &Settings, ratings: &[Rating], fetched: &[Row], total_rating_count: usize) -> Self {
         let sample_size = ratings.len().max(MAX_RATING_COUNT);
@@ -44,9 +51,7 @@ impl Listener {
 
     /// Predicts the listener's rating of a track, clamped to the rating range.
     pub fn predict(&self, row: &Row) -> f32 {
-        let score = self.predict_standardized(&self.decode_track(row));
-        let rating = self.settings.rating_mean + self.settings.rating_deviation * f64::from(score);
-        rating.max(self.settings.min_rating).min(self.settings.max_rating) as f32
+        self.settings.convert_to_rating(self.predict_standardized(&self.decode_track(row)))
     }
 
     /// Returns the `count` candidates that the listener is most likely to play and like, best first, each with
@@ -75,7 +80,27 @@ impl Listener {
     }
 }
 
-fn normalize(vector: &Vector) -> Vector {
-    let norm = dot(vector, vector).sqrt().max(f32::MIN_POSITIVE);
-    vector.map(|value| value / norm)
+impl RatingScorer {
+    pub fn new(settings: &Settings, rows: impl Iterator<Item = Row>) -> Self {
+        Self { settings: settings.clone(), rows: rows.collect() }
+    }
+
+    fn fit_listener(&self, listener: &RatedPositions) -> Listener {
+        let (ratings, rows): (Vec<_>, Vec<_>) = (listener.ratings.iter())
+            .map(|rating| (Rating { row: rating.position as u32, value: rating.value }, self.rows[rating.position]))
+            .unzip();
+        Listener::fit_sample(&self.settings, &ratings, &rows, listener.total_rating_count)
+    }
+}
+
+impl Scorer for RatingScorer {
+    fn predict_ratings(&self, listener: &RatedPositions, positions: &[usize]) -> Vec<f32> {
+        let listener = self.fit_listener(listener);
+        positions.iter().map(|&position| listener.predict(&self.rows[position])).collect()
+    }
+
+    fn score_candidates(&self, listener: &RatedPositions, candidates: Vec<usize>, _: usize) -> Vec<(usize, f32)> {
+        let listener = self.fit_listener(listener);
+        candidates.into_iter().map(|position| (position, listener.score_row(&self.rows[position]))).collect()
+    }
 }

@@ -97,6 +97,12 @@ impl Participation {
         self.min_version
     }
 
+    /// Returns the index of the session that first saw a rating of the row. For a new rating that is the next session.
+    pub(crate) fn get_rating_session(&self, row_index: u32) -> u32 {
+        let history = self.histories.get(&row_index).filter(|history| history.role != Role::Cover);
+        history.map_or(self.session_count, |history| history.first_session)
+    }
+
     /// Records an update that may reach the operators, whatever they answer, and returns how to undo that. Recording it
     /// again has no further effect, and returns `None`.
     pub fn record_update(&mut self, pending: &PendingUpdate) -> Option<UpdateUndo> {

@@ -1,7 +1,7 @@
 //! The fixed-point layout of a row, its overflow bound, and version 0 of the model.
 
 use crate::linear::Vector;
-use crate::{MAX_UNIT, Settings};
+use crate::{MAX_UNIT, Rule, Settings};
 
 /// Number of components in an embedding.
 pub const DIMENSION: usize = 64;
@@ -50,7 +50,7 @@ pub struct Track {
 
 /// Fills `rows` with version 0 of the rows from index `first_row`.
 ///
-/// The result depends only on the unit of `settings`, `seed` and the row indices, on every platform.
+/// The result depends only on the unit and the rule of `settings`, `seed` and the row indices, on every platform.
 pub fn generate_initial_rows(settings: &Settings, seed: u64, first_row: u32, rows: &mut [Row]) {
     const ROW_SIZE_BYTES: usize = 2 * DIMENSION;
     const BATCH_ROW_COUNT: usize = 64;
@@ -63,9 +63,15 @@ pub fn generate_initial_rows(settings: &Settings, seed: u64, first_row: u32, row
         for (row, bytes) in batch.iter_mut().zip(buffer.chunks_exact(ROW_SIZE_BYTES)) {
             *row = [0; LANE_COUNT];
             for (lane, pair) in row.iter_mut().zip(bytes.chunks_exact(2)) {
-                // The difference of two uniform bytes has a standard deviation of 104.5, so a decoded
-                // component has one of 0.019.
-                *lane = (i32::from(pair[0]) - i32::from(pair[1])) * 3 * unit / (2 * MAX_UNIT as i32);
+                *lane = match settings.rule {
+                    // Like one contribution without a signal.
+                    Rule::Ranking => 2 * i32::from(pair[0] & 1) - 1,
+                    // The difference of two uniform bytes has a standard deviation of 104.5, so a decoded
+                    // component has one of 0.019.
+                    Rule::BuiltIn | Rule::AppSupplied => {
+                        (i32::from(pair[0]) - i32::from(pair[1])) * 3 * unit / (2 * MAX_UNIT as i32)
+                    }
+                };
             }
         }
     }
@@ -74,7 +80,9 @@ pub fn generate_initial_rows(settings: &Settings, seed: u64, first_row: u32, row
 /// Returns the row that decodes at [`MAX_UNIT`] as `row` does under `settings`.
 pub fn convert_to_max_unit(settings: &Settings, row: &Row) -> Row {
     let factor = (MAX_UNIT / settings.get_effective_unit()) as i32;
-    std::array::from_fn(|lane| if lane <= BIAS_LANE { row[lane].saturating_mul(factor) } else { row[lane] })
+    // The embedding lanes of the ranking rule have no unit.
+    let lanes = if settings.rule == Rule::Ranking { BIAS_LANE } else { 0 }..=BIAS_LANE;
+    std::array::from_fn(|lane| if lanes.contains(&lane) { row[lane].saturating_mul(factor) } else { row[lane] })
 }
 
 impl Track {

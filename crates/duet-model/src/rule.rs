@@ -1,23 +1,24 @@
-//! The training rule: from a phone's ratings and fetched rows to its update.
+//! The rating rule: from a phone's ratings and fetched rows to its update.
 //!
 //! Each step is divided by the row's rater count when it is decoded, so one epoch is about one step of
 //! expectation-maximization for every row, whatever its popularity. `docs/learning.md` has the formulas.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::hint::black_box;
+
+use rand::rngs::ChaCha12Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngExt};
+use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
+use crate::cover::select_cover_rows;
 use crate::disclosure::{Disclosure, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
 use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
+use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
-
-/// The most rows that one session fetches and updates.
-pub const MAX_RATING_COUNT: usize = 300;
 
 /// The embedding step of a first repeat. At 2, rounds that hold every phone oscillate.
 pub(crate) const EMBEDDING_STEP: f32 = 1.7;
@@ -40,38 +41,7 @@ const RATERS_PER_GAIN: f32 = 10.0;
 /// differ by whole rating steps, which identifies them.
 const RESIDUAL_NOISE: f32 = 0.4;
 
-/// A listener's rating of the track in one row.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Rating {
-    /// The track's row index.
-    pub row: u32,
-    /// The rating, in the units of [`Settings`].
-    pub value: f32,
-}
-
-/// The rows that a session fetched, all from one model version. It has no `Debug` output.
-#[derive(Clone, Copy)]
-pub struct SessionInput<'a> {
-    /// The model version.
-    pub version: u64,
-    /// Whether the operators have changed the deployment's parameters in this version or an earlier one.
-    pub has_changed_parameters: bool,
-    /// The result of [`select_ratings`].
-    pub ratings: &'a [Rating],
-    /// `rated_rows[i]` is the row of `ratings[i]`.
-    pub rated_rows: &'a [Row],
-    /// The result of [`select_cover_rows`](crate::select_cover_rows), each index with its row.
-    pub cover_rows: &'a [(u32, Row)],
-}
-
-/// The result of one training session.
-#[derive(Clone)]
-pub struct Update {
-    /// The row indices and the lanes to add to them. Withheld rows are absent; an empty update is uploaded too.
-    pub rows: Vec<(u32, Row)>,
-    /// To be passed to [`Participation::record_update`] when the upload is sealed.
-    pub pending: PendingUpdate,
-}
+pub(crate) struct RatingRule;
 
 /// One row's update before it is multiplied by the unit and rounded.
 pub(crate) struct Contribution {
@@ -81,44 +51,50 @@ pub(crate) struct Contribution {
     pub is_first: bool,
 }
 
-/// Samples at most [`MAX_RATING_COUNT`] ratings for a session. The rows must be distinct.
-pub fn select_ratings(ratings: &[Rating], rng: &mut impl Rng) -> Vec<Rating> {
-    if ratings.len() <= MAX_RATING_COUNT {
-        return ratings.to_vec();
+impl TrainingRule for RatingRule {
+    /// Samples the ratings uniformly.
+    fn select_rows(
+        &self,
+        participation: &Participation,
+        ratings: &[Rating],
+        catalog_row_count: u32,
+        mut rng: &mut dyn Rng,
+    ) -> RowSelection {
+        let ratings = match ratings.len() {
+            ..=MAX_RATING_COUNT => ratings.to_vec(),
+            _ => ratings.sample(rng, MAX_RATING_COUNT).copied().collect(),
+        };
+        RowSelection { cover_indices: select_cover_rows(participation, &ratings, catalog_row_count, &mut rng), ratings }
     }
-    ratings.sample(rng, MAX_RATING_COUNT).copied().collect()
+
+    fn compute_update(
+        &self,
+        settings: &Settings,
+        participation: &Participation,
+        input: SessionInput,
+        mut rng: &mut dyn Rng,
+    ) -> Update {
+        compute_update(settings, participation, input, &mut rng)
+    }
 }
 
-/// Selects at most [`MAX_RATING_COUNT`] ratings for [`Listener::fit_sample`](crate::Listener::fit_sample). The rows must be
-/// distinct. The result depends only on the set of `ratings`.
-pub fn select_prediction_ratings(ratings: &[Rating]) -> Vec<Rating> {
-    let mut sorted_ratings = ratings.to_vec();
-    sorted_ratings.sort_unstable_by(|left, right| left.value.total_cmp(&right.value).then(left.row.cmp(&right.row)));
-    // Evenly spaced quantiles have the mean and the variance of all ratings, which a random sample only estimates.
-    let count = ratings.len().min(MAX_RATING_COUNT) as u64;
-    let indices = (0..count).map(|index| (2 * index + 1) * ratings.len() as u64 / (2 * count));
-    let mut selected_ratings = Vec::from_iter(indices.map(|index| sorted_ratings[index as usize]));
-    selected_ratings.sort_unstable_by_key(|rating| rating.row);
-    selected_ratings
-}
-
-/// Computes a phone's update. The privacy noise comes from `rng`, so a real phone must seed it secretly.
-///
-/// The lanes of a row with a pending [`Mark`](crate::Mark) have no effect. The phone still contributes to that row,
-/// because an upload from an earlier version would otherwise be alone in it. A repeat is then only noise.
-pub fn train(settings: &Settings, participation: &Participation, input: SessionInput, rng: &mut impl Rng) -> Update {
-    let rating_count = input.ratings.len().min(input.rated_rows.len()).min(MAX_RATING_COUNT);
-    let is_sampled = rating_count == MAX_RATING_COUNT;
-    let ratings = &input.ratings[..rating_count];
-    let rated_rows = &Vec::from_iter(input.rated_rows[..rating_count].iter().map(replace_pending_lanes));
+/// A repeat on a row that awaits a reversal is only noise.
+fn compute_update(
+    settings: &Settings,
+    participation: &Participation,
+    input: SessionInput,
+    rng: &mut impl Rng,
+) -> Update {
+    let (ratings, is_sampled) = (input.ratings, input.ratings.len() == MAX_RATING_COUNT);
+    let rated_rows = &Vec::from_iter(input.rated_rows.iter().map(replace_pending_lanes));
     let cover_rows = &Vec::from_iter(input.cover_rows.iter().map(|(index, row)| (*index, replace_pending_lanes(row))));
-    let input = SessionInput { ratings, rated_rows, cover_rows, ..input };
+    let input = SessionInput { rated_rows, cover_rows, ..input };
     let (usable_ratings, usable_rows) = &select_usable_rows(ratings, rated_rows);
     let regression = Regression::solve(settings, usable_ratings, usable_rows);
     let mut usable_indices = 0..usable_ratings.len();
     let session = participation.session_count;
     let mut pending = PendingUpdate { session_count: session.saturating_add(1), ..PendingUpdate::default() };
-    let (mut targets, mut contributions) = (Vec::new(), Vec::new());
+    let (mut targets, mut contributions, mut gradient_count) = (Vec::new(), Vec::new(), 0);
     let choices = choose_disclosures(settings, participation, &input, is_sampled, rng);
     for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {
         let is_rated = index < ratings.len();
@@ -126,6 +102,7 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
         let previous_role = history.role;
         if let Some(disclosure) = disclosure {
             let is_first = history.is_countable(row);
+            gradient_count += usize::from(usable_index.is_some());
             let (bias, embedding) = match usable_index {
                 Some(index) => regression.compute_gradient(index),
                 None if is_rated && is_first => {
@@ -151,12 +128,31 @@ pub fn train(settings: &Settings, participation: &Participation, input: SessionI
             pending.histories.push((row_index, history));
         }
     }
+    if !input.skips_padding {
+        pad_work(settings, usable_ratings.len(), gradient_count, contributions.len());
+    }
     if settings.noise.is_some() {
         differential_privacy::clip_contributions(&mut contributions);
     }
     let rows = (targets.into_iter().zip(&contributions))
         .map(|((row_index, row), contribution)| (row_index, contribution.quantize(settings, row, rng)));
     Update { rows: rows.collect(), pending }
+}
+
+/// Does the work by which a session with these counts falls short of one with [`MAX_RATING_COUNT`] of each, and discards
+/// the results. The time of the upload then shows none of them, even on a phone that outlasts its delay.
+fn pad_work(settings: &Settings, rating_count: usize, gradient_count: usize, contribution_count: usize) {
+    let (row, rating) = (std::array::from_fn(|lane| lane as i32), Rating { row: 0, value: 0.0 });
+    let (missing_count, rng) = (MAX_RATING_COUNT + 1 - rating_count, &mut ChaCha12Rng::seed_from_u64(0));
+    let regression = Regression::solve(settings, &vec![rating; missing_count], &vec![row; missing_count]);
+    for _ in gradient_count..MAX_RATING_COUNT {
+        black_box(regression.compute_gradient(black_box(0)));
+    }
+    for _ in contribution_count..MAX_RATING_COUNT {
+        let mut contribution = Contribution { embedding: black_box(regression.center), bias: 0.0, is_first: true };
+        contribution.convert_to_step(settings, &row, Disclosure::create_rare(settings), &regression.vector, rng);
+        black_box(contribution.quantize(settings, &row, rng));
+    }
 }
 
 /// Returns the ratings whose rows await no reversal, and those rows. `fetched[i]` is the row of `ratings[i]`.
@@ -195,14 +191,6 @@ fn compute_stability_factor(settings: &Settings, rater_count: u32, step: f32, ve
     let (weight, _) = Track::compute_weights(settings, rater_count);
     let relaxation = step * dot(vector, vector) * concurrent_count / weight;
     MAX_RELAXATION / relaxation.max(MAX_RELAXATION)
-}
-
-impl SessionInput<'_> {
-    /// Returns the index and the lanes of the rated rows, and then of the cover rows.
-    pub(crate) fn list_rows(&self) -> impl Iterator<Item = (u32, &Row)> {
-        let rated_rows = self.ratings.iter().map(|rating| rating.row).zip(self.rated_rows);
-        rated_rows.chain(self.cover_rows.iter().map(|(index, row)| (*index, row))).take(MAX_RATING_COUNT)
-    }
 }
 
 impl Contribution {
@@ -278,10 +266,4 @@ fn compute_sharing(settings: &Settings, track: &Track, rate: f32) -> (f32, f32) 
     // Without a rate no step is safe, and the contribution only lets phones measure the rate.
     let damping = if rate > 0.0 { (rater_count / (rate * settings.rounds_per_epoch as f32)).min(1.0) } else { 0.0 };
     (rater_count, damping)
-}
-
-impl std::fmt::Debug for Rating {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Rating").finish_non_exhaustive()
-    }
 }

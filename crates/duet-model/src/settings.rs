@@ -9,6 +9,8 @@ use crate::row::MAX_UPLOADS_IN_FLIGHT;
 /// The default minimum number of distinct devices in a round. Linking on FilmTrust exceeds 1% in rounds of 200, and
 /// from rated rows alone in rounds of 500 (`docs/privacy.md`).
 pub const DEFAULT_MIN_ROUND_SIZE: u32 = 1_000;
+/// The lowest `min_round_size` at which phones of the ranking rule send their full signal.
+pub const SAFE_RANKING_ROUND_SIZE: u32 = 4_000;
 
 /// The default number of versions on which the uploads of one round can have been trained.
 pub const DEFAULT_MAX_STALENESS: u32 = 16;
@@ -60,6 +62,13 @@ pub enum Rule {
     AppSupplied,
     /// The SDK's ranking rule, which learns which tracks the same listeners choose.
     Ranking,
+}
+
+impl Rule {
+    /// Returns the lowest `min_round_size` at which the rule has its full quality within the limits of `docs/privacy.md`.
+    pub fn get_safe_round_size(self) -> u32 {
+        if self == Self::Ranking { SAFE_RANKING_ROUND_SIZE } else { DEFAULT_MIN_ROUND_SIZE }
+    }
 }
 
 impl std::fmt::Display for Rule {
@@ -155,6 +164,12 @@ impl Settings {
         const LIMIT: f64 = 100.0;
         let clamped = f64::from(value).max(self.min_rating).min(self.max_rating);
         ((clamped - self.rating_mean) / self.rating_deviation).clamp(-LIMIT, LIMIT) as f32
+    }
+
+    /// Converts standard deviations from the mean to a rating, clamped to the rating range.
+    pub(crate) fn convert_to_rating(&self, standardized: f32) -> f32 {
+        let rating = self.rating_mean + self.rating_deviation * f64::from(standardized);
+        rating.max(self.min_rating).min(self.max_rating) as f32
     }
 }
 

@@ -18,13 +18,8 @@ fn unit_64_gives_the_rows_of_version_0_2_2() {
         for (phone, participation) in (0..).zip(&mut participations) {
             let create_rating = |row: u32| Rating { row, value: (1 + (row * row + phone) % 5) as f32 };
             let ratings = Vec::from_iter((0..3 * phone).map(create_rating));
-            let input = SessionInput {
-                version,
-                has_changed_parameters: false,
-                ratings: &ratings,
-                rated_rows: &fetched_rows,
-                cover_rows: &[],
-            };
+            let input =
+                SessionInput { version, ratings: &ratings, rated_rows: &fetched_rows, ..SessionInput::default() };
             let update = train(&settings, participation, input, &mut rng);
             participation.record_ack(&update.pending, version);
             for (row, lanes) in update.rows {

@@ -3,7 +3,7 @@
 use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Listener, MARK_LANE, MAX_RATING_COUNT, NoiseSettings,
     Participation, Rating, Row, SessionInput, Settings, Track, Update, compute_rare_update_norm, generate_initial_rows,
-    select_cover_rows, select_ratings, train,
+    select_cover_rows, select_rows, train,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -36,10 +36,11 @@ impl Phone {
         let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, rows[index as usize])));
         let input = SessionInput {
             version,
-            has_changed_parameters: false,
             ratings: &self.ratings,
             rated_rows: rows,
             cover_rows,
+            skips_padding: true,
+            ..SessionInput::default()
         };
         let update = train(&self.settings, &self.participation, input, &mut self.rng);
         self.participation.record_ack(&update.pending, version);
@@ -248,13 +249,7 @@ fn a_reversed_contribution_is_counted_again_only_on_a_frequent_row() {
 fn a_phone_counts_itself_again_only_if_the_round_of_its_ack_is_reversed() {
     for (version, round, reversed_round, expected_count) in [(0, 1, 1, 1), (1, 2, 1, 0), (1, 1, 1 + (1 << 16), 0)] {
         let (mut phone, mut rows) = (Phone::new(Settings::default(), 1, 1), create_rows(1));
-        let input = SessionInput {
-            version,
-            has_changed_parameters: false,
-            ratings: &phone.ratings,
-            rated_rows: &rows,
-            cover_rows: &[],
-        };
+        let input = SessionInput { version, ratings: &phone.ratings, rated_rows: &rows, ..SessionInput::default() };
         let update = train(&phone.settings, &phone.participation, input, &mut phone.rng);
         phone.participation.record_update(&update.pending);
         phone.participation.record_ack(&update.pending, round);
@@ -292,11 +287,12 @@ fn an_ack_takes_effect_once() {
 #[test]
 fn selection_samples_distinct_ratings() {
     let mut phone = Phone::new(Settings::default(), 1, 1_000);
-    let rows: std::collections::BTreeSet<u32> =
-        select_ratings(&phone.ratings, &mut phone.rng).iter().map(|rating| rating.row).collect();
+    let mut select =
+        |ratings| select_rows(&phone.settings, &phone.participation, ratings, 1_000, &mut phone.rng).ratings;
+    let rows: std::collections::BTreeSet<u32> = select(&phone.ratings).iter().map(|rating| rating.row).collect();
     assert_eq!(rows.len(), MAX_RATING_COUNT);
     assert!(rows.last() > Some(&900));
-    assert_eq!(select_ratings(&phone.ratings[..300], &mut phone.rng), phone.ratings[..300]);
+    assert_eq!(select(&phone.ratings[..300]), phone.ratings[..300]);
 }
 
 #[test]

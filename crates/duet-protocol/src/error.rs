@@ -26,6 +26,8 @@ pub enum Error {
     DistantKeyExpiry(Party),
     #[error("the record of version {0} is not the one that the co-signed header names")]
     RecordMismatch(Version),
+    #[error("the Gram matrix of version {0} is not the one that its record names")]
+    GramMismatch(Version),
     #[error("the ack does not prove the inclusion of upload {0}")]
     NotIncluded(UploadId),
     #[error("the response is from version {actual}, expected at least {minimum}")]

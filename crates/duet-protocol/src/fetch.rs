@@ -1,7 +1,11 @@
 //! The response to a fetch, and the mask that hides the helper's answer from the leader.
 
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, FetchDecoder, ServingRow};
+use duet_model::Gram;
 
 use crate::{Deployment, Digest, Domain, Error, Payload, Secret, SignedVersion, Version, VersionRecord};
 
@@ -45,9 +49,12 @@ impl MaskSecret {
 
     fn apply_mask(&self, record: &VersionRecord, nonce: [u8; 16], answer: &mut [u8]) {
         let mut key = self.secret.derive(Domain::FetchMask, &(self.message_id, record.compute_hash(), nonce));
-        // The leader could otherwise hide changed parameters from a phone, by sending the folded record.
+        // The leader could otherwise hide changed parameters or the Gram matrix from a phone, by sending the folded record.
         if let Some(parameters) = &record.changes.parameters {
             key = key.derive(Domain::ChangedParameters, parameters);
+        }
+        if let Some(gram_hash) = &record.gram_hash {
+            key = key.derive(Domain::Gram, gram_hash);
         }
         let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&key.0).finalize_xof(), [0; MASK_CHUNK_BYTES]);
         for chunk in answer.chunks_mut(MASK_CHUNK_BYTES) {
@@ -67,28 +74,33 @@ pub struct MaskedAnswer {
 }
 
 /// The body of a successful fetch.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct FetchResponse {
     /// The version that both operators answered from. Its record shows `change_count` and the parameters in force.
     pub version: SignedVersion,
     /// The XOR of both operators' answers.
     pub answer: MaskedAnswer,
+    /// The version's Gram matrix. It is encoded without a tag, because the record's `gram_hash` shows whether there is one.
+    pub gram: Option<Arc<Gram>>,
 }
 
 impl FetchResponse {
-    /// Combines both operators' answers from `version`.
+    /// What a Gram matrix and its hash add to [`Self::get_max_length`].
+    pub const GRAM_SIZE_BYTES: usize = Gram::ENCODED_SIZE_BYTES + size_of::<Digest>();
+
+    /// Combines both operators' answers from `version`. If that has a Gram matrix, the caller sets `gram`.
     pub fn new(mut version: SignedVersion, mut leader_answer: Vec<u8>, helper_answer: &MaskedAnswer) -> Self {
         duet_dpf::add_answer(&mut leader_answer, &helper_answer.bytes);
         version.record = version.record.fold_for_fetch();
-        Self { version, answer: MaskedAnswer { nonce: helper_answer.nonce, bytes: leader_answer.into() } }
+        Self { version, answer: MaskedAnswer { nonce: helper_answer.nonce, bytes: leader_answer.into() }, gram: None }
     }
 
-    /// Returns a bound on the encoded length, for clients that limit what they read.
+    /// Returns a bound on the encoded length without a Gram matrix, for clients that limit what they read.
     pub fn get_max_length(catalog: &Catalog) -> usize {
         catalog.fetch_answer_bytes() + 640
     }
 
-    /// Verifies the version and the answer, and returns the rows as [`FetchDecoder::decode`] does.
+    /// Verifies the version, its Gram matrix and the answer, and returns the rows as [`FetchDecoder::decode`] does.
     pub fn open(
         &self,
         deployment: &Deployment,
@@ -100,7 +112,25 @@ impl FetchResponse {
         if record.version < min_version {
             return Err(Error::StaleVersion { minimum: min_version, actual: record.version });
         }
+        if self.gram.as_deref().map(VersionRecord::compute_gram_hash) != record.gram_hash {
+            return Err(Error::GramMismatch(record.version));
+        }
         let answer = secret.unmask_answer(record, &self.answer);
         decoder.decode(&record.compute_hash().0, &answer).map_err(Error::Answer)
+    }
+}
+
+impl BorshSerialize for FetchResponse {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.version, &self.answer).serialize(writer)?;
+        self.gram.iter().try_for_each(|gram| gram.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for FetchResponse {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, answer): (SignedVersion, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let gram = version.record.gram_hash.map(|_| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        Ok(Self { version, answer, gram })
     }
 }

@@ -37,6 +37,8 @@ pub enum Domain {
     NoiseContribution = 26,
     SumElement = 27,
     ServedModel = 28,
+    Gram = 48,
+    GramModel = 49,
     VersionedBlockBody = 64,
     VersionedLedgerState = 65,
     LedgerHour = 66,

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::Gram;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::check_length;
@@ -119,7 +120,7 @@ pub fn decode_list(bytes: &[u8]) -> Result<Vec<UploadId>, Error> {
 /// Defines one published version. The records form a hash chain of their own.
 ///
 /// One byte of flags follows `list` in the binary encoding, and tells which optional fields are present. A record
-/// without `serving_hash` and `changes` thus has the encoding and the hash that it had before those fields existed.
+/// without `serving_hash`, `changes` and `gram_hash` thus has the encoding and the hash that it had before those fields existed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VersionRecord {
     /// The version that this record defines.
@@ -138,30 +139,37 @@ pub struct VersionRecord {
     /// The round's operator updates, and the parameters in force.
     #[serde(default, skip_serializing_if = "OperatorChanges::is_empty")]
     pub changes: OperatorChanges,
+    /// See [`VersionRecord::compute_gram_hash`]. Only a version that was built under the ranking rule has a Gram matrix.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gram_hash: Option<Digest>,
 }
 
 const NOISE_FLAG: u8 = 1;
 const SERVING_FLAG: u8 = 2;
 const CHANGES_FLAG: u8 = 4;
+const GRAM_FLAG: u8 = 8;
 
 impl BorshSerialize for VersionRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes } = self;
+        let Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes, gram_hash } =
+            self;
         let changes = Some(changes).filter(|changes| !changes.is_empty());
         let flags = noise_contributions.map_or(0, |_| NOISE_FLAG)
             | serving_hash.map_or(0, |_| SERVING_FLAG)
-            | changes.map_or(0, |_| CHANGES_FLAG);
+            | changes.map_or(0, |_| CHANGES_FLAG)
+            | gram_hash.map_or(0, |_| GRAM_FLAG);
         BorshSerialize::serialize(&(version, previous_hash, list, flags), writer)?;
         let mut hashes = noise_contributions.iter().flatten().chain([model_hash]).chain(serving_hash);
         hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))?;
-        changes.map_or(Ok(()), |changes| BorshSerialize::serialize(changes, writer))
+        changes.map_or(Ok(()), |changes| BorshSerialize::serialize(changes, writer))?;
+        gram_hash.map_or(Ok(()), |hash| BorshSerialize::serialize(&hash, writer))
     }
 }
 
 impl BorshDeserialize for VersionRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (version, previous_hash, list, flags): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG) != 0 {
+        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG) != 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a record has unknown flags={flags}")));
         }
         let noise_contributions = (flags & NOISE_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
@@ -172,7 +180,8 @@ impl BorshDeserialize for VersionRecord {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a record must omit empty changes"));
         }
         let changes = changes.unwrap_or_default();
-        Ok(Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes })
+        let gram_hash = (flags & GRAM_FLAG != 0).then(|| Digest::deserialize_reader(reader)).transpose()?;
+        Ok(Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes, gram_hash })
     }
 }
 
@@ -182,17 +191,21 @@ impl VersionRecord {
         hash_value(Domain::VersionRecord, &self.fold_optional_fields())
     }
 
-    /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash` and `changes`. Every release
-    /// can verify it.
+    /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash`, `changes` and `gram_hash`.
+    /// Every release can verify it.
     pub fn fold_optional_fields(&self) -> Self {
         let mut record = self.fold_hashes();
         if let Some(parameters) = record.changes.parameters.take() {
             record.model_hash = hash_value(Domain::ChangedParameters, &(record.model_hash, parameters));
         }
+        if let Some(gram_hash) = record.gram_hash.take() {
+            record.model_hash = hash_value(Domain::GramModel, &(record.model_hash, gram_hash));
+        }
         record
     }
 
-    /// Returns the shortest record with the same hash that still shows `change_count` and the parameters in force.
+    /// Returns the shortest record with the same hash that still shows `change_count`, the parameters in force and
+    /// `gram_hash`.
     pub(crate) fn fold_for_fetch(&self) -> Self {
         if self.changes.change_count == 0 { self.fold_hashes() } else { self.fold_serving_hash() }
     }
@@ -211,6 +224,11 @@ impl VersionRecord {
         }
         let changes = OperatorChanges { parameters: self.changes.parameters, ..OperatorChanges::default() };
         Self { model_hash, serving_hash: None, changes, ..self.clone() }
+    }
+
+    /// Hashes the Gram matrix of a version's serving rows.
+    pub fn compute_gram_hash(gram: &Gram) -> Digest {
+        hash_value(Domain::Gram, gram)
     }
 
     /// Hashes a manifest: the BLAKE3 hash of each shard's rows, as little-endian `i32`.

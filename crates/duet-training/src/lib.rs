@@ -19,6 +19,7 @@ mod plan;
 mod plot;
 mod rating_file;
 mod schedule;
+mod served_model;
 mod training;
 
 pub use dataset::{Dataset, TestRating};
@@ -31,4 +32,5 @@ pub use plan::{Plan, PlanOptions};
 pub use plot::render_learning_curve;
 pub use rating_file::{Columns, DecimalSeparator, ReadError, ReadOptions, Separator};
 pub use schedule::Schedule;
+pub use served_model::ServedModel;
 pub use training::{Backend, CurvePoint, Progress, run_training};

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use duet_dpf::serve_row;
-use duet_model::{Listener, Rating, Row, Settings, select_prediction_ratings};
+use duet_model::{Row, Settings};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::Dataset;
+use crate::served_model::ServedModel;
 
 /// Length of the recommendation lists that are scored.
 const LIST_LENGTH: usize = 10;
@@ -18,7 +18,7 @@ const MAX_RANKED_USER_COUNT: usize = 10_000;
 /// the user has not rated is a candidate, and a held-out rating of at least the mean is relevant.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct RankingQuality {
-    /// The score of [`Listener::rank`].
+    /// The score of [`ServedModel::recommend_tracks`].
     pub ndcg_at_10: f64,
     /// The score of recommending the tracks with the most training ratings.
     pub popularity_ndcg_at_10: f64,
@@ -27,16 +27,13 @@ pub struct RankingQuality {
 /// Returns the root mean squared error over all held-out ratings, or `None` if there are none. An unseen
 /// user is a listener with no ratings, and an unseen track is a row of zeros.
 pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<f64> {
-    let rows = &serve_rows(rows);
+    let model = ServedModel::new(settings, rows);
     // Summed in a fixed order, so that the result does not depend on thread scheduling.
     let squared_errors: Vec<f64> = (dataset.test_ratings.par_iter())
         .map(|(user, held_out)| {
             let ratings = user.map_or(&[][..], |user| &dataset.ratings[user as usize]);
-            let listener = fit_listener(settings, ratings, rows);
-            let errors = held_out
-                .iter()
-                .map(|test| listener.predict(test.row.map_or(&[0; _], |row| &rows[row as usize])) - test.value);
-            errors.map(|error| f64::from(error).powi(2)).sum()
+            let predictions = model.predict_ratings(ratings, held_out.iter().map(|test| test.row));
+            predictions.iter().zip(held_out).map(|(prediction, test)| f64::from(prediction - test.value).powi(2)).sum()
         })
         .collect();
     let count = dataset.count_test_ratings();
@@ -46,7 +43,7 @@ pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Opt
 /// Scores the model's recommendations and a popularity baseline. Returns `None` if no known user has a
 /// relevant held-out rating.
 pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<RankingQuality> {
-    let rows = &serve_rows(rows);
+    let model = ServedModel::new(settings, rows);
     let rows_by_popularity = dataset.list_rows_by_popularity();
     let users = dataset.test_ratings.iter().filter_map(|(user, held_out)| {
         let liked = held_out.iter().filter(|test| f64::from(test.value) >= settings.rating_mean);
@@ -61,10 +58,9 @@ pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> 
         .map(|(user, relevant_rows)| {
             let ratings = &dataset.ratings[*user];
             let is_unrated = |row: &u32| ratings.binary_search_by_key(row, |rating| rating.row).is_err();
-            let candidates = (0..).zip(rows).filter(|(row, _)| is_unrated(row));
-            let ranked = fit_listener(settings, ratings, rows).rank(candidates, LIST_LENGTH);
+            let ranked = model.recommend_tracks(ratings, LIST_LENGTH);
             [
-                compute_ndcg(ranked.iter().map(|rating| rating.row), relevant_rows),
+                compute_ndcg(ranked.iter().map(|track| track.row), relevant_rows),
                 compute_ndcg(rows_by_popularity.iter().copied().filter(is_unrated), relevant_rows),
             ]
         })
@@ -72,18 +68,6 @@ pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> 
     let average_column = |column: usize| scores.iter().map(|pair| pair[column]).sum::<f64>() / scores.len() as f64;
     (!scores.is_empty())
         .then(|| RankingQuality { ndcg_at_10: average_column(0), popularity_ndcg_at_10: average_column(1) })
-}
-
-/// Returns `rows` as phones fetch them: with rounded embeddings, and without the spare lane. A [`Listener`] would take
-/// what a faulty phone has added to that lane for a mark.
-fn serve_rows(rows: &[Row]) -> Vec<Row> {
-    rows.par_iter().map(serve_row).collect()
-}
-
-fn fit_listener(settings: &Settings, ratings: &[Rating], served_rows: &[Row]) -> Listener {
-    let selected_ratings = select_prediction_ratings(ratings);
-    let fetched = Vec::from_iter(selected_ratings.iter().map(|rating| served_rows[rating.row as usize]));
-    Listener::fit_sample(settings, &selected_ratings, &fetched, ratings.len())
 }
 
 fn compute_ndcg(ranked_rows: impl Iterator<Item = u32>, relevant_rows: &[Option<u32>]) -> f64 {

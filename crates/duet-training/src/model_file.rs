@@ -7,8 +7,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_model::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_COMPONENT, MAX_RATER_COUNT, Row, Rule, SATURATION,
-    Settings, Track, generate_initial_rows,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT,
+    RankedTrack, Row, Rule, SATURATION, Settings, Track, generate_initial_rows,
 };
 use npyz::{NpyFile, WriterBuilder};
 use rayon::prelude::*;
@@ -55,7 +55,7 @@ pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_ro
     let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
     generate_initial_rows(settings, seed, 0, &mut rows);
     file.write_rows(settings, None, &mut rows).with_context(|| format!("cannot import {}", path.display()))?;
-    if settings.rule == Rule::BuiltIn && settings.noise.is_none() {
+    if settings.rule != Rule::AppSupplied && settings.noise.is_none() {
         for row in &mut rows {
             // A count that noise has made negative decodes as 0. Without noise it would hide the row's next raters.
             row[COUNT_LANE] = row[COUNT_LANE].max(0);
@@ -139,6 +139,10 @@ impl EmbeddingFile {
     fn write_row(&self, settings: &Settings, index: usize, row: &mut Row) -> Result<()> {
         let width = self.embeddings.shape[1];
         let mut values = decode_sums(settings, row);
+        if settings.rule == Rule::Ranking {
+            // The file's scale is arbitrary, so no earlier component fits beside it.
+            values[..DIMENSION].fill(0.0);
+        }
         values[..width].copy_from_slice(&self.embeddings.values[index * width..][..width]);
         values[BIAS_LANE] = self.biases.as_ref().map_or(values[BIAS_LANE], |tensor| tensor.values[index]);
         let count = self.rater_counts.as_ref().map_or(row[COUNT_LANE] as f32, |tensor| tensor.values[index]);
@@ -151,7 +155,15 @@ impl EmbeddingFile {
             );
             row[COUNT_LANE] = (count as u32).min(MAX_RATER_COUNT) as i32;
         }
-        for (lane, (value, divisor)) in values.into_iter().zip(compute_divisors(settings, row)).enumerate() {
+        let [embedding @ .., _] = values;
+        if settings.rule == Rule::Ranking && embedding != decode_sums(settings, row)[..DIMENSION] {
+            let sums = RankedTrack::encode_direction(&embedding, row[COUNT_LANE].max(0).cast_unsigned());
+            row[..DIMENSION].copy_from_slice(&sums);
+            // This lane measures the noise in the sums, and an imported direction has none.
+            row[ACTIVITY_LANE] = 0;
+        }
+        for (lane, divisor) in list_divisors(settings, row) {
+            let value = values[lane];
             if value != row[lane] as f32 / divisor {
                 let name = if lane == BIAS_LANE { BIASES } else { EMBEDDINGS };
                 // A value that the row already has need only fit its lane.
@@ -169,17 +181,26 @@ impl EmbeddingFile {
     }
 }
 
-/// Returns the divisor of each embedding sum and of the bias sum.
-fn compute_divisors(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
+/// Returns each lane that decodes by a division, with its divisor. Under the ranking rule that is only the bias sum.
+fn list_divisors(settings: &Settings, row: &Row) -> impl Iterator<Item = (usize, f32)> + use<> {
     let (embedding_weight, bias_weight) = Track::compute_weights(settings, row[COUNT_LANE].max(0) as u32);
     let unit = settings.get_effective_unit() as f32;
-    std::array::from_fn(|lane| unit * if lane == BIAS_LANE { bias_weight } else { embedding_weight })
+    let (embedding_lanes, bias_divisor) = match settings.rule {
+        Rule::Ranking => (0..0, RankedTrack::compute_bias_divisor(settings, row[COUNT_LANE])),
+        Rule::BuiltIn | Rule::AppSupplied => (0..DIMENSION, unit * bias_weight),
+    };
+    embedding_lanes.map(move |lane| (lane, unit * embedding_weight)).chain([(BIAS_LANE, bias_divisor)])
 }
 
-/// Returns the embedding and then the bias. Unlike [`Track::decode`], it clamps nothing.
+/// Returns the embedding and then the bias. Unlike a phone, it clamps nothing.
 fn decode_sums(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
-    let divisors = compute_divisors(settings, row);
-    std::array::from_fn(|lane| row[lane] as f32 / divisors[lane])
+    let mut values = [0.0; BIAS_LANE + 1];
+    if settings.rule == Rule::Ranking {
+        let unmarked_row = std::array::from_fn(|lane| if lane == MARK_LANE { 0 } else { row[lane] });
+        values[..DIMENSION].copy_from_slice(&RankedTrack::decode(&unmarked_row).embedding);
+    }
+    list_divisors(settings, row).for_each(|(lane, divisor)| values[lane] = row[lane] as f32 / divisor);
+    values
 }
 
 /// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases`, `rater_counts`

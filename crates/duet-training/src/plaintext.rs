@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    DEFAULT_MAX_STALENESS, Findings, Guard, GuardOptions, NoiseSampler, Participation, Row, SessionInput, Settings,
-    Update, generate_initial_rows, select_cover_rows, select_ratings, train,
+    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, Guard, GuardOptions, NoiseSampler, Participation, Row, Rule,
+    SessionInput, Settings, Update, generate_initial_rows, select_rows, train,
 };
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -27,6 +27,8 @@ pub struct PlaintextBackend<'a> {
     participations: Vec<Participation>,
     /// The latest version first, followed by up to `max_staleness` older ones.
     versions: VecDeque<GuardedModel>,
+    /// The Gram matrix of each of `versions`.
+    grams: VecDeque<Option<Gram>>,
     max_staleness: usize,
     /// The uploads that the next round has besides those of its users.
     added_uploads: Vec<Vec<(u32, Row)>>,
@@ -37,14 +39,18 @@ pub struct PlaintextBackend<'a> {
 impl<'a> PlaintextBackend<'a> {
     /// Starts at version 0. Every phone trains on the latest version.
     pub fn new(plan: &'a Plan) -> Self {
-        let mut rows = vec![[0; _]; plan.get_row_count() as usize];
-        generate_initial_rows(&plan.settings, plan.seed, 0, &mut rows);
+        let rows = plan.initial_rows.clone().unwrap_or_else(|| {
+            let mut rows = vec![[0; _]; plan.get_row_count() as usize];
+            generate_initial_rows(&plan.settings, plan.seed, 0, &mut rows);
+            rows
+        });
         let participations = vec![Participation::default(); plan.dataset.ratings.len()];
         Self {
             plan,
             changed_settings: None,
             participations,
             versions: [GuardedModel::new(rows)].into(),
+            grams: [None].into(),
             max_staleness: 0,
             added_uploads: Vec::new(),
             noise_seed: rand::random(),
@@ -133,6 +139,20 @@ impl<'a> PlaintextBackend<'a> {
         let guard = Guard::from_settings(self.get_settings(), options);
         self.versions.push_front(self.versions[0].apply_round(guard, round, upload_count, &sums));
         self.versions.truncate(self.max_staleness + 1);
+        self.grams.push_front(self.compute_latest_gram());
+        self.grams.truncate(self.versions.len());
+    }
+
+    /// Returns the Gram matrix that the operators publish with the latest version, if the rule has one.
+    fn compute_latest_gram(&self) -> Option<Gram> {
+        const SHARD_ROW_COUNT: u32 = 512;
+        let row_count = self.plan.get_row_count();
+        let shards = (0..row_count.div_ceil(SHARD_ROW_COUNT)).into_par_iter().map(|shard| {
+            let indices = shard * SHARD_ROW_COUNT..row_count.min((shard + 1) * SHARD_ROW_COUNT);
+            GramSums::from_rows(indices.map(|index| self.versions[0].fetch_row(index)))
+        });
+        (self.get_settings().rule == Rule::Ranking)
+            .then(|| shards.reduce(GramSums::default, |left, right| left.add_sums(&right)).compute_gram())
     }
 
     fn get_settings(&self) -> &Settings {
@@ -143,15 +163,19 @@ impl<'a> PlaintextBackend<'a> {
         let participation = &self.participations[user as usize];
         let staleness = (self.versions.len() as u64 - 1).min(round - participation.get_min_version());
         let mut rng = self.plan.create_session_rng(round, user);
-        let ratings = select_ratings(&self.plan.get_ratings(round, user), &mut rng);
-        let model = &self.versions[staleness as usize];
-        let cover_indices = select_cover_rows(participation, &ratings, self.plan.get_row_count(), &mut rng);
+        let (ratings, model) = (self.plan.get_ratings(round, user), &self.versions[staleness as usize]);
+        let selection = select_rows(&self.plan.settings, participation, &ratings, self.plan.get_row_count(), &mut rng);
+        let rows = selection.list_row_indices().into_iter().map(|index| Some(model.fetch_row(index)));
+        let fetched = selection.attach_rows(rows);
         let input = SessionInput {
             version: round - staleness,
             has_changed_parameters: self.changed_settings.is_some(),
-            ratings: &ratings,
-            rated_rows: &Vec::from_iter(ratings.iter().map(|rating| model.fetch_row(rating.row))),
-            cover_rows: &Vec::from_iter(cover_indices.into_iter().map(|index| (index, model.fetch_row(index)))),
+            min_round_size: self.plan.get_assumed_round_size(self.get_settings().rule),
+            gram: self.grams[staleness as usize].as_ref(),
+            ratings: &fetched.ratings,
+            rated_rows: &fetched.rated_rows,
+            cover_rows: &fetched.cover_rows,
+            skips_padding: true,
         };
         train(self.get_settings(), participation, input, &mut rng)
     }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use duet_model::{NoiseSettings, Rating, Settings};
+use duet_model::{NoiseSettings, Rating, Row, Rule, Settings};
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -19,6 +19,8 @@ pub struct PlanOptions {
     pub max_round_size: u32,
     /// Turns on the differential-privacy mode.
     pub noise: Option<NoiseSettings>,
+    /// The rule that the phones run.
+    pub rule: Rule,
 }
 
 /// A data set with its settings, schedule and seed.
@@ -33,12 +35,32 @@ pub struct Plan {
     pub seed: u64,
     /// The upload of a faulty phone, which is not among the users.
     pub injected_update: Option<InjectedUpdate>,
+    /// An imported version 0.
+    pub initial_rows: Option<Vec<Row>>,
     has_churn: bool,
 }
 
 impl Default for PlanOptions {
     fn default() -> Self {
-        Self { seed: 0, epoch_count: 10, max_round_size: 200_000, noise: None }
+        Self { seed: 0, epoch_count: 10, max_round_size: 200_000, noise: None, rule: Rule::BuiltIn }
+    }
+}
+
+impl PlanOptions {
+    /// Returns the defaults of `rule` for `dataset`.
+    ///
+    /// Phones of the ranking rule send their ratings in the first epoch, each building on the earlier rounds, so that epoch
+    /// needs many rounds.
+    pub fn from_rule(rule: Rule, dataset: &Dataset) -> Self {
+        const MAX_ROUNDS_PER_EPOCH: u32 = 200;
+        /// Smaller rounds add more to a cluster's running time than to the quality.
+        const MIN_ROUND_SIZE: u32 = 20;
+        let defaults = Self { rule, ..Self::default() };
+        if rule != Rule::Ranking {
+            return defaults;
+        }
+        let round_size = (dataset.ratings.len() as u32).div_ceil(MAX_ROUNDS_PER_EPOCH);
+        Self { max_round_size: round_size.clamp(MIN_ROUND_SIZE, defaults.max_round_size), ..defaults }
     }
 }
 
@@ -53,10 +75,22 @@ impl Plan {
         }
         let user_count = dataset.ratings.len() as u32;
         let schedule = Schedule::new(options.seed, user_count, options.max_round_size, options.epoch_count);
-        let settings =
-            Settings { rounds_per_epoch: schedule.rounds_per_epoch, noise: options.noise, ..dataset.derive_settings() };
+        let settings = Settings {
+            rounds_per_epoch: schedule.rounds_per_epoch,
+            noise: options.noise,
+            rule: options.rule,
+            ..dataset.derive_settings()
+        };
         settings.validate(schedule.round_size, 0)?;
-        Ok(Self { dataset, settings, schedule, seed: options.seed, injected_update: None, has_churn: false })
+        Ok(Self {
+            dataset,
+            settings,
+            schedule,
+            seed: options.seed,
+            injected_update: None,
+            initial_rows: None,
+            has_churn: false,
+        })
     }
 
     /// Makes users join late and upload at different frequencies, adds ratings during the run, and lets some tracks
@@ -82,6 +116,12 @@ impl Plan {
             return churn::filter_ratings(self, round, user).into();
         }
         self.dataset.ratings[user as usize].as_slice().into()
+    }
+
+    /// Returns the `min_round_size` that phones of `rule` assume. A data set with smaller rounds than the rule's safe minimum
+    /// stands for a deployment at that minimum.
+    pub fn get_assumed_round_size(&self, rule: Rule) -> u32 {
+        self.schedule.round_size.max(rule.get_safe_round_size())
     }
 
     /// Returns the number of rows in the model.

@@ -1,6 +1,9 @@
 //! One attempt of a fetch.
 
+use std::sync::Arc;
+
 use duet_dpf::FetchDecoder;
+use duet_model::Gram;
 use duet_protocol::{FetchResponse, MaskSecret, MutableParameters, OperatorChanges, Request, Version};
 
 use super::{AttemptOptions, Connection, Worker};
@@ -25,6 +28,8 @@ pub struct FetchedRows {
     pub change_count: u64,
     /// The parameters in force at that version, if the operators have changed them.
     pub changed_parameters: Option<MutableParameters>,
+    /// The Gram matrix that the version's record commits to, if it has one.
+    pub gram: Option<Arc<Gram>>,
     /// The rows in the order requested. A row is `None` if it had no slot in the key, about once in 2^39 fetches.
     ///
     /// Lanes 0 to 63 are within 1% of the largest of them, lanes 64 to 66 are exact, and lane 67 is the mark or zero.
@@ -46,6 +51,7 @@ impl Connection {
                     version,
                     change_count,
                     changed_parameters,
+                    gram: response.gram,
                     rows: rows.iter().map(|row| row.map(|row| row.decode())).collect(),
                 },
                 None,

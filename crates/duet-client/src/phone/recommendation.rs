@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
 
-use duet_model::{Listener, select_prediction_ratings};
+use duet_model::{Library, Predictor};
 use duet_protocol::{Request, RequestKind, Version};
 
 use super::Phone;
@@ -59,20 +59,24 @@ impl Phone {
     ) -> Result<Vec<Rating>, Error> {
         self.check_candidate_count(candidates.len())?;
         self.validate_row_indices(candidates.iter().copied())?;
-        let mut excluded_rows = self.validate_ratings(ratings)?;
-        let selected_ratings = select_prediction_ratings(ratings);
-        let rated_indices = Vec::from_iter(selected_ratings.iter().map(|rating| rating.row));
+        let rated_rows = self.validate_ratings(ratings)?;
+        let participation = self.store.read(|state| Ok(state.participation)).await?;
+        let library = Library::select_ratings(
+            &self.connection.get_deployment().get_parameters().learning,
+            &participation,
+            ratings,
+        );
+        let rated_indices = Vec::from_iter(library.get_ratings().iter().map(|rating| rating.row));
         // Candidates are filtered only after the last fetch, so that no fetch depends on the ratings.
         let batches = Vec::from_iter(iter::once(&rated_indices[..]).chain(candidates.chunks(duet_dpf::MAX_ROWS)));
         let fetches = self.fetch_within_limit(&batches).await?;
         let parameters = self.connection.get_deployment().get_parameters().apply_changes(fetches[0].changed_parameters);
-        let mut rows = fetches.iter().flat_map(|fetched| &fetched.rows);
-        let (fetched_ratings, rated_rows): (Vec<_>, Vec<_>) =
-            selected_ratings.into_iter().filter_map(|rating| Some((rating, (*rows.next()?)?))).unzip();
-        let fetched = candidates.iter().zip(rows).filter_map(|(&index, row)| Some((index, row.as_ref()?)));
-        let unrated = fetched.filter(|(index, _)| excluded_rows.insert(*index));
-        Ok(Listener::fit_sample(&parameters.learning, &fetched_ratings, &rated_rows, ratings.len())
-            .rank(unrated, count))
+        let rows = rated_indices.iter().chain(candidates).zip(fetches.iter().flat_map(|fetched| &fetched.rows));
+        let rows = rows.filter_map(|(&index, row)| Some((index, (*row)?))).collect();
+        let predictor = Predictor::new(&parameters.learning, fetches[0].gram.as_deref(), rows);
+        let best = predictor.rank_tracks(&library, |index| !rated_rows.contains(&index), count);
+        let values = predictor.predict_ratings(&library, best.iter().map(|track| Some(track.row)));
+        Ok(best.iter().zip(values).map(|(track, value)| Rating { row: track.row, value }).collect())
     }
 
     /// Fails if no round's limit allows one fetch for the ratings and the fetches of `candidate_count` candidates.

@@ -1,16 +1,17 @@
 //! Training sessions and recommendations.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use duet_model::{SessionInput, select_cover_rows, select_ratings, train};
+use duet_model::{FetchedSelection, Gram, RowSelection, SessionInput, select_rows, train};
 use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
 use super::outbox::Draft;
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::retry::Backoff;
-use crate::{Error, PacingLimits, Rating, Row, VerifiedAck};
+use crate::{Error, FetchedRows, PacingLimits, Rating, Row, VerifiedAck};
 
 // The rows of one session fit in one key.
 const _: () = assert!(duet_model::MAX_RATING_COUNT <= duet_dpf::MAX_ROWS);
@@ -22,8 +23,14 @@ pub struct TrainingInput {
     pub version: Version,
     /// The parameters in force at that version, if the operators have changed them.
     pub changed_parameters: Option<MutableParameters>,
+    /// The co-signed minimum number of devices in a round. The ranking rule discloses more if it is higher.
+    pub min_round_size: u32,
+    /// The Gram matrix that the version's record commits to, if it has one.
+    pub gram: Option<Arc<Gram>>,
     /// The selected ratings, without those whose row had no slot in the fetch key.
     pub ratings: Vec<Rating>,
+    /// The rows of all of the listener's ratings, selected or not.
+    pub rated_row_indices: Vec<u32>,
     /// `rows[i]` is the row of `ratings[i]`.
     pub rows: Vec<Row>,
     /// The unrated rows that the phone may contribute noise to, each index with its row.
@@ -98,11 +105,11 @@ impl Phone {
             }
             self.undo_expired_uploads().await?;
             let mut rng = create_secret_rng();
-            let (selected_ratings, cover_indices) = self.select_rows(ratings, &mut rng).await?;
+            let selection = self.select_rows(ratings, &mut rng).await?;
             wait_for_deadline(self.resume_at).await;
             self.check_deferral().await?;
             self.wait_for_publication().await?;
-            let input = self.fetch_selected_rows(selected_ratings, cover_indices).await?;
+            let input = self.fetch_selected_rows(selection, ratings).await?;
             self.assign_count(Some(input.version)).await?;
             trained_drop_count =
                 Some(input.dropped_row_count + self.prepare_upload(input, rng).await?.dropped_rows.len());
@@ -154,21 +161,19 @@ impl Phone {
     ) -> Result<TrainingInput, Error> {
         self.connection.reset_sent_bytes();
         self.undo_expired_uploads().await?;
-        let (selected_ratings, cover_indices) = self.select_rows(ratings, rng).await?;
+        let selection = self.select_rows(ratings, rng).await?;
         wait_for_deadline(self.resume_at).await;
         self.wait_for_publication().await?;
-        self.fetch_selected_rows(selected_ratings, cover_indices).await
+        self.fetch_selected_rows(selection, ratings).await
     }
 
     /// Returns the ratings and the cover rows of a session. It precedes every request of the session, so that no interval
     /// between two of them includes it.
-    async fn select_rows(&self, ratings: &[Rating], rng: &mut ChaCha12Rng) -> Result<(Vec<Rating>, Vec<u32>), Error> {
+    async fn select_rows(&self, ratings: &[Rating], rng: &mut ChaCha12Rng) -> Result<RowSelection, Error> {
         self.validate_ratings(ratings)?;
-        let selected_ratings = select_ratings(ratings, rng);
         let participation = self.store.read(|state| Ok(state.participation)).await?;
-        let catalog_row_count = self.connection.get_deployment().get_catalog().row_count();
-        let cover_indices = select_cover_rows(&participation, &selected_ratings, catalog_row_count, rng);
-        Ok((selected_ratings, cover_indices))
+        let parameters = self.connection.get_deployment().get_parameters();
+        Ok(select_rows(&parameters.learning, &participation, ratings, parameters.catalog_rows, rng))
     }
 
     /// The second step of a session: trains, and puts the upload into the outbox for [`Phone::flush_outbox`].
@@ -181,7 +186,9 @@ impl Phone {
         mut rng: ChaCha12Rng,
     ) -> Result<PreparedUpload, Error> {
         let connection = self.connection.clone();
-        let TrainingInput { version, changed_parameters, ratings, rows, cover_rows, tree, .. } = input;
+        let TrainingInput {
+            version, changed_parameters, min_round_size, gram, ratings, rows, cover_rows, tree, ..
+        } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         self.validate_ratings(&ratings)?;
         let upload = self.fill_outbox(version, tree, move |participation, tree| {
@@ -194,9 +201,12 @@ impl Phone {
             let input = SessionInput {
                 version: version.0,
                 has_changed_parameters: changed_parameters.is_some(),
+                min_round_size,
+                gram: gram.as_deref(),
                 ratings: &ratings,
                 rated_rows: &rows,
                 cover_rows: &cover_rows,
+                skips_padding: false,
             };
             let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
             let update = train(&settings, participation, input, &mut rng);
@@ -207,17 +217,27 @@ impl Phone {
 
     async fn fetch_selected_rows(
         &mut self,
-        ratings: Vec<Rating>,
-        cover_indices: Vec<u32>,
+        selection: RowSelection,
+        all_ratings: &[Rating],
     ) -> Result<TrainingInput, Error> {
-        let row_indices: Vec<u32> = ratings.iter().map(|rating| rating.row).chain(cover_indices.clone()).collect();
-        let (fetched, tree) = self.fetch_rows_and_tree(&row_indices).await?;
-        let dropped_row_count = fetched.rows.iter().filter(|row| row.is_none()).count();
-        let mut fetched_rows = fetched.rows.into_iter();
-        let (ratings, rows) = ratings.into_iter().filter_map(|rating| Some((rating, fetched_rows.next()??))).unzip();
-        let cover_rows = cover_indices.into_iter().filter_map(|index| Some((index, fetched_rows.next()??))).collect();
-        let (version, changed_parameters) = (fetched.version, fetched.changed_parameters);
-        Ok(TrainingInput { version, changed_parameters, ratings, rows, cover_rows, dropped_row_count, tree })
+        let (fetched, tree) = self.fetch_rows_and_tree(&selection.list_row_indices()).await?;
+        let FetchedRows { version, changed_parameters, gram, rows, .. } = fetched;
+        let dropped_row_count = rows.iter().filter(|row| row.is_none()).count();
+        let FetchedSelection { ratings, rated_rows: rows, cover_rows } = selection.attach_rows(rows);
+        let min_round_size =
+            self.connection.get_deployment().get_parameters().apply_changes(changed_parameters).min_round_size;
+        Ok(TrainingInput {
+            version,
+            changed_parameters,
+            min_round_size,
+            gram,
+            ratings,
+            rated_row_indices: all_ratings.iter().map(|rating| rating.row).collect(),
+            rows,
+            cover_rows,
+            dropped_row_count,
+            tree,
+        })
     }
 
     /// Returns the rated rows.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use duet_client::*;
-use duet_model::{Listener, Participation, SessionInput, select_cover_rows, select_ratings, train};
+use duet_model::{Listener, Participation, SessionInput, select_rows, train};
 use duet_protocol::RequestKind;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -54,16 +54,17 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
         cluster.lock().publish_version();
 
         let mut rng = ChaCha12Rng::seed_from_u64(round);
-        let selected = select_ratings(&ratings, &mut rng);
-        let fetched: Vec<Row> = selected.iter().map(|rating| served_rows[rating.row as usize]).collect();
-        let cover_indices = select_cover_rows(&participation, &selected, expected_rows.len() as u32, &mut rng);
-        let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, served_rows[index as usize])));
+        let selection = select_rows(&parameters.learning, &participation, &ratings, CATALOG_ROWS, &mut rng);
+        let rows = selection.list_row_indices().into_iter().map(|index| Some(served_rows[index as usize]));
+        let fetched = selection.attach_rows(rows);
         let input = SessionInput {
             version: round,
             has_changed_parameters: round > 0,
-            ratings: &selected,
-            rated_rows: &fetched,
-            cover_rows,
+            ratings: &fetched.ratings,
+            rated_rows: &fetched.rated_rows,
+            cover_rows: &fetched.cover_rows,
+            skips_padding: true,
+            ..SessionInput::default()
         };
         let settings = if round == 0 { &parameters.learning } else { &changed_settings };
         let update = train(settings, &participation, input, &mut rng);
@@ -256,6 +257,9 @@ async fn invalid_arguments_are_refused_before_any_request() {
     let create_input = |ratings: Vec<Rating>| TrainingInput {
         tree: Default::default(),
         changed_parameters: None,
+        min_round_size: 1,
+        gram: None,
+        rated_row_indices: Vec::new(),
         version: Version(0),
         rows: vec![[0; 68]; ratings.len()],
         ratings,

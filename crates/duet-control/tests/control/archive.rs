@@ -272,8 +272,12 @@ fn a_model_is_missing_if_both_operators_lack_the_same_part_of_its_reversal() {
         pair.publish_version();
         pair.fill_round();
         let shards = create_manifest(Version(1)).shards;
-        let manifest =
-            Manifest { serving_shards: shards.clone(), shards, reversal_parts: [(0, create_digest(9))].into() };
+        let manifest = Manifest {
+            serving_shards: shards.clone(),
+            shards,
+            reversal_parts: [(0, create_digest(9))].into(),
+            gram: None,
+        };
         let publication = pair.keys.sign_publication(pair.get_chain(), manifest);
         pair.commit_block(BlockBody { publication, ..pair.create_body() });
         pair.complete_rounds(3);

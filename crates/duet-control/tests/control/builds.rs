@@ -48,6 +48,7 @@ fn create_manifest(builds: &[ShardBuild]) -> Manifest {
     Manifest {
         shards: list_hashes(0),
         serving_shards: list_hashes(1),
+        gram: None,
         reversal_parts: builds.iter().filter_map(get_part).collect(),
     }
 }

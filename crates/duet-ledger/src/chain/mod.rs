@@ -202,6 +202,7 @@ impl Chain {
             model_hash,
             serving_hash: manifest.compute_serving_hash(),
             changes: self.derive_next_changes(manifest),
+            gram_hash: manifest.compute_gram_hash(),
         };
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);

@@ -47,6 +47,7 @@ pub fn publish_reversal(pair: &mut LedgerPair) -> BlobId {
     let shards = create_manifest(version).shards;
     let manifest = Manifest {
         serving_shards: shards.clone(),
+        gram: None,
         reversal_parts: [(0, hash)].into(),
         ..Manifest::from_shards(shards)
     };

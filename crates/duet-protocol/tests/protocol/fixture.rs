@@ -87,6 +87,7 @@ impl Fixture {
             model_hash: Digest([0xb2; 32]),
             changes: Default::default(),
             serving_hash: None,
+            gram_hash: None,
         };
         SignedVersion { header: self.sign_header(Digest::default(), record.compute_hash()), record }
     }

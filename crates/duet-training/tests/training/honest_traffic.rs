@@ -79,10 +79,11 @@ fn run_deployment(seed: u64) -> usize {
                 let cover_indices = select_cover_rows(phone, ratings, ROW_COUNT, rng);
                 let input = SessionInput {
                     version,
-                    has_changed_parameters: false,
                     ratings,
                     rated_rows: &Vec::from_iter(ratings.iter().map(|rating| served[rating.row as usize])),
                     cover_rows: &Vec::from_iter(cover_indices.iter().map(|&index| (index, served[index as usize]))),
+                    skips_padding: true,
+                    ..SessionInput::default()
                 };
                 let update = train(&settings, phone, input, rng);
                 phone.record_ack(&update.pending, round);

@@ -2,7 +2,7 @@ use std::ops::RangeInclusive;
 
 use duet_dpf::serve_row;
 use duet_model::{
-    BIAS_LANE, COUNT_LANE, Listener, MAX_UNIT, NoiseSettings, Rating, Row, Settings, Track, select_prediction_ratings,
+    BIAS_LANE, COUNT_LANE, Library, Listener, MAX_UNIT, NoiseSettings, Participation, Rating, Row, Settings, Track,
 };
 use duet_training::{
     CurvePoint, Dataset, GeneratorOptions, PlaintextBackend, Plan, PlanOptions, ReadOptions, TestRating,
@@ -159,7 +159,8 @@ fn assert_metrics_match_phones(rating_count: u32) {
     let served_rows = Vec::from_iter(rows.iter().map(serve_row));
     let Plan { mut dataset, settings, .. } = plan;
     for (user, ratings) in (0..).zip(&dataset.ratings) {
-        let selected_ratings = select_prediction_ratings(ratings);
+        let selected_ratings =
+            Library::select_ratings(&settings, &Participation::default(), ratings).get_ratings().to_vec();
         let rated_rows = Vec::from_iter(selected_ratings.iter().map(|rating| served_rows[rating.row as usize]));
         let unrated = (0..).zip(&served_rows).filter(|(row, _)| ratings.iter().all(|rating| rating.row != *row));
         let ranked = Listener::fit_sample(&settings, &selected_ratings, &rated_rows, ratings.len()).rank(unrated, 10);

@@ -46,10 +46,10 @@ impl Deployment {
         let ratings = &[Rating { row: 0, value: 5.0 }];
         let input = SessionInput {
             version: self.version,
-            has_changed_parameters: false,
             ratings,
             rated_rows: &[row],
-            cover_rows: &[],
+            skips_padding: true,
+            ..SessionInput::default()
         };
         let mut rng = ChaCha12Rng::seed_from_u64(self.version << 32 | index as u64);
         train(&self.settings, &self.phones[index], input, &mut rng)

@@ -77,6 +77,7 @@ impl History {
             model_hash: Digest::default(),
             changes: Default::default(),
             serving_hash: None,
+            gram_hash: None,
         };
         let mut versions = vec![history.sign_version(record.clone(), 1)];
         for (round, list) in (0..).map(Round).zip(lists) {

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
-use duet_model::DEFAULT_MIN_ROUND_SIZE;
 use duet_training::leakage::{LeakageReport, MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, evaluate_leakage};
 use duet_training::{Dataset, GeneratorOptions};
 
@@ -22,9 +21,9 @@ pub struct Arguments {
     ratings: Option<PathBuf>,
     #[command(flatten)]
     plan: PlanArguments,
-    /// The most phones in a round
-    #[arg(long, value_name = "PHONES", default_value_t = DEFAULT_MIN_ROUND_SIZE, value_parser = value_parser!(u32).range(1..))]
-    round_size: u32,
+    /// The most phones in a round [default: the rule's safe minimum, which is 4000 for ranking and 1000 for rating]
+    #[arg(long, value_name = "PHONES", value_parser = value_parser!(u32).range(1..))]
+    round_size: Option<u32>,
     /// The number of generated listeners
     #[arg(long, default_value_t = 10_000, conflicts_with = "ratings", value_parser = value_parser!(u32).range(1..=2_000_000))]
     listeners: u32,
@@ -54,7 +53,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             zipf_exponent: 1.0,
         }),
     };
-    let plan = arguments.plan.create_plan(dataset, arguments.round_size)?;
+    let round_size = arguments.round_size.unwrap_or(arguments.plan.get_rule().get_safe_round_size());
+    let plan = arguments.plan.create_plan(dataset, Some(round_size))?;
     let plan = if arguments.churn { plan.with_churn() } else { plan };
     if !arguments.json {
         print_plan(&plan);

@@ -16,6 +16,7 @@ mod local;
 mod model;
 mod parameters;
 mod pause;
+mod recommend;
 mod recover;
 mod remove;
 mod resolve;
@@ -38,6 +39,7 @@ use crate::operator::ConfigArgument;
 pub enum Command {
     Demo(demo::Arguments),
     Train(train::Arguments),
+    Recommend(recommend::Arguments),
     Leakage(leakage::Arguments),
     Local(local::Arguments),
     Bench(bench::Arguments),
@@ -80,6 +82,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Train(arguments) => train::run(arguments),
+            Self::Recommend(arguments) => recommend::run(arguments),
             Self::Leakage(arguments) => leakage::run(arguments),
             Self::Local(arguments) => local::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),

@@ -8,18 +8,18 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use duet_config::files::write_json;
-use duet_model::{DEFAULT_MIN_ROUND_SIZE, Row, Settings};
+use duet_model::{DEFAULT_MIN_ROUND_SIZE, Row, Rule, Settings};
 use duet_training::{
-    CurvePoint, InjectedUpdate, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking, measure_rmse,
-    model_file, render_learning_curve, run_training,
+    CurvePoint, InjectedUpdate, PlaintextBackend, Plan, RankingQuality, measure_ranking, measure_rmse, model_file,
+    render_learning_curve, run_training,
 };
 use serde::Serialize;
 
 use crate::runtime;
-use crate::training::{ClusterBackend, PlanArguments, ProgressDisplay, print_plan};
+use crate::training::{
+    ClusterBackend, PlanArguments, ProgressDisplay, REPORT_FILE_NAME, ROWS_FILE_NAME, TRACKS_FILE_NAME, print_plan,
+};
 
-pub const ROWS_FILE_NAME: &str = "model.npy";
-pub const REPORT_FILE_NAME: &str = "report.json";
 const CURVE_FILE_NAME: &str = "learning-curve.svg";
 /// The delta at which epsilon is reported.
 const DELTA: f64 = 1e-8;
@@ -40,9 +40,9 @@ pub struct Arguments {
     ratings: PathBuf,
     #[command(flatten)]
     plan: PlanArguments,
-    /// The most phones in a round. Smaller rounds make phones withhold more
-    #[arg(long, value_name = "PHONES", default_value_t = PlanOptions::default().max_round_size, value_parser = clap::value_parser!(u32).range(1..))]
-    round_size: u32,
+    /// The most phones in a round [default: for ranking, enough for up to 200 rounds an epoch; for rating, 200000]
+    #[arg(long, value_name = "PHONES", value_parser = clap::value_parser!(u32).range(1..))]
+    round_size: Option<u32>,
     /// Receives the report and the model
     #[arg(long, value_name = "DIR", default_value = "duet-output")]
     output_dir: PathBuf,
@@ -64,6 +64,7 @@ struct Report<'a> {
     delta: Option<f64>,
     epsilon_scope: Option<&'static str>,
     is_plaintext: bool,
+    log_transform: bool,
     seed: u64,
     user_count: usize,
     track_count: usize,
@@ -102,6 +103,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         delta: epsilon.map(|_| DELTA),
         epsilon_scope: epsilon.map(|_| EPSILON_SCOPE),
         is_plaintext: arguments.plaintext,
+        log_transform: arguments.plan.file.log_transform,
         seed: *seed,
         user_count: dataset.user_ids.len(),
         track_count: dataset.track_ids.len(),
@@ -125,10 +127,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn print_warnings(Plan { settings, schedule, .. }: &Plan) {
+fn print_warnings(Plan { settings, schedule, initial_rows, .. }: &Plan) {
     /// No star scale has a rating this many standard deviations above its mean.
     const OUTLIER_DEVIATIONS: f64 = 10.0;
-    if schedule.round_size < DEFAULT_MIN_ROUND_SIZE && schedule.rounds_per_epoch > 1 {
+    /// The ranking rule learns from the order of its first epoch's rounds (`journal/ranking-rule.md`).
+    const MIN_RANKING_ROUNDS_PER_EPOCH: u32 = 10;
+    if settings.rule == Rule::Ranking {
+        if schedule.rounds_per_epoch < MIN_RANKING_ROUNDS_PER_EPOCH && initial_rows.is_none() {
+            eprintln!(
+                "warning: the ranking rule learns little in fewer than {MIN_RANKING_ROUNDS_PER_EPOCH} rounds an epoch; \
+                 lower --round-size"
+            );
+        }
+    } else if schedule.round_size < DEFAULT_MIN_ROUND_SIZE && schedule.rounds_per_epoch > 1 {
         eprintln!("warning: rounds of fewer than {DEFAULT_MIN_ROUND_SIZE} phones lower both privacy and quality");
     }
     if settings.max_rating > settings.rating_mean + OUTLIER_DEVIATIONS * settings.rating_deviation {
@@ -164,7 +175,7 @@ fn write_outputs(directory: &Path, plan: &Plan, rows: &[Row], report: &Report) -
         &Vec::from_iter(rows.iter().map(|row| duet_model::convert_to_max_unit(&plan.settings, row))),
     )?;
     model_file::export_embeddings(&directory.join("embeddings.safetensors"), &plan.settings, None, rows)?;
-    write_json(&directory.join("tracks.json"), &plan.dataset.track_ids)?;
+    write_json(&directory.join(TRACKS_FILE_NAME), &plan.dataset.track_ids)?;
     if !report.learning_curve.is_empty() {
         let path = directory.join(CURVE_FILE_NAME);
         let svg = render_learning_curve(&report.learning_curve)?;

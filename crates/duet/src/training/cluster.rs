@@ -14,7 +14,7 @@ use duet_server::Admin;
 use duet_training::{Backend, Plan};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ProgressDisplay;
 
@@ -47,15 +47,20 @@ impl ClusterBackend {
     pub async fn start(plan: Arc<Plan>, display: ProgressDisplay) -> Result<Self> {
         let round_size = plan.schedule.round_size;
         let faulty_phone_count = u32::from(plan.injected_update.is_some());
-        let parameters = Parameters {
+        let mut parameters = Parameters {
             seed: plan.seed,
             learning: plan.settings.clone(),
             ..Parameters::new(plan.get_row_count(), round_size, round_size + faulty_phone_count)
         };
+        parameters.initial_model_hash =
+            plan.initial_rows.as_ref().map(|rows| Admin::compute_model_hash(&parameters, rows)).transpose()?;
         let directory = TemporaryDirectory::create()?;
         let options = LocalOptions::new(std::env::current_exe()?, directory.path(), parameters);
         let cluster = LocalCluster::create(LocalOptions { round_deadline: ROUND_DEADLINE, ..options })?;
         cluster.start_all()?;
+        if let Some(rows) = &plan.initial_rows {
+            import_rows(&cluster, rows).await?;
+        }
         cluster.wait_until_started().await?;
         println!("Started a leader and a helper, {} processes in all.", cluster.list_nodes().len());
 
@@ -158,6 +163,20 @@ impl Backend for ClusterBackend {
     }
 }
 
+/// Gives `rows` to both operators of a cluster that is starting.
+async fn import_rows(cluster: &LocalCluster, rows: &[Row]) -> Result<()> {
+    let deadline = Instant::now() + RetryPolicy::default().timeout;
+    for party in [Party::Leader, Party::Helper] {
+        // The import is refused until the operator has a primary and enough workers.
+        while let Err(error) = cluster.get_admin(party)?.import_model(rows).await {
+            cluster.check_nodes()?;
+            ensure!(Instant::now() < deadline, "cannot import the initial rows: {error:#}");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+    Ok(())
+}
+
 /// Repeats `call` while it fails with a transient error.
 async fn retry_call<T>(call: impl AsyncFn() -> Result<T, duet_client::Error>) -> Result<T> {
     let repeat_call = async {
@@ -176,7 +195,8 @@ async fn run_session(plan: Arc<Plan>, phone: Arc<Mutex<Phone>>, user: u32, round
     let mut rng = plan.create_session_rng(round, user);
     // No later version exists, because the round is sealed only after this upload.
     phone.raise_min_version(Version(round)).await?;
-    let input = phone.fetch_training_input(&plan.dataset.ratings[user as usize], &mut rng).await?;
+    let mut input = phone.fetch_training_input(&plan.dataset.ratings[user as usize], &mut rng).await?;
+    input.min_round_size = plan.get_assumed_round_size(plan.settings.rule);
     phone.prepare_upload(input, rng).await?;
     let acked_round = phone.flush_outbox().await?.context("the outbox was empty")?.get_round();
     ensure!(acked_round == Round(round), "the upload was acked for round {acked_round}");

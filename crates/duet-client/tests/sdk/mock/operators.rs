@@ -156,6 +156,7 @@ impl Operators {
                 ..Default::default()
             },
             serving_hash: None,
+            gram_hash: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());
         self.versions.push((SignedVersion { record, header }, self.next_rows.clone()));

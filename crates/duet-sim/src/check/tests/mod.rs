@@ -79,6 +79,7 @@ fn publish_lists(evidence: &mut Evidence, lists: Vec<Vec<UploadId>>) {
             noise_contributions: None,
             model_hash,
             serving_hash: None,
+            gram_hash: None,
             changes: Default::default(),
         };
         previous_hash = record.compute_hash();

@@ -5,15 +5,14 @@ mod restore;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use duet_config::files::read_json;
 use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{Parameters, Version};
 use duet_server::{Admin, RetainedModel};
 use duet_training::model_file::{export_embeddings, import_embeddings, read_rows};
 
-use super::train::{REPORT_FILE_NAME, ROWS_FILE_NAME};
 use crate::operator::ConfigArgument;
 use crate::runtime;
+use crate::training::{REPORT_FILE_NAME, ROWS_FILE_NAME, TrainedSettings};
 
 /// Start a deployment from existing embeddings, write a version's embeddings to a file, or restore rows
 #[derive(clap::Args)]
@@ -87,10 +86,6 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
 
 /// Returns the settings under which the file of rows at `path` decodes. The file itself holds none.
 fn read_row_settings(path: &Path, unit: Option<u32>) -> Result<Settings> {
-    #[derive(serde::Deserialize)]
-    struct Report {
-        settings: Settings,
-    }
     let report_path = path.with_file_name(REPORT_FILE_NAME);
     if path.ends_with(ROWS_FILE_NAME) && report_path.exists() {
         ensure!(
@@ -98,7 +93,7 @@ fn read_row_settings(path: &Path, unit: Option<u32>) -> Result<Settings> {
             "`duet train` wrote {} in the unit {MAX_UNIT}; remove --unit",
             path.display()
         );
-        return Ok(Settings { unit: MAX_UNIT, ..read_json::<Report>(&report_path)?.settings });
+        return Ok(TrainedSettings::read_report(&report_path)?.settings);
     }
     let unit = unit.with_context(|| {
         format!(

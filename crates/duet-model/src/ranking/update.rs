@@ -1,0 +1,172 @@
+//! Which rows a session of the ranking rule fetches, and which of them it contributes to.
+
+use std::cmp::Reverse;
+use std::hint::black_box;
+use std::iter;
+
+use rand::rngs::ChaCha12Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, RngExt, SeedableRng};
+
+use super::contribution::{encode_contribution, sample_cover_residual};
+use super::policy::Policy;
+use super::taste::{Taste, compute_weight};
+use crate::mark::awaits_reversal;
+use crate::participation::{Participation, PendingUpdate, Role, RowHistory};
+use crate::ranking_row::RankedTrack;
+use crate::row::{COUNT_LANE, DIMENSION, LANE_COUNT, Row, count_local_raters};
+use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
+use crate::settings::Settings;
+
+/// The fewest and the most cover candidates that a session fetches.
+const COVER_CANDIDATE_COUNTS: (usize, usize) = (4, 16);
+/// The contributions in a round, on average over an epoch, from which few of them are alone.
+const FREQUENT_RATE: f32 = 7.0;
+/// The weight, in ratings, of the guess that a listener's ratings have no offset.
+const OFFSET_PRIOR: f32 = 2.0;
+/// Stands in for the rows that a session lacks. Its lanes are ordinary, so that no operation on them is faster or slower.
+const PADDING_ROW: Row = [2; LANE_COUNT];
+
+pub(crate) struct RankingRule;
+
+impl TrainingRule for RankingRule {
+    /// Selects the newest ratings, and breaks ties at random.
+    fn select_rows(
+        &self,
+        participation: &Participation,
+        ratings: &[Rating],
+        catalog_row_count: u32,
+        rng: &mut dyn Rng,
+    ) -> RowSelection {
+        let (min_candidate_count, max_candidate_count) = COVER_CANDIDATE_COUNTS;
+        let mut selected_ratings = ratings.to_vec();
+        if ratings.len() > MAX_RATING_COUNT - min_candidate_count {
+            selected_ratings.shuffle(rng);
+            selected_ratings.sort_by_cached_key(|rating| Reverse(participation.get_rating_session(rating.row)));
+            selected_ratings.truncate(MAX_RATING_COUNT - min_candidate_count);
+        }
+        let candidate_count = max_candidate_count.min(MAX_RATING_COUNT - selected_ratings.len());
+        let mut cover_indices =
+            Vec::from_iter((0..candidate_count).map(|_| rng.random_range(0..catalog_row_count.max(1))));
+        cover_indices.sort_unstable();
+        cover_indices.dedup();
+        cover_indices.retain(|&row| {
+            row < catalog_row_count
+                && !participation.histories.contains_key(&row)
+                && ratings.iter().all(|rating| rating.row != row)
+        });
+        RowSelection { ratings: selected_ratings, cover_indices }
+    }
+
+    fn compute_update(
+        &self,
+        settings: &Settings,
+        participation: &Participation,
+        input: SessionInput,
+        rng: &mut dyn Rng,
+    ) -> Update {
+        let (policy, session) = (Policy::new(input.min_round_size), participation.session_count);
+        // In the first epoch every phone is new. Later the lists show which few phones are, so they get no more slots.
+        let is_bootstrap = session == 0 && input.is_first_epoch(settings);
+        let slot_count = if is_bootstrap { MAX_RATING_COUNT } else { policy.max_row_count };
+        let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| get_rated_history(participation, rating)));
+        let is_unsent = |&index: &usize| is_sendable(settings, &histories[index], &input.rated_rows[index]);
+        let mut targets = Vec::from_iter((0..histories.len()).filter(is_unsent));
+        targets.shuffle(rng);
+        targets.sort_by_key(|&index| Reverse(histories[index].first_session));
+        targets.truncate(slot_count);
+
+        let mut rows = compute_contributions(settings, &input, &histories, &targets, slot_count, rng);
+        targets
+            .iter()
+            .for_each(|&index| histories[index] = create_history(histories[index].first_session, Role::Rater));
+        let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| rating.row).zip(histories));
+        histories.retain(|(row, history)| participation.histories.get(row) != Some(history));
+        if rows.len() < slot_count
+            && rng.random::<f32>() < policy.cover_probability
+            && let Some((index, row)) = choose_cover_row(settings, participation, input.cover_rows, rng)
+        {
+            let residual = sample_cover_residual(rng);
+            rows.push((index, encode_contribution(settings, &row, &[0.0; DIMENSION], residual, rng)));
+            histories.push((index, create_history(session, Role::Cover)));
+        }
+        let pending = PendingUpdate { histories, session_count: session.saturating_add(1), ..Default::default() };
+        Update { rows, pending }
+    }
+}
+
+/// Returns the history of a rated row before this session's contribution.
+fn get_rated_history(participation: &Participation, rating: &Rating) -> RowHistory {
+    match participation.histories.get(&rating.row) {
+        None => create_history(participation.session_count, Role::Uncounted),
+        Some(history) if history.role == Role::Cover => create_history(participation.session_count, Role::Rater),
+        Some(history) => *history,
+    }
+}
+
+/// This rule measures no rates, so its histories have no version.
+fn create_history(first_session: u32, role: Role) -> RowHistory {
+    RowHistory { first_session, version: RowHistory::NO_VERSION, activity: 0, role }
+}
+
+/// Returns whether the phone has never contributed to the row. After a switch from the rating rule, which repeats on
+/// frequent rows, it also sends each of those once more.
+fn is_sendable(settings: &Settings, history: &RowHistory, row: &Row) -> bool {
+    let is_frequent = || count_local_raters(row) as f32 >= FREQUENT_RATE * settings.rounds_per_epoch as f32;
+    history.role == Role::Uncounted
+        || history.version != RowHistory::NO_VERSION && !awaits_reversal(row) && is_frequent()
+}
+
+/// Returns a contribution to each rated row in `targets`. With padding, the work depends on `slot_count` alone.
+fn compute_contributions(
+    settings: &Settings,
+    input: &SessionInput,
+    histories: &[RowHistory],
+    targets: &[usize],
+    slot_count: usize,
+    rng: &mut dyn Rng,
+) -> Vec<(u32, Row)> {
+    if input.skips_padding && targets.is_empty() {
+        return Vec::new();
+    }
+    let values = Vec::from_iter(input.ratings.iter().map(|rating| settings.standardize_rating(rating.value)));
+    let residuals =
+        values.iter().zip(input.rated_rows).map(|(value, row)| value - RankedTrack::decode_bias(settings, row));
+    let offset = residuals.sum::<f32>() / (values.len() as f32 + OFFSET_PRIOR);
+    let newest_session = histories.iter().map(|history| history.first_session).max().unwrap_or_default();
+    let weights = values
+        .iter()
+        .zip(histories)
+        .map(|(&value, history)| compute_weight(value, newest_session - history.first_session));
+    let (row_count, signal_count) =
+        if input.skips_padding { (values.len(), targets.len()) } else { (MAX_RATING_COUNT, slot_count) };
+    let rows = input.rated_rows.iter().zip(weights).chain(iter::repeat((&PADDING_ROW, 0.0)));
+    let taste = Taste::new(input.gram, rows.take(row_count));
+    let signal_norm = Policy::new(input.min_round_size).signal_norm;
+    let mut padding_rng = ChaCha12Rng::seed_from_u64(0);
+    for _ in targets.len()..signal_count {
+        let signal = taste.compute_signal(black_box(0), signal_norm);
+        black_box(encode_contribution(settings, &PADDING_ROW, &signal, 0.0, &mut padding_rng));
+    }
+    let create_contribution = |&index: &usize| {
+        let (signal, residual) = (taste.compute_signal(index, signal_norm), values[index] - offset);
+        (input.ratings[index].row, encode_contribution(settings, &input.rated_rows[index], &signal, residual, rng))
+    };
+    targets.iter().map(create_contribution).collect()
+}
+
+/// Chooses among `candidates` in proportion to their raters, as a listener would. A frequent row hides its
+/// contributions anyway, so the weight stops growing there.
+fn choose_cover_row(
+    settings: &Settings,
+    participation: &Participation,
+    candidates: &[(u32, Row)],
+    rng: &mut dyn Rng,
+) -> Option<(u32, Row)> {
+    let get_weight = |(index, row): &(u32, Row)| {
+        let rater_count = if awaits_reversal(row) { 0 } else { row[COUNT_LANE].max(0) };
+        let weight = 1.0 + (rater_count as f32).min(FREQUENT_RATE * settings.rounds_per_epoch as f32);
+        if participation.histories.contains_key(index) { 0.0 } else { weight }
+    };
+    candidates.choose_weighted(rng, get_weight).ok().copied()
+}

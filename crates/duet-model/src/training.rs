@@ -1,0 +1,53 @@
+//! The steps of a training session, for whichever rule is in force.
+
+use rand::Rng;
+
+use crate::limits::UploadLimits;
+use crate::participation::Participation;
+use crate::ranking::RankingRule;
+use crate::rule::RatingRule;
+use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
+use crate::settings::{Rule, Settings};
+
+/// Selects the rows that a session fetches. The rows of `ratings` must be distinct.
+///
+/// Only that fetch shows the rule in force, so this follows the rule of the phone's last session. For the first one it
+/// follows `first_settings`, those with which the deployment started.
+pub fn select_rows(
+    first_settings: &Settings,
+    participation: &Participation,
+    ratings: &[Rating],
+    catalog_row_count: u32,
+    rng: &mut impl Rng,
+) -> RowSelection {
+    let rule = participation.rule.unwrap_or(first_settings.rule);
+    get_training_rule(rule).select_rows(participation, ratings, catalog_row_count, rng)
+}
+
+/// Computes a phone's update under `settings`, those in force at the version of `input`. The privacy noise comes from
+/// `rng`, so a real phone must seed it secretly.
+///
+/// The lanes of a row with a pending [`Mark`](crate::Mark) have no effect. The phone still contributes to that row,
+/// because an upload from an earlier version would otherwise be alone in it.
+pub fn train(settings: &Settings, participation: &Participation, input: SessionInput, rng: &mut impl Rng) -> Update {
+    let rating_count = input.ratings.len().min(input.rated_rows.len()).min(MAX_RATING_COUNT);
+    let input = SessionInput {
+        ratings: &input.ratings[..rating_count],
+        rated_rows: &input.rated_rows[..rating_count],
+        cover_rows: &input.cover_rows[..input.cover_rows.len().min(MAX_RATING_COUNT - rating_count)],
+        ..input
+    };
+    let mut update = get_training_rule(settings.rule).compute_update(settings, participation, input, rng);
+    if let Some(limits) = UploadLimits::from_settings(settings) {
+        update.rows.iter_mut().for_each(|(_, row)| limits.clip_row(row));
+    }
+    update.pending.rule = Some(settings.rule);
+    update
+}
+
+fn get_training_rule(rule: Rule) -> &'static dyn TrainingRule {
+    match rule {
+        Rule::Ranking => &RankingRule,
+        Rule::BuiltIn | Rule::AppSupplied => &RatingRule,
+    }
+}
