@@ -1,7 +1,6 @@
 """Runs the scripts on a simulation, and on a load from two processes against a running cluster."""
 
 import json
-import re
 import shutil
 import subprocess
 import sys
@@ -34,7 +33,7 @@ def run_script(name: str, *arguments: str | Path) -> tuple[int, str]:
 @contextmanager
 def run_cluster() -> Iterator[None]:
     options = ["--data-dir=cluster", "--rows=2003", "--round-size=40", "--round-deadline-ms=1000000"]
-    with subprocess.Popen(["duet", "local", *options]) as process:
+    with subprocess.Popen(["duet", "local", "--retained-models=100", *options]) as process:
         try:
             deadline = time.monotonic() + START_TIMEOUT_SECONDS
             status_command = ["duet", "status", "--config=cluster/leader/duet.toml"]
@@ -51,10 +50,6 @@ def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     """Runs both operators in the directory `cluster` of a new working directory, and has them keep every model."""
     monkeypatch.chdir(tmp_path)
     Path("scenario.toml").write_text(SCENARIO)
-    config_path = Path("cluster/leader/duet.toml")
-    with run_cluster():
-        config = config_path.read_text()
-    config_path.write_text(re.sub(r"retained_models = \d+", "retained_models = 100", config))
     with run_cluster():
         yield
 

@@ -239,6 +239,8 @@ max_round_size = 30000
             ("[policy]", "[policy]\nround_size = 0", "policy.round_size=0"),
             ("[policy]", "[policy]\nretained_models = 1", "policy.retained_models=1"),
             ("[policy]", "[policy]\nretained_lists = 16", "policy.retained_lists=16"),
+            ("[policy]", "[parameters.options]\nretained_models = 1", "retained_models=1 must be at least 2"),
+            ("[policy]", "[parameters.options]\nretained_lists = 16", "retained_lists=16 must be at least 17"),
             ("[policy]", "[paths]\nkeys = \"k\"", "unknown field `keys`"),
         ] {
             let message = format!("{:#}", Config::parse(&LEADER.replace(old, new)).unwrap_err());

@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use duet_ledger::Policy;
-use duet_protocol::Parameters;
+use anyhow::{Result, anyhow, ensure};
+use duet_ledger::{Policy, RetentionPolicy};
+use duet_protocol::{ParameterOptions, Parameters};
 use serde::{Deserialize, Serialize};
 
-/// A round reads its input version while phones still fetch the one before it.
-const MIN_RETAINED_MODELS: u64 = 2;
 /// A shorter timeout would declare a worker dead between two of its reports.
 const MIN_WORKER_TIMEOUT_MS: u64 = 1000;
 
@@ -27,16 +25,16 @@ pub struct PolicySettings {
     pub round_interval_ms: u64,
     /// The number of this operator's workers that store each file.
     pub copy_count: usize,
-    /// The number of latest model versions that stay on disk.
-    pub retained_models: u64,
-    /// The number of latest hours whose first version also stays on disk.
-    pub retained_hourly_models: u32,
-    /// The number of latest days whose first version also stays on disk.
-    pub retained_daily_models: u32,
-    /// The number of latest rounds whose records and lists stay on disk, for audits and for phones that lost their ack.
-    pub retained_lists: u64,
-    /// Older records and lists also stay on disk, for at least this many days.
-    pub retained_list_days: u32,
+    /// Releases up to 0.4.0 had the retention here. Only an upgrade reads it: see [`Policy::legacy_retention`].
+    pub retained_models: Option<u64>,
+    /// See `retained_models`.
+    pub retained_hourly_models: Option<u32>,
+    /// See `retained_models`.
+    pub retained_daily_models: Option<u32>,
+    /// See `retained_models`.
+    pub retained_lists: Option<u64>,
+    /// See `retained_models`.
+    pub retained_list_days: Option<u32>,
     /// The work and the files of a worker are reassigned after this time without a report.
     pub worker_timeout_ms: u64,
     /// From this many workers on, some only serve fetches and the others only evaluate uploads.
@@ -51,11 +49,11 @@ impl Default for PolicySettings {
             round_deadline_ms: policy.round_deadline.as_millis() as u64,
             round_interval_ms: policy.round_interval.as_millis() as u64,
             copy_count: policy.copy_count,
-            retained_models: policy.retained_models,
-            retained_hourly_models: policy.retained_hourly_models,
-            retained_daily_models: policy.retained_daily_models,
-            retained_lists: policy.retained_lists,
-            retained_list_days: policy.retained_list_days,
+            retained_models: None,
+            retained_hourly_models: None,
+            retained_daily_models: None,
+            retained_lists: None,
+            retained_list_days: None,
             worker_timeout_ms: policy.worker_timeout.as_millis() as u64,
             min_workers_for_roles: policy.min_workers_for_roles,
         }
@@ -65,16 +63,15 @@ impl Default for PolicySettings {
 impl PolicySettings {
     /// Returns the policy of the coordinators.
     pub fn build_policy(&self) -> Policy {
+        let legacy_options = self.get_legacy_options();
         Policy {
             round_size: self.round_size.unwrap_or(u32::MAX),
             round_deadline: Duration::from_millis(self.round_deadline_ms),
             round_interval: Duration::from_millis(self.round_interval_ms),
             copy_count: self.copy_count,
-            retained_models: self.retained_models,
-            retained_hourly_models: self.retained_hourly_models,
-            retained_daily_models: self.retained_daily_models,
-            retained_lists: self.retained_lists,
-            retained_list_days: self.retained_list_days,
+            legacy_retention: legacy_options
+                .has_retention()
+                .then(|| RetentionPolicy::default().apply_options(legacy_options)),
             worker_timeout: Duration::from_millis(self.worker_timeout_ms),
             min_workers_for_roles: self.min_workers_for_roles,
         }
@@ -104,14 +101,63 @@ impl PolicySettings {
             ("round_size", self.build_policy().round_size.into(), 1),
             ("round_deadline_ms", self.round_deadline_ms, 1),
             ("copy_count", self.copy_count as u64, 1),
-            ("retained_models", self.retained_models, MIN_RETAINED_MODELS),
-            // Deduplication needs the list of every round that an upload may be in.
-            ("retained_lists", self.retained_lists, u64::from(parameters.max_staleness) + 1),
             ("worker_timeout_ms", self.worker_timeout_ms, MIN_WORKER_TIMEOUT_MS),
             ("min_workers_for_roles", self.min_workers_for_roles as u64, 2),
         ] {
             ensure!(value >= minimum, "policy.{key}={value} must be at least {minimum}");
         }
+        self.get_legacy_options()
+            .validate_retention(parameters.max_staleness)
+            .map_err(|error| anyhow!("policy.{error}"))
+    }
+
+    /// Fails if a `retained_*` key has a value, which a new deployment would ignore.
+    pub fn check_no_retention(&self) -> Result<()> {
+        let options = self.get_legacy_options();
+        ensure!(
+            !options.has_retention(),
+            "both operators must choose the same retention: move these keys from [policy] to [parameters.options]: {}",
+            options.to_string().trim_start_matches(", ")
+        );
         Ok(())
+    }
+
+    /// Returns these settings with the `retained_*` keys of `previous`.
+    pub fn with_retention_of(self, previous: &Self) -> Self {
+        let Self {
+            retained_models,
+            retained_hourly_models,
+            retained_daily_models,
+            retained_lists,
+            retained_list_days,
+            ..
+        } = *previous;
+        Self {
+            retained_models,
+            retained_hourly_models,
+            retained_daily_models,
+            retained_lists,
+            retained_list_days,
+            ..self
+        }
+    }
+
+    fn get_legacy_options(&self) -> ParameterOptions {
+        let Self {
+            retained_models,
+            retained_hourly_models,
+            retained_daily_models,
+            retained_lists,
+            retained_list_days,
+            ..
+        } = *self;
+        ParameterOptions {
+            retained_models,
+            retained_hourly_models,
+            retained_daily_models,
+            retained_lists,
+            retained_list_days,
+            ..Default::default()
+        }
     }
 }

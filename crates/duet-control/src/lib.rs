@@ -12,7 +12,6 @@ mod clock;
 mod cosigning;
 mod device_limit;
 mod directory;
-mod eviction;
 mod health;
 mod key_schedule;
 mod leadership;
@@ -33,7 +32,6 @@ pub use cosigning::{
 };
 pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
-pub use eviction::EvictionTimer;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition};
@@ -46,7 +44,5 @@ pub use outcomes::{OutcomeReport, Outcomes};
 pub use pacing::Pacer;
 pub use phone_faults::PhoneFault;
 pub use release::Release;
-pub use scheduler::{
-    AbsentVersions, AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus,
-};
+pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus};
 pub use timing::{TIMING, Timing};

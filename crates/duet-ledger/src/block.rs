@@ -10,7 +10,7 @@ use duet_protocol::{
 
 use crate::chain::Delta;
 use crate::format::v1;
-use crate::{AckedBlock, Agreement, Manifest, Rules, SegmentId, TermId};
+use crate::{AckedBlock, Agreement, InheritedRetention, Manifest, Rules, SegmentId, TermId};
 
 /// The width of [`Batch::mask`].
 pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
@@ -99,13 +99,28 @@ pub struct BlockBody {
     pub advances_epoch: bool,
     /// The term of the primary that proposes the block. Before [`Rules::V3`] it is neither stored nor hashed.
     pub term_id: TermId,
+    /// Sets the retention of an upgraded chain that has none, before the other entries. It needs [`Rules::V4`].
+    pub inherited_retention: Option<Box<InheritedRetention>>,
 }
 
 impl BorshSerialize for BlockBody {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, publication, agreement, round_size, submissions, seal, advances_epoch, term_id } = self;
+        let Self {
+            rules,
+            publication,
+            agreement,
+            round_size,
+            submissions,
+            seal,
+            advances_epoch,
+            term_id,
+            inherited_retention,
+        } = self;
         (rules, publication, agreement, round_size, submissions, seal, advances_epoch).serialize(writer)?;
-        if *rules >= Rules::V3 { term_id.serialize(writer) } else { Ok(()) }
+        if *rules >= Rules::V3 {
+            term_id.serialize(writer)?;
+        }
+        if *rules >= Rules::V4 { inherited_retention.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -114,7 +129,18 @@ impl BorshDeserialize for BlockBody {
         let (rules, publication, agreement, round_size, submissions, seal, advances_epoch) =
             BorshDeserialize::deserialize_reader(reader)?;
         let term_id = if rules >= Rules::V3 { TermId::deserialize_reader(reader)? } else { TermId::default() };
-        Ok(Self { rules, publication, agreement, round_size, submissions, seal, advances_epoch, term_id })
+        let inherited_retention = if rules >= Rules::V4 { Option::deserialize_reader(reader)? } else { None };
+        Ok(Self {
+            rules,
+            publication,
+            agreement,
+            round_size,
+            submissions,
+            seal,
+            advances_epoch,
+            term_id,
+            inherited_retention,
+        })
     }
 }
 

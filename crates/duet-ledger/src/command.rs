@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion, Version};
+use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion};
 
-use crate::{
-    Approval, BlockBody, Checkpoint, Eviction, KeptVersions, MissingVersions, RetentionPolicy, RoundAge, Settings,
-    SignedModel, TermId,
-};
+use crate::{Approval, BlockBody, Checkpoint, RoundAge, Settings, SignedModel, TermId};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "most commands carry a block")]
 pub enum Command {
     /// Leader: makes this the pending block, unless there is one.
     Propose(BlockBody),
@@ -23,24 +21,14 @@ pub enum Command {
     Adopt(Box<Checkpoint>),
     /// Adds records from the other operator that an adopted checkpoint omitted.
     Backfill(Vec<Arc<SignedVersion>>),
-    /// Applies the primary's retention from now on. What an earlier one has deleted stays deleted.
-    SetRetention(RetentionPolicy),
-    /// Replaces the set of retained versions that neither operator stores.
-    SetMissing(MissingVersions),
     /// Changes one of the operator's settings, in the term with this ID.
     ChangeSetting(Change, TermId),
     /// Takes each later value in a worker's copy of the settings.
     MergeSettings(Box<Settings>),
     /// Leader: records the age of the open round for later primaries, unless a later value is recorded.
     SetRoundAge(RoundAge),
-    /// Records that this operator stores the retained lists from this version on. Only the logged policy deletes them.
-    ConfirmLists(Version),
-    /// Records the versions that the other operator keeps, whose records, manifests and blobs this operator holds too.
-    SetPeerKeptVersions(KeptVersions),
-    /// Adds models from the other operator's ledger. Formats 1 and 2 held none that only the other operator retained.
+    /// Adds models from the other operator's ledger. An earlier release held none that only the other operator retained.
     BackfillModels(Vec<SignedModel>),
-    /// Starts, extends, suspends, resumes or ends the eviction of the blobs that only the other operator keeps.
-    SetEviction(Eviction),
     /// Records that a member of every quorum of witnesses stores these settings, which hold a withdrawal.
     ConfirmWithdrawal(Box<Settings>),
     /// Helper: records that the leader has committed this block, whose publication can therefore not be voided.

@@ -28,7 +28,7 @@ use crate::{
 pub struct Ledger {
     party: Party,
     identity_key: SigningKey,
-    chain: Chain,
+    pub(crate) chain: Chain,
     pending: Option<Arc<(Proposal, Block)>>,
     pub(crate) settings: Settings,
     round_age: RoundAge,
@@ -119,13 +119,7 @@ impl Ledger {
             Command::ChangeSetting(..) | Command::MergeSettings(_) | Command::ConfirmWithdrawal(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
             Command::BackfillModels(models) => self.chain.check_models(models),
-            Command::SetRetention(_)
-            | Command::ConfirmBlock(_)
-            | Command::SetMissing(_)
-            | Command::ConfirmLists(_)
-            | Command::SetRoundAge(_)
-            | Command::SetEviction(_)
-            | Command::SetPeerKeptVersions(_) => Ok(()),
+            Command::ConfirmBlock(_) | Command::SetRoundAge(_) => Ok(()),
         }
     }
 
@@ -221,11 +215,6 @@ impl Ledger {
                 self.chain.add_models(models);
             }
             Command::SetRoundAge(age) => self.round_age = self.round_age.max(age),
-            Command::SetRetention(policy) => self.chain.set_retention_policy(policy),
-            Command::ConfirmLists(start) => self.chain.confirm_lists(start),
-            Command::SetPeerKeptVersions(kept) => self.chain.set_peer_kept_versions(kept),
-            Command::SetEviction(eviction) => self.chain.set_eviction(eviction),
-            Command::SetMissing(missing) => self.chain.set_missing_versions(&missing),
         }
         Ok(())
     }

@@ -27,14 +27,14 @@ pub use block::{
     Receipt, Submission, SubmissionResult, Verdict,
 };
 pub use chain::{
-    Chain, Checkpoint, Eviction, KeptVersions, MissingVersions, OPEN_EPOCH_COUNT, RetainedModel, ScheduledChange,
-    SealedRound, SignedModel, compute_min_round_size, compute_released_round_size,
+    Chain, Checkpoint, InheritedRetention, OPEN_EPOCH_COUNT, RetainedModel, RetentionPolicy, RetentionState,
+    ScheduledChange, SealedRound, SignedModel, compute_min_round_size, compute_released_round_size,
 };
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;
 pub use format::{LedgerSnapshot, LogEntry};
 pub use ledger::Ledger;
-pub use policy::{Policy, RetentionPolicy};
+pub use policy::Policy;
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
 pub use settings::{PauseId, Settings, TermId, WitnessSetId};

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use duet_protocol::Round;
 
-use crate::{Agreement, BlockBody, Chain, EPOCH_DURATION, LedgerError, Policy, Publication, RoundAge, Submission};
+use crate::{
+    Agreement, BlockBody, Chain, EPOCH_DURATION, InheritedRetention, LedgerError, Policy, Publication, RoundAge,
+    Submission,
+};
 
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
 const MAX_BLOCK_UPLOADS: usize = 16_384;
@@ -42,6 +45,7 @@ pub struct Proposer<T> {
     are_disks_full: bool,
     requested_seal: Option<Round>,
     agreement: Option<Box<Agreement>>,
+    inherited_retention: Option<Box<InheritedRetention>>,
     is_block_requested: bool,
 }
 
@@ -60,6 +64,7 @@ impl<T> Proposer<T> {
             are_disks_full: false,
             requested_seal: None,
             agreement: None,
+            inherited_retention: None,
             is_block_requested: true,
         }
     }
@@ -119,6 +124,11 @@ impl<T> Proposer<T> {
         self.agreement = agreement.map(Box::new);
     }
 
+    /// Puts `retention` into the next block.
+    pub fn set_inherited_retention(&mut self, retention: InheritedRetention) {
+        self.inherited_retention = Some(Box::new(retention));
+    }
+
     /// Makes the next block due even if it is empty.
     pub fn request_block(&mut self) {
         self.is_block_requested = true;
@@ -140,6 +150,7 @@ impl<T> Proposer<T> {
     ) -> Option<NextBlock<T>> {
         let mut body = BlockBody { publication, round_size: self.policy.round_size, ..BlockBody::default() };
         body.agreement = self.agreement.take().filter(|agreement| chain.accepts_agreement(agreement, body.rules));
+        body.inherited_retention = self.inherited_retention.take();
         let mut responders = Vec::new();
         if !is_paused {
             // Submissions beyond the ledger's capacity wait for a publication, which is cheaper than a retry.

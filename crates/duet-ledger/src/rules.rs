@@ -23,6 +23,7 @@ pub enum Rules {
     /// The noise of a round depends on its list.
     V3 = 3,
     /// An agreed `min_round_size` applies to an open round that has waited for a day.
+    /// Both operators have one retention, which is part of the state.
     #[default]
     V4 = 4,
 }

@@ -24,16 +24,6 @@ pub struct LocalOptions {
     pub round_size: u32,
     /// A smaller round is sealed after this time, if it has `min_round_size` uploads.
     pub round_deadline: Duration,
-    /// The number of latest model versions that stay on disk.
-    pub retained_models: u64,
-    /// The number of latest hours whose first version also stays on disk.
-    pub retained_hourly_models: u32,
-    /// The number of latest days whose first version also stays on disk.
-    pub retained_daily_models: u32,
-    /// The number of latest rounds whose lists stay on disk.
-    pub retained_lists: u64,
-    /// Older lists also stay on disk, for at least this many days.
-    pub retained_list_days: u32,
     /// From this many workers on, some only serve fetches and the others only evaluate uploads.
     pub min_workers_for_roles: usize,
     /// With a single worker, each operator stores one copy of a file instead of two.
@@ -61,11 +51,6 @@ impl LocalOptions {
             round_size: parameters.max_round_size,
             parameters,
             round_deadline: policy.round_deadline,
-            retained_models: policy.retained_models,
-            retained_hourly_models: policy.retained_hourly_models,
-            retained_daily_models: policy.retained_daily_models,
-            retained_lists: policy.retained_lists,
-            retained_list_days: policy.retained_list_days,
             min_workers_for_roles: policy.min_workers_for_roles,
             workers_per_operator: 3,
             coordinators_per_operator: 3,
@@ -89,9 +74,6 @@ impl LocalOptions {
         let policy = config.policy.build_policy();
         (self.round_size, self.round_deadline) =
             (config.policy.round_size.unwrap_or(self.parameters.max_round_size), policy.round_deadline);
-        (self.retained_models, self.retained_hourly_models, self.retained_daily_models) =
-            (policy.retained_models, policy.retained_hourly_models, policy.retained_daily_models);
-        (self.retained_lists, self.retained_list_days) = (policy.retained_lists, policy.retained_list_days);
         self.min_workers_for_roles = policy.min_workers_for_roles;
         self.workers_per_operator = config.endpoints.len();
         self.coordinators_per_operator = config.coordinators.len();
@@ -134,11 +116,6 @@ impl LocalOptions {
             round_deadline_ms: self.round_deadline.as_millis().try_into().unwrap_or(u64::MAX),
             round_interval_ms: defaults.round_interval_ms,
             copy_count: defaults.copy_count.min(self.workers_per_operator),
-            retained_models: self.retained_models,
-            retained_hourly_models: self.retained_hourly_models,
-            retained_daily_models: self.retained_daily_models,
-            retained_lists: self.retained_lists,
-            retained_list_days: self.retained_list_days,
             min_workers_for_roles: self.min_workers_for_roles,
             ..defaults
         }

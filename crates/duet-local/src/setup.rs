@@ -135,6 +135,11 @@ fn list_coordinator_addresses(party: Party, nodes: &[Node]) -> Vec<String> {
 fn initialize_operator(party: Party, options: &LocalOptions, nodes: &[Node]) -> Result<Operator> {
     let key_path = get_token_issuer_path(options, party);
     let issuer = if key_path.exists() { TokenIssuer::load(&key_path) } else { TokenIssuer::generate(&key_path) }?;
+    let (path, mut policy) = (get_config_path(&options.directory, party), options.get_policy());
+    if path.exists() {
+        // The upgrade of a directory from an earlier release reads them.
+        policy = policy.with_retention_of(&Operator::open(&path)?.get_config().policy);
+    }
     let config = Config {
         format_version: CONFIG_VERSION,
         party,
@@ -143,10 +148,9 @@ fn initialize_operator(party: Party, options: &LocalOptions, nodes: &[Node]) -> 
         token_issuers: vec![issuer.get_public_key().into()],
         allow_unsafe_settings: true,
         parameters: options.parameters.clone(),
-        policy: options.get_policy(),
+        policy,
         paths: Paths::default(),
     };
-    let path = get_config_path(&options.directory, party);
     config.save(&path)?;
     let operator = Operator::open(&path)?;
     operator.initialize()?;

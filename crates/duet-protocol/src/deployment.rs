@@ -116,6 +116,7 @@ impl Parameters {
         if !(1..=MAX_STALENESS_LIMIT).contains(&self.max_staleness) {
             return fail(format!("max_staleness={} must be between 1 and {MAX_STALENESS_LIMIT}", self.max_staleness));
         }
+        self.options.validate_retention(self.max_staleness).or_else(fail)?;
         if let Err(error) = self.create_catalog() {
             return fail(format!("catalog_rows={}: {error}", self.catalog_rows));
         }

@@ -75,6 +75,29 @@ define_options! {
 }
 
 impl ParameterOptions {
+    /// Phones fetch the latest version and the one before it.
+    pub const MIN_RETAINED_MODELS: u64 = 2;
+
+    /// Returns whether any of the `retained_*` options has a value.
+    pub fn has_retention(&self) -> bool {
+        self.retained_models.or(self.retained_lists).is_some()
+            || self.retained_hourly_models.or(self.retained_daily_models).or(self.retained_list_days).is_some()
+    }
+
+    /// Returns an error that names the first `retained_*` option that is too low for `max_staleness`.
+    pub fn validate_retention(&self, max_staleness: u32) -> Result<(), String> {
+        for (key, value, minimum) in [
+            ("retained_models", self.retained_models, Self::MIN_RETAINED_MODELS),
+            // Deduplication needs the list of every round that an upload may be in.
+            ("retained_lists", self.retained_lists, u64::from(max_staleness) + 1),
+        ] {
+            if let Some(value) = value.filter(|value| *value < minimum) {
+                return Err(format!("{key}={value} must be at least {minimum}"));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether no option has a value.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()

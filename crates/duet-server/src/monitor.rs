@@ -77,6 +77,7 @@ pub(crate) struct CoordinatorMetrics {
     fault_labels: Mutex<HashSet<Labels<3>>>,
     pub(crate) backlog_uploads: Gauge,
     pub(crate) underreplicated_blobs: Gauge,
+    pub(crate) unavailable_blobs: Gauge,
     pub(crate) has_disagreement: Gauge,
     pub(crate) is_peer_reachable: Gauge,
     pub(crate) is_accepting_uploads: Gauge,
@@ -103,6 +104,8 @@ impl CoordinatorMetrics {
             backlog_uploads: monitor.register_gauge("backlog_uploads", "The acked uploads that are not yet evaluated"),
             underreplicated_blobs: monitor
                 .register_gauge("underreplicated_blobs", "The required blobs that lack copies"),
+            unavailable_blobs: monitor
+                .register_gauge("unavailable_blobs", "The required blobs that no running worker has"),
             has_disagreement: monitor
                 .register_gauge("has_disagreement", "1 while the next version waits for two equal results"),
             is_accepting_uploads: monitor

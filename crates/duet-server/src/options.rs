@@ -40,6 +40,8 @@ pub struct WorkerOptions {
     pub resources: Resources,
     /// Uploads are refused while the worker stores more than this.
     pub max_disk_bytes: Option<u64>,
+    /// Whether the other operator may read this operator's damaged copies through this worker.
+    pub shares_damaged_copies: bool,
     /// Whether an administrator may flip bits in the worker's memory, for tests.
     pub allows_memory_faults: bool,
 }

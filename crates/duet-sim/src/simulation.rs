@@ -79,6 +79,8 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
 fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, directory: &Path) -> LocalOptions {
     let mut parameters =
         Parameters { seed: scenario.seed, ..Parameters::new(scenario.catalog_rows, 1, scenario.phones_per_round) };
+    parameters.options.retained_models = Some(RETAINED_VERSION_COUNT);
+    parameters.options.retained_lists = Some(RETAINED_VERSION_COUNT);
     parameters.learning.noise = scenario.differential_privacy.clone();
     if scenario.updates.source != UpdateSource::Rule {
         parameters.learning.rule = duet_model::Rule::AppSupplied;
@@ -86,8 +88,6 @@ fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, direc
     let defaults = LocalOptions::new(&options.node_program, directory, parameters);
     LocalOptions {
         round_deadline: ROUND_DEADLINE,
-        retained_models: RETAINED_VERSION_COUNT,
-        retained_lists: RETAINED_VERSION_COUNT,
         workers_per_operator: scenario.cluster.workers_per_operator,
         coordinators_per_operator: scenario.cluster.coordinators_per_operator,
         worker_thread_count: scenario.cluster.worker_thread_count.unwrap_or(defaults.worker_thread_count),

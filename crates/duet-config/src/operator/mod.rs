@@ -64,6 +64,7 @@ impl Operator {
         let is_new = !self.get_key_path(ROOT_SECRET_FILE).exists();
         if is_new {
             self.config.policy.check_round_size(&self.config.parameters)?;
+            self.config.policy.check_no_retention()?;
             self.generate_keys()?;
         }
         files::write_json(&self.get_profile_path(), &self.build_profile()?)?;

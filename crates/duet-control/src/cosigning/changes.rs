@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Agreement, Approval, Endorsement, Ledger, TermId};
+use duet_ledger::{Agreement, Approval, Endorsement, Ledger, RetentionPolicy, TermId};
 use duet_protocol::{Digest, MutableParameters, Round, Signed};
 use serde::Serialize;
 
@@ -36,6 +36,8 @@ pub struct ChangeStatus {
     pub agreed_count: u64,
     /// The parameters of the open round.
     pub parameters: MutableParameters,
+    /// The retention in force. It is absent for a moment after an upgrade.
+    pub retention: Option<RetentionPolicy>,
     /// This operator's approval of the next change.
     pub own_approval: Option<ApprovalSummary>,
     /// Why that change cannot be agreed now, although it was valid when it was approved.
@@ -137,6 +139,7 @@ impl Cosigner {
         ChangeStatus {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
+            retention: chain.get_retention_policy(),
             own_approval: self.summarize_approval(now, ledger, scheduler),
             deferral_reason: self.find_deferral_reason(now, ledger, scheduler),
             is_proposed: find_proposed_change(ledger).is_some(),

@@ -41,7 +41,6 @@ impl Scheduler {
             self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
         let workers = self.membership.workers.values().map(|worker| (worker.state, worker.is_draining, &worker.load));
         let shortage = WorkerShortage::find_among(workers, self.policy.copy_count);
-        self.were_disks_full |= shortage == Some(WorkerShortage::DisksFull);
         let status = Arc::new(RoundStatus {
             is_synchronized: conditions.is_synchronized,
             ledger_record: conditions.ledger_record.clone(),

@@ -30,7 +30,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregation::Aggregation;
-pub use archive::AbsentVersions;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Party, Round, SealingKeys, Secret, Version};
 use membership::{Membership, Worker};
@@ -133,8 +132,6 @@ pub struct Scheduler {
     last_scan: Option<(Duration, (Round, Version))>,
     /// Whether the chain of the last scan had caught up. No other names every required blob.
     is_scan_synchronized: bool,
-    /// See [`Self::poll_full_disks`].
-    were_disks_full: bool,
 }
 
 impl Scheduler {
@@ -158,7 +155,6 @@ impl Scheduler {
             distributed_version: None,
             last_scan: None,
             is_scan_synchronized: false,
-            were_disks_full: false,
         }
     }
 
@@ -399,11 +395,6 @@ impl Scheduler {
                 .status
                 .as_ref()
                 .is_some_and(|status| status.worker_shortage == Some(crate::WorkerShortage::DisksFull))
-    }
-
-    /// Returns whether this operator's own disks have been full at any step since the last call.
-    pub fn poll_full_disks(&mut self) -> bool {
-        std::mem::take(&mut self.were_disks_full)
     }
 
     /// Returns the release records that workers have reported, or have been sent in a plan.

@@ -39,8 +39,10 @@ pub struct WorkerStatus {
 pub struct Progress {
     /// The co-signed uploads that are not yet evaluated.
     pub backlog_upload_count: u64,
-    /// The required blobs that lack copies, and the evicted ones.
+    /// The required blobs that lack copies.
     pub underreplicated_blob_count: u64,
+    /// Those of them that have no intact copy on any of this operator's running workers.
+    pub unavailable_blob_count: u64,
     /// The stored shards of the next version.
     pub built_shard_count: u32,
     /// Whether the next version waits because no two workers, or not both operators, have computed the same result.
@@ -81,9 +83,11 @@ impl Scheduler {
 
     /// Returns the outstanding work.
     pub fn get_progress(&self, chain: &Chain) -> Progress {
+        let deficit = self.storage.sum_deficits();
         Progress {
             backlog_upload_count: self.aggregation.evaluation.count_backlog(),
-            underreplicated_blob_count: self.storage.count_underreplicated() as u64 + chain.count_evicted_blobs(),
+            underreplicated_blob_count: deficit.underreplicated_count as u64,
+            unavailable_blob_count: deficit.unavailable_count as u64,
             built_shard_count: self.storage.list_shards(chain.get_next_version()).count() as u32,
             has_disagreement: self.aggregation.passes.has_disagreement() || self.aggregation.build.is_disputed(),
         }

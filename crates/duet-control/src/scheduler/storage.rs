@@ -8,7 +8,7 @@ use duet_ledger::{BlobId, Chain};
 use duet_protocol::{Digest, Round, UpdateOrigin, Version};
 
 use super::approvals::ProposedBlobs;
-use super::archive::{ArchiveSweep, RepairProgress};
+use super::archive::{ArchiveSweep, CopyDeficit, RepairProgress};
 use super::membership::Membership;
 use super::placement::{Defect, Placement};
 use super::repair::{Repair, RepairPlanner};
@@ -31,12 +31,10 @@ pub(super) struct Storage {
     catch_up: Option<RepairProgress>,
     /// Whether the last publication can be voided. The chain no longer names the segments that its round would need.
     pub(super) has_voidable_version: bool,
-    /// The evicted blobs that the next garbage collection deletes.
-    pub(super) confirmed_evictions: BTreeSet<BlobId>,
     sweep: ArchiveSweep,
     proposed: ProposedBlobs,
-    /// The number of active or recent blobs that lacked copies at the last scan.
-    recent_underreplicated_count: usize,
+    /// The active or recent blobs that lacked copies at the last scan.
+    recent_deficit: CopyDeficit,
     /// The workers whose copies counted at the last scan.
     active_workers: BTreeSet<WorkerId>,
 }
@@ -97,9 +95,12 @@ impl Storage {
         self.get_holders(blob).iter().filter(|holder| membership.is_active(**holder)).count()
     }
 
-    /// Returns the number of required or stored blobs that lacked copies when they were last examined.
-    pub(super) fn count_underreplicated(&self) -> usize {
-        self.recent_underreplicated_count + self.sweep.count_underreplicated()
+    /// Returns the required or stored blobs that lacked copies when they were last examined.
+    pub(super) fn sum_deficits(&self) -> CopyDeficit {
+        self.sweep.list_deficits().fold(self.recent_deficit, |sum, deficit| CopyDeficit {
+            underreplicated_count: sum.underreplicated_count + deficit.underreplicated_count,
+            unavailable_count: sum.unavailable_count + deficit.unavailable_count,
+        })
     }
 
     pub(super) fn is_repair_expected(&self) -> bool {
@@ -139,23 +140,12 @@ impl Storage {
         self.holders.range(get_first_shard(version)..get_first_shard(Version(version.0 + 1))).map(|(blob, _)| *blob)
     }
 
-    /// Returns whether a shard of `version` has a copy, which may be damaged.
-    pub(super) fn stores_any_shard(&self, version: Version) -> bool {
-        let first = self.find_first_blob(BlobId::Shard { version, index: 0, hash: Digest::default() });
-        matches!(first, Some(BlobId::Shard { version: stored, .. }) if stored == version)
-    }
-
-    /// Returns the first round from `start` on whose list has a copy, which may be damaged.
-    pub(super) fn find_first_list(&self, start: Round) -> Option<Round> {
-        match self.find_first_blob(BlobId::List { round: start, hash: Digest::default() })? {
-            BlobId::List { round, .. } => Some(round),
-            _ => None,
-        }
-    }
-
     /// Returns the oldest version of which a shard or the list has a copy, which may be damaged.
     fn find_oldest_version(&self) -> Option<Version> {
-        let list_version = self.find_first_list(Round(0)).map(|round| round.get_output_version());
+        let list_version = match self.find_first_blob(BlobId::List { round: Round(0), hash: Digest::default() }) {
+            Some(BlobId::List { round, .. }) => Some(round.get_output_version()),
+            _ => None,
+        };
         match self.find_first_blob(BlobId::Shard { version: Version(0), index: 0, hash: Digest::default() }) {
             Some(BlobId::Shard { version, .. }) => list_version.into_iter().chain([version]).min(),
             _ => list_version,
@@ -205,10 +195,7 @@ impl Storage {
         if !conditions.is_synchronized {
             return;
         }
-        let confirmed = std::mem::take(&mut self.confirmed_evictions);
-        let is_garbage = |blob: &BlobId| {
-            chain.is_garbage(blob) || expired.contains(blob) || confirmed.contains(blob) && chain.is_evicted(blob)
-        };
+        let is_garbage = |blob: &BlobId| chain.is_garbage(blob) || expired.contains(blob);
         // The lists between the oldest retained one and the recent ones are most of the blobs, and are all required.
         let oldest = chain.get_listed_versions().start;
         let [start, end] = [oldest, oldest.max(ArchiveSweep::get_recent_versions(chain).start)]
@@ -291,20 +278,10 @@ impl Storage {
     }
 
     /// Returns the archived blobs of `versions`, and then their stored lists and shards that are not garbage. The chain
-    /// does not list those of a version that is logged as missing, or whose record awaits the backfill.
+    /// does not list those of a version whose record awaits the backfill.
     fn list_archived_blobs(&self, chain: &Chain, versions: Range<Version>) -> impl Iterator<Item = BlobId> {
         let stored = self.list_lists_and_shards(versions.clone());
         chain.list_archived_blobs(versions).chain(stored.filter(|blob| !chain.is_garbage(blob)))
-    }
-
-    /// Returns the evicted blobs that have a copy, which may be damaged.
-    pub(super) fn list_evicted_blobs(&self, chain: &Chain) -> BTreeSet<BlobId> {
-        let end = chain.get_eviction_end();
-        if end == Version(0) {
-            return BTreeSet::new();
-        }
-        let stored = self.list_lists_and_shards(Version(0)..end).chain(self.list_applied_parts(chain));
-        stored.filter(|blob| chain.is_evicted(blob)).collect()
     }
 
     /// Returns the stored lists and shards of `versions`. A blob can be repeated.
@@ -330,17 +307,17 @@ impl Storage {
     }
 
     fn record_progress(&mut self, now: Duration, recent: &[(BlobId, Repair)], older: &[(BlobId, Repair)]) {
-        let [(recent_count, recent_lost_count), (older_count, older_lost_count)] = [recent, older].map(|repairs| {
+        let [recent_deficit, older_deficit] = [recent, older].map(|repairs| {
             let underreplicated = repairs.iter().filter(|(_, repair)| repair.defect == Defect::MissingCopies);
-            (
-                underreplicated.clone().count(),
-                underreplicated.filter(|(blob, _)| self.get_holders(blob).is_empty()).count(),
-            )
+            CopyDeficit {
+                underreplicated_count: underreplicated.clone().count(),
+                unavailable_count: underreplicated.filter(|(blob, _)| self.get_holders(blob).is_empty()).count(),
+            }
         });
-        self.catch_up = self.catch_up.and_then(|progress| progress.record_count(now, recent_lost_count));
-        self.recent_underreplicated_count = recent_count;
+        self.catch_up = self.catch_up.and_then(|progress| progress.record_count(now, recent_deficit.unavailable_count));
+        self.recent_deficit = recent_deficit;
         // A first attempt is progress too, so the sweep does not leave a window before each of its blobs has had one.
         let remaining_step_count = older.len() + older.iter().filter(|(_, repair)| !repair.was_attempted()).count();
-        self.sweep.record_visit(now, older_count, older_lost_count, remaining_step_count);
+        self.sweep.record_visit(now, older_deficit, remaining_step_count);
     }
 }

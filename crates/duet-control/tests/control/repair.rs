@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use duet_control::{Event, Registration, Release, Task, WorkerCommand, WorkerShortage};
-use duet_ledger::{BlobId, BlockBody, Command, Manifest, MissingVersions, Policy, SegmentId};
+use duet_ledger::{BlobId, BlockBody, Command, Manifest, Policy, SegmentId};
 use duet_protocol::{Parameters, Party, Round, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
@@ -124,10 +124,10 @@ fn a_drain_ends_while_surplus_copies_of_segments_are_deleted() {
 /// Drains a returning worker that has the only copies of `returned`, and asserts that the drain ends once all have moved.
 fn assert_drain_moves_blobs(mut harness: Harness, returned: &[BlobId], duration_ms: u64) {
     let required = Vec::from_iter(harness.pair.get_chain().list_required_blobs());
-    assert!(!returned.is_empty() && returned.iter().all(|blob| !required.contains(blob)));
-    (0..2).for_each(|number| add_worker(&mut harness, number, "", &required));
+    let stored = Vec::from_iter(required.into_iter().filter(|blob| !returned.contains(blob)));
+    (0..2).for_each(|number| add_worker(&mut harness, number, "", &stored));
     harness.conditions.draining_addresses.insert("worker-2".into());
-    harness.run_for(4 * SETTLING_MS);
+    run_restores(&mut harness, 4 * SETTLING_MS, |_, _| false);
     add_worker(&mut harness, 2, "", returned);
     let mut restored = BTreeSet::new();
     for _ in 0..duration_ms / STEP_MS {
@@ -139,28 +139,38 @@ fn assert_drain_moves_blobs(mut harness: Harness, returned: &[BlobId], duration_
     assert!(is_drained(&harness));
 }
 
+/// Returns whether `blob` is a shard of version 0, or the list of round 0 or 1.
+fn is_oldest(blob: &BlobId) -> bool {
+    matches!(blob, BlobId::Shard { version: Version(0), .. } | BlobId::List { round: Round(0 | 1), .. })
+}
+
 #[test]
-fn a_drain_moves_the_files_of_missing_versions() {
+fn a_drain_moves_the_files_that_were_unavailable() {
     // In the second history those versions lie in an older window of the archive.
     for version_count in [20, 4200] {
-        let (mut harness, blobs) = create_history(version_count);
-        let chain = harness.pair.get_chain();
-        let missing = MissingVersions { list_end: Version(3), models: chain.list_missing_candidates().1.collect() };
-        for command in [Command::SetRetention(harness.pair.policy.get_retention()), Command::SetMissing(missing)] {
-            harness.pair.leader.apply(command).unwrap();
-        }
-        let required = BTreeSet::from_iter(harness.pair.get_chain().list_required_blobs());
-        let returned = Vec::from_iter(blobs.into_iter().filter(|blob| !required.contains(blob)));
-        assert!(returned.iter().any(|blob| matches!(blob, BlobId::Shard { .. })));
-        assert!(returned.iter().any(|blob| matches!(blob, BlobId::List { .. })));
+        let (harness, blobs) = create_history(version_count);
+        let returned = Vec::from_iter(blobs.into_iter().filter(is_oldest));
+        assert_eq!(returned.len(), 4);
         assert_drain_moves_blobs(harness, &returned, 20_000);
+    }
+}
+
+#[test]
+fn a_drain_does_not_wait_for_unavailable_files() {
+    for version_count in [20, 4200] {
+        let (mut harness, mut blobs) = create_history(version_count);
+        blobs.retain(|blob| !is_oldest(blob));
+        (0..3).for_each(|number| add_worker(&mut harness, number, "", &blobs));
+        harness.conditions.draining_addresses.insert("worker-2".into());
+        run_restores(&mut harness, 20_000, |_, _| false);
+        assert!(is_drained(&harness));
+        assert_eq!(harness.scheduler.get_progress(harness.pair.get_chain()).unavailable_blob_count, 4);
     }
 }
 
 #[test]
 fn a_drain_moves_a_list_whose_record_awaits_the_backfill() {
     let (mut harness, blobs) = create_history(300);
-    harness.pair.exchange_kept_versions();
     let checkpoint = harness.pair.get_chain().export_checkpoint();
     harness.pair.leader = harness.pair.keys.create_ledger(Party::Leader, &harness.pair.policy);
     harness.pair.leader.apply(Command::Adopt(Box::new(checkpoint))).unwrap();

@@ -4,13 +4,22 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
-    Digest, MutableParameters, OperatorChanges, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, Version,
+    Digest, MutableParameters, OperatorChanges, OperatorUpdate, ParameterOptions, Parameters, Party, Round,
+    UpdateOrigin, Version,
 };
 
 use super::round_size::compute_min_round_size;
 use super::summary::Summary;
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::{Agreement, Approval, CosignedChange, LedgerError, Manifest, Rules};
+
+impl CosignedChange {
+    /// Returns the options of a change that sets any part of the retention.
+    pub(super) fn find_retention_options(&self) -> Option<ParameterOptions> {
+        let Self::SetParameters(parameters) = self else { return None };
+        Some(parameters.options).filter(ParameterOptions::has_retention)
+    }
+}
 
 /// The part of the hashed state that co-signed changes produce.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -129,6 +138,7 @@ impl Chain {
             && self.get_scheduled_change().is_none()
             && approval.sequence_number == self.get_change_count()
             && (rules < Rules::V3 || self.check_max_round_size(&approval.change).is_ok())
+            && (self.get_retention_policy().is_some() || approval.change.find_retention_options().is_none())
             && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
             && endorsement.value.approval_hash == approval.compute_hash()
             && endorsement.verify(key, self.deployment.get_id()).is_ok()
@@ -172,7 +182,7 @@ impl Chain {
     /// Returns whether no version in `kept` needs the part. See [`Chain::is_garbage`].
     pub(super) fn is_update_part_garbage(
         &self,
-        kept: &super::KeptVersions,
+        kept: &super::retention::KeptVersions,
         origin: UpdateOrigin,
         index: u32,
         hash: Digest,
@@ -180,9 +190,13 @@ impl Chain {
         let pending_parts = match origin {
             UpdateOrigin::Reversal(version) if version >= self.get_next_version() => return false,
             UpdateOrigin::Restore(number) if number >= self.get_change_count() => return false,
-            UpdateOrigin::Reversal(version) => {
-                self.find_manifest(kept, version).map(|manifest| &manifest.reversal_parts)
-            }
+            UpdateOrigin::Reversal(version) if self.is_reversal_unknown(version) => return false,
+            UpdateOrigin::Reversal(version) => self
+                .state
+                .manifests
+                .get(&version)
+                .filter(|_| kept.keeps_model(version))
+                .map(|manifest| &manifest.reversal_parts),
             UpdateOrigin::Restore(number) => match self.get_scheduled_change().map(|scheduled| &*scheduled.approval) {
                 Some(Approval { sequence_number, change: CosignedChange::Restore { parts, .. } }) => {
                     (*sequence_number == number).then_some(parts)

@@ -25,11 +25,11 @@ pub struct Checkpoint {
     pub(crate) lists: BTreeMap<Round, Arc<Vec<UploadId>>>,
     /// One mark for each hour that had a publication, oldest first. They take 140 KB a year, and are never deleted.
     pub(crate) hour_marks: Vec<HourMark>,
-    /// The records that either operator retains. Those of old models, and an adoption, leave gaps.
+    /// The retained records. Those of old models, and an adoption, leave gaps.
     pub(crate) history: BTreeMap<Version, Arc<SignedVersion>>,
-    /// The manifests of the models that either operator retains.
+    /// The manifests of the retained models.
     pub(crate) manifests: BTreeMap<Version, Arc<Manifest>>,
-    /// The operator updates that either operator retains, by the version that they produced.
+    /// The retained operator updates, by the version that they produced.
     pub(crate) operator_updates: BTreeMap<Version, Arc<Vec<OperatorUpdate>>>,
 }
 

@@ -11,8 +11,8 @@ use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, ext
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{
-    AckedBlock, Attestation, Batch, Block, BlockBody, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Manifest,
-    Publication, Rules, SegmentId, Submission, Verdict,
+    AckedBlock, Attestation, Batch, Block, BlockBody, CheckedUpload, CosignedChange, Decline, InheritedRetention,
+    MAX_SEGMENT_UPLOADS, Manifest, Publication, RetentionState, Rules, SegmentId, Submission, Verdict,
 };
 
 /// About 2 ms of work, so that a small block stays on the calling thread.
@@ -48,6 +48,9 @@ impl Chain {
             acks: Vec::new(),
         };
         execution.upgrade_rules(body.rules);
+        if body.rules >= Rules::V4 {
+            execution.initialize_retention(body.inherited_retention.as_deref());
+        }
         if let Some(publication) = &body.publication {
             execution.execute_publication(publication);
         }
@@ -56,6 +59,7 @@ impl Chain {
             && self.accepts_agreement(agreement, execution.delta.summary.rules)
         {
             execution.delta.summary.schedule_change(agreement.approval.clone());
+            execution.change_retention(&agreement.approval.change);
             // The open round may already have the largest size that the change allows.
             if execution.has_rules(Rules::V3) {
                 execution.seal_if_at_least(u32::MAX);
@@ -147,6 +151,24 @@ impl Execution<'_> {
             summary.extension_v4.unchecked_end = batch_end();
         }
         summary.rules = summary.rules.max(rules);
+    }
+
+    /// Gives a new chain the retention of its deployment, and an upgraded one what either operator retained.
+    fn initialize_retention(&mut self, inherited: Option<&InheritedRetention>) {
+        let (Chain { deployment, state, .. }, retention) = (self.chain, &mut self.delta.summary.extension_v4.retention);
+        if state.get_height() == 0 {
+            *retention = Some(RetentionState::new(deployment.get_parameters().options));
+        } else if retention.is_none() {
+            *retention = inherited.and_then(|inherited| inherited.unite_states(deployment, state));
+        }
+    }
+
+    /// Applies the retention of an agreed `change` at once, because full disks can keep its round from being sealed.
+    fn change_retention(&mut self, change: &CosignedChange) {
+        let (Chain { deployment, state, .. }, retention) = (self.chain, &mut self.delta.summary.extension_v4.retention);
+        if let Some((retention, options)) = retention.as_mut().zip(change.find_retention_options()) {
+            retention.apply_options(options, deployment.get_parameters().max_staleness, state);
+        }
     }
 
     fn has_rules(&self, rules: Rules) -> bool {

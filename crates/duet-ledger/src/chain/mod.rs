@@ -1,4 +1,4 @@
-//! The state that the co-signed blocks produce. It is the same on both operators, apart from what they retain.
+//! The state that the co-signed blocks produce. It is the same on both operators.
 
 mod changes;
 mod checkpoint;
@@ -19,7 +19,7 @@ use duet_protocol::{
 pub(crate) use execution::Delta;
 use retention::Retention;
 pub(crate) use retention::RetentionRecord;
-pub use retention::{Eviction, KeptVersions, MissingVersions, RetainedModel, SignedModel};
+pub use retention::{InheritedRetention, RetainedModel, RetentionPolicy, RetentionState, SignedModel};
 pub use round_size::{compute_min_round_size, compute_released_round_size};
 pub(crate) use summary::Counters;
 
@@ -62,7 +62,8 @@ struct Index {
 impl Chain {
     /// Returns a chain without blocks.
     pub fn new(deployment: Arc<Deployment>, policy: &Policy) -> Self {
-        let retention = Retention::new(policy.get_retention(), deployment.get_parameters().max_staleness);
+        let retention =
+            Retention::new(policy.legacy_retention.unwrap_or_default(), deployment.get_parameters().max_staleness);
         Self { deployment, retention, state: Checkpoint::default(), index: Index::default() }
     }
 
@@ -160,7 +161,7 @@ impl Chain {
         self.state.history.values().next_back()
     }
 
-    /// Returns a published version whose record either operator retains.
+    /// Returns a published version whose record is retained.
     pub fn get_version(&self, version: Version) -> Option<&Arc<SignedVersion>> {
         self.state.history.get(&version)
     }
@@ -222,7 +223,9 @@ impl Chain {
             self.publish_version(SignedVersion { record: record.clone(), header: head.clone() }, manifest.clone());
         }
         let first_open_round = self.get_open_round();
-        let is_pruning_due = delta.publication.is_some() || delta.summary.counters.epoch != self.get_epoch();
+        let is_pruning_due = delta.publication.is_some()
+            || delta.summary.counters.epoch != self.get_epoch()
+            || delta.summary.get_retention() != self.state.summary.get_retention();
         self.state.head = Some(head);
         self.state.hour_marks.extend(delta.hour_mark);
         self.state.summary = delta.summary.clone();
@@ -259,9 +262,6 @@ impl Chain {
 
     /// Continues from a later, verified `checkpoint`, and keeps the history that it lacks.
     pub(crate) fn adopt_checkpoint(&mut self, mut checkpoint: Checkpoint) {
-        // The leader adopts a single block after each `ReplaceBlock`, without having lost any part of its log.
-        let skips_blocks = checkpoint.get_height() > self.get_height() + 1;
-        let skips_publications = skips_blocks && checkpoint.summary.counters.next_version > self.get_next_version();
         if checkpoint.summary.rules >= Rules::V3 {
             // This chain's last block may have been voided, so the checkpoint alone decides on the versions that it
             // holds or has yet to publish. No block was voided under earlier rules.
@@ -276,13 +276,6 @@ impl Chain {
         checkpoint.manifests.append(&mut self.state.manifests);
         checkpoint.operator_updates.append(&mut self.state.operator_updates);
         *self = self.restore_checkpoint(checkpoint, self.get_retention_record().clone());
-        if skips_publications && self.get_retention_policy().is_some() {
-            self.reset_list_confirmation();
-        }
-        // The lost part of the log may have ended the eviction.
-        if skips_blocks {
-            self.set_eviction(Eviction::default());
-        }
     }
 
     fn publish_version(&mut self, version: SignedVersion, manifest: Arc<Manifest>) {

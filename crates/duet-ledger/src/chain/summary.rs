@@ -8,6 +8,7 @@ use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
 
 use super::MAX_UNPUBLISHED_ROUNDS;
 use super::changes::ChangeState;
+use super::retention::RetentionState;
 use super::round_size::{
     RELEASE_EPOCH_COUNT, RoundSizes, compute_max_recent_size, compute_min_round_size, compute_released_round_size,
 };
@@ -65,6 +66,8 @@ pub(super) struct ExtensionV4 {
     pub(super) first_upload_epoch: u64,
     /// The round after the last one that took an upload under earlier rules and was unpublished at the upgrade.
     pub(super) unchecked_end: Round,
+    /// An upgraded chain has none before its block with an [`InheritedRetention`](crate::InheritedRetention).
+    pub(super) retention: Option<RetentionState>,
 }
 
 /// The first version that was published in one hour of the ledger's time.
@@ -117,6 +120,10 @@ impl Summary {
             return hash_value(Domain::LedgerState, &self.counters);
         }
         hash_value(Domain::VersionedLedgerState, self)
+    }
+
+    pub(super) fn get_retention(&self) -> Option<&RetentionState> {
+        self.extension_v4.retention.as_ref()
     }
 
     pub(super) fn get_min_round_size(&self, first_parameters: &Parameters) -> u32 {

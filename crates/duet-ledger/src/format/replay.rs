@@ -23,7 +23,22 @@ impl Ledger {
         if let v3::Command::Configure(change) = &command {
             self.settings.apply_legacy_change(transcode(change));
         }
+        self.replay_retention(&command);
         command.into_current().map_or(Ok(()), |command| self.apply_command(command))
+    }
+
+    /// Applies what `command` says about the versions that each operator retained.
+    fn replay_retention(&mut self, command: &v3::Command) {
+        match command {
+            v3::Command::SetRetention(policy) => self.chain.replay_retention_policy(transcode(policy)),
+            v3::Command::SetMissing(missing) => {
+                self.chain.update_retention_record(|record| record.missing_list_end = missing.list_end)
+            }
+            v3::Command::SetPeerKeptVersions(kept) => {
+                self.chain.update_retention_record(|record| record.peer_kept = transcode(kept))
+            }
+            _ => {}
+        }
     }
 
     /// Returns the result of `command`, and whether a failure shows a divergence. Format 1 was logged without

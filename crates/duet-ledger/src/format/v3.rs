@@ -12,6 +12,7 @@ use crate::settings::Revision;
 use crate::{AckedBlock, Approval, BlockBody, Checkpoint, Proposal, RoundAge, SignedModel, TermId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "most commands carry a block")]
 pub(crate) enum Command {
     Propose(BlockBody),
     Append(Box<Proposal>),
@@ -94,11 +95,12 @@ impl Command {
             Self::SetRoundAge(age) => Current::SetRoundAge(age),
             Self::ConfirmBlock(block) => Current::ConfirmBlock(block),
 
-            Self::SetRetention(policy) => Current::SetRetention(transcode(&policy)),
-            Self::SetMissing(missing) => Current::SetMissing(transcode(&missing)),
-            Self::ConfirmLists(start) => Current::ConfirmLists(start),
-            Self::SetPeerKeptVersions(kept) => Current::SetPeerKeptVersions(transcode(&kept)),
-            Self::SetEviction(eviction) => Current::SetEviction(transcode(&eviction)),
+            // An evicted version is copied again, and a missing one is unavailable.
+            Self::SetRetention(_)
+            | Self::SetMissing(_)
+            | Self::ConfirmLists(_)
+            | Self::SetPeerKeptVersions(_)
+            | Self::SetEviction(_) => return None,
 
             Self::Configure(_) => return None,
             Self::ChangeSetting(change, term_id) => Current::ChangeSetting(transcode(&change), term_id),

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::Version;
 
+use super::transcode;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RetentionPolicy {
     retained_models: u64,
@@ -16,7 +18,7 @@ pub(crate) struct RetentionPolicy {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MissingVersions {
-    list_end: Version,
+    pub(super) list_end: Version,
     models: BTreeSet<Version>,
 }
 
@@ -46,7 +48,12 @@ pub(crate) struct RetentionRecord {
 }
 
 impl From<RetentionRecord> for crate::chain::RetentionRecord {
-    fn from(record: RetentionRecord) -> Self {
-        super::transcode(&record)
+    fn from(RetentionRecord { policy, kept, missing, peer_kept, .. }: RetentionRecord) -> Self {
+        Self {
+            policy: transcode(&policy),
+            undeleted: transcode(&kept),
+            missing_list_end: missing.list_end,
+            peer_kept: peer_kept.as_ref().map(transcode).unwrap_or_default(),
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! The rules of block execution, one at a time.
 
 use duet_ledger::{
-    Attestation, BlobId, BlockBody, CheckedUpload, Decline, Manifest, Policy, Publication, Receipt, SegmentId, Verdict,
+    Attestation, BlobId, BlockBody, CheckedUpload, Decline, Manifest, Policy, Publication, Receipt, RetentionPolicy,
+    SegmentId, Verdict,
 };
 use duet_protocol::{Ack, Party, Round, Signed, Version, VersionRecord};
 
@@ -226,7 +227,10 @@ fn a_publication_needs_the_helpers_attestation_of_a_sealed_round() {
 
 #[test]
 fn serving_shards_are_in_the_record_and_are_kept_for_two_versions() {
-    let mut pair = LedgerPair::new(Keys::new(2, 2), Policy { retained_models: 10, ..Policy::new(2) });
+    let mut pair = LedgerPair::new(
+        Keys::with_retention(RetentionPolicy { retained_models: 10, ..Default::default() }),
+        Policy::new(2),
+    );
     pair.publish_version();
     let get_hashes = |version: u64| create_manifest(Version(100 + version)).shards;
     for version in 1..=4 {

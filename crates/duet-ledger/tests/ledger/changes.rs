@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use duet_ledger::{
     Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCHS_PER_HOUR, Endorsement, LedgerError,
-    Manifest, Policy, Proposer, Rules, TermId, Verdict,
+    Manifest, Policy, Proposer, RetentionPolicy, Rules, TermId, Verdict,
 };
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
@@ -67,11 +67,6 @@ fn request_seal(pair: &mut LedgerPair) -> bool {
 
 /// Returns whether `blob` is required, after checking that it is otherwise garbage, also for a ledger that has adopted the state.
 fn is_required(pair: &LedgerPair, blob: BlobId) -> bool {
-    let mut pair = pair.clone();
-    pair.helper = pair.keys.create_ledger(Party::Helper, &pair.policy);
-    pair.helper.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
-    pair.exchange_kept_versions();
-    // This ledger has no report of the other operator.
     let mut adopter = pair.keys.create_ledger(Party::Helper, &pair.policy);
     adopter.apply(Command::Adopt(Box::new(pair.get_chain().export_checkpoint()))).unwrap();
     let is_required = pair.get_chain().list_required_blobs().any(|required| required == blob);
@@ -153,8 +148,8 @@ fn a_change_waits_for_the_minimum_that_the_open_round_had() {
 
 #[test]
 fn a_restore_gets_the_first_free_round_and_its_rows_are_kept_with_the_list() {
-    let policy = Policy { retained_lists: 0, retained_list_days: 0, ..Policy::new(2) };
-    let mut pair = LedgerPair::new(Keys::new(2, 2), policy);
+    let retention = RetentionPolicy { retained_lists: 3, retained_list_days: 0, ..Default::default() };
+    let mut pair = LedgerPair::new(Keys::with_retention(retention), Policy::new(2));
     pair.publish_version();
     (0..2).for_each(|_| pair.fill_round());
     let create_part =
@@ -201,8 +196,8 @@ fn a_reversal_is_listed_once_and_does_not_count_as_an_upload() {
 
 #[test]
 fn a_retained_model_keeps_its_reversal_after_the_list_is_deleted() {
-    let policy = Policy { retained_lists: 0, retained_list_days: 0, ..Policy::new(2) };
-    let mut pair = LedgerPair::new(Keys::new(2, 2), policy);
+    let retention = RetentionPolicy { retained_lists: 3, retained_list_days: 0, ..Default::default() };
+    let mut pair = LedgerPair::new(Keys::with_retention(retention), Policy::new(2));
     pair.publish_version();
     skip_epochs(&mut pair, EPOCHS_PER_HOUR);
     pair.fill_round();

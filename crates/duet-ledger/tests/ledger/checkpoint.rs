@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Batch, BlockBody, Checkpoint, Command, LedgerError, Manifest, Rules, ScheduledChange};
+use duet_ledger::{
+    Batch, BlockBody, Checkpoint, Command, LedgerError, Manifest, RetentionState, Rules, ScheduledChange,
+};
 use duet_protocol::{
     CosignedHeader, Digest, MutableParameters, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, decode,
     encode,
@@ -15,7 +17,7 @@ use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
-pub type ExtensionV4 = (u64, Round);
+pub type ExtensionV4 = (u64, Round, Option<RetentionState>);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add.

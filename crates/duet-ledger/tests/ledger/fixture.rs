@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use duet_ledger::{
     Attestation, Block, BlockBody, Chain, CheckedUpload, Command, CosignReply, Ledger, Manifest, Policy, Publication,
-    Receipt, SegmentId, Submission, Verdict,
+    Receipt, RetentionPolicy, Rules, SegmentId, Submission, Verdict,
 };
 use duet_protocol::{
     Deployment, DeviceId, Digest, OperatorSecret, Parameters, Party, Profile, Secret, Signed, SigningKey, UploadId,
@@ -29,6 +29,15 @@ pub struct Keys {
 impl Keys {
     pub fn new(min_round_size: u32, max_staleness: u32) -> Self {
         Self::with_parameters(Parameters { max_staleness, ..Parameters::new(2000, min_round_size, MAX_ROUND_SIZE) })
+    }
+
+    /// Returns the keys of a deployment with `min_round_size=2` and `max_staleness=2`.
+    pub fn with_retention(retention: RetentionPolicy) -> Self {
+        Self::with_parameters(Parameters {
+            max_staleness: 2,
+            options: retention.into(),
+            ..Parameters::new(2000, 2, MAX_ROUND_SIZE)
+        })
     }
 
     pub fn with_parameters(parameters: Parameters) -> Self {
@@ -77,6 +86,8 @@ impl Keys {
 pub struct LedgerPair {
     pub keys: Keys,
     pub policy: Policy,
+    /// The rules of [`Self::create_body`].
+    pub rules: Rules,
     pub leader: Ledger,
     pub helper: Ledger,
     segment_count: u64,
@@ -86,7 +97,7 @@ impl LedgerPair {
     /// Returns empty ledgers.
     pub fn new(keys: Keys, policy: Policy) -> Self {
         let [leader, helper] = PARTIES.map(|party| keys.create_ledger(party, &policy));
-        Self { keys, policy, leader, helper, segment_count: 0 }
+        Self { keys, policy, rules: Rules::LATEST, leader, helper, segment_count: 0 }
     }
 
     /// Returns ledgers that have published version 0, with `min_round_size=2` and `max_staleness=2`.
@@ -102,7 +113,7 @@ impl LedgerPair {
 
     /// Returns a body without entries.
     pub fn create_body(&self) -> BlockBody {
-        BlockBody { round_size: self.policy.round_size, ..BlockBody::default() }
+        BlockBody { rules: self.rules, round_size: self.policy.round_size, ..BlockBody::default() }
     }
 
     /// Returns the submission of a new segment in the current epoch.
@@ -156,15 +167,6 @@ impl LedgerPair {
         let version = self.get_chain().get_next_version();
         self.commit_block(BlockBody { publication: self.create_publication(), ..self.create_body() });
         assert!(self.get_chain().get_version(version).is_some());
-        self.exchange_kept_versions();
-    }
-
-    /// Logs in each ledger the versions that the other keeps.
-    pub fn exchange_kept_versions(&mut self) {
-        let [leader_kept, helper_kept] =
-            [&self.leader, &self.helper].map(|ledger| ledger.get_chain().get_kept_versions().clone());
-        self.leader.apply(Command::SetPeerKeptVersions(helper_kept)).unwrap();
-        self.helper.apply(Command::SetPeerKeptVersions(leader_kept)).unwrap();
     }
 
     /// Seals and publishes `round_count` rounds.
@@ -201,7 +203,9 @@ pub fn create_upload(number: u64, base_version: u64) -> CheckedUpload {
 }
 
 pub fn create_manifest(version: Version) -> Manifest {
-    Manifest::from_shards((0..SHARD_COUNT).map(|index| hash_bytes(&encode(&(version, index)))).collect())
+    // Tests compare hashes that depend on these bytes, so they do not follow the wire version.
+    let compute_hash = |index| hash_bytes(&borsh::to_vec(&(2_u8, version, index)).unwrap());
+    Manifest::from_shards((0..SHARD_COUNT).map(compute_hash).collect())
 }
 
 pub fn create_digest(number: u64) -> Digest {

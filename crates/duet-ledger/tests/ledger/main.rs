@@ -14,6 +14,7 @@ mod proposer;
 mod reference;
 mod replay;
 mod retention;
+mod retention_upgrade;
 mod round_size;
 mod settings;
 mod time;

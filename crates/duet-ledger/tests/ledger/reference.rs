@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use duet_ledger::{
-    BlobId, BlockBody, CheckedUpload, Command, Decline, Eviction, Policy, Rules, SegmentId, Submission, Verdict,
-};
-use duet_protocol::{DeviceId, Party, Round, Version};
+use duet_ledger::{BlobId, BlockBody, CheckedUpload, Decline, Policy, Rules, SegmentId, Submission, Verdict};
+use duet_protocol::{DeviceId, Parameters, Party, Round};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
-use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
+use crate::fixture::{Keys, LedgerPair, MAX_ROUND_SIZE, create_digest, create_upload};
 
 #[derive(Default)]
 struct Reference {
@@ -103,42 +101,19 @@ pub fn generate_body(rng: &mut ChaCha8Rng, pair: &LedgerPair) -> BlockBody {
         submissions: (0..rng.random_range(0..4)).map(|_| generate_submission(rng)).collect(),
         seal: rng.random_bool(0.2).then(|| Round(chain.get_open_round().0.saturating_sub(rng.random_range(0..2)))),
         advances_epoch: rng.random_bool(0.2),
+        inherited_retention: None,
     }
 }
 
 #[test]
 fn random_blocks_match_the_reference_and_garbage_stays_garbage() {
-    compare_random_blocks(|pair, _| pair.exchange_kept_versions());
-}
-
-#[test]
-fn garbage_stays_garbage_without_a_report_of_the_other_operator() {
-    compare_random_blocks(|_, _| {});
-}
-
-#[test]
-fn garbage_stays_garbage_through_late_reports_and_evictions() {
-    let mut evicted_count = 0;
-    compare_random_blocks(|pair, rng| {
-        if rng.random_bool(0.05) {
-            pair.exchange_kept_versions();
-        }
-        if rng.random_bool(0.3) {
-            let end = Version(rng.random_range(0..=pair.get_chain().get_next_version().0 + 1));
-            pair.helper.apply(Command::SetEviction(Eviction { end, ..Default::default() })).unwrap();
-        }
-        evicted_count += pair.helper.get_chain().count_evicted_blobs();
-    });
-    assert!(evicted_count > 0);
-}
-
-/// Calls `apply_commands` after each block, with a generator that does not affect the blocks.
-fn compare_random_blocks(mut apply_commands: impl FnMut(&mut LedgerPair, &mut ChaCha8Rng)) {
     for seed in 0..60 {
-        let (mut rng, mut command_rng) = (ChaCha8Rng::seed_from_u64(seed), ChaCha8Rng::seed_from_u64(!seed));
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (min_round_size, max_staleness) = (rng.random_range(1..4), rng.random_range(1..4));
-        let policy = Policy { retained_lists: rng.random_range(0..8), retained_list_days: 0, ..Policy::new(4) };
-        let mut pair = LedgerPair::new(Keys::new(min_round_size, max_staleness), policy);
+        let mut parameters = Parameters { max_staleness, ..Parameters::new(2000, min_round_size, MAX_ROUND_SIZE) };
+        parameters.options.retained_lists = Some(rng.random_range(0..8).max(u64::from(max_staleness) + 1));
+        parameters.options.retained_list_days = Some(0);
+        let mut pair = LedgerPair::new(Keys::with_parameters(parameters), Policy::new(4));
         let mut reference = Reference {
             min_round_size: min_round_size as usize,
             max_staleness: max_staleness.into(),
@@ -150,7 +125,6 @@ fn compare_random_blocks(mut apply_commands: impl FnMut(&mut LedgerPair, &mut Ch
             blobs.extend(body.submissions.iter().map(|submission| BlobId::Segment(submission.receipt.value.segment)));
             let expected = reference.execute_block(&body);
             assert_eq!(pair.commit_block(body).verdicts, expected, "seed {seed}, block {height}");
-            apply_commands(&mut pair, &mut command_rng);
             // Only the helper's indices are rebuilt, so the next block fails if they differ from the leader's.
             pair.helper = pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper);
 
@@ -164,7 +138,7 @@ fn compare_random_blocks(mut apply_commands: impl FnMut(&mut LedgerPair, &mut Ch
             let new_garbage: BTreeSet<BlobId> = blobs.iter().filter(|blob| chain.is_garbage(blob)).copied().collect();
             assert!(new_garbage.is_superset(&garbage), "seed {seed}, block {height}");
             assert!(
-                chain.list_required_blobs().all(|blob| !new_garbage.contains(&blob) && !chain.is_evicted(&blob)),
+                chain.list_required_blobs().all(|blob| !new_garbage.contains(&blob)),
                 "seed {seed}, block {height}"
             );
             garbage = new_garbage;

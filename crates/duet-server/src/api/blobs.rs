@@ -14,9 +14,10 @@ define_methods! {
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.
     Worker ReadBlob { id: BlobId, searches_operator: bool } -> Payload, callers: [WORKER, ADMIN, PEER_WORKER], bulk: true;
-    /// Returns what is left of this worker's copy of a blob or, if `searches_operator`, of all its operator's, unverified.
-    Worker ReadDamagedCopies { id: BlobId, searches_operator: bool } -> Vec<Payload>, callers: [WORKER, PEER_WORKER],
-        bulk: true;
+    /// Returns what is left of this worker's copy of a blob, unverified.
+    Worker ReadDamagedCopy { id: BlobId } -> Option<Payload>, callers: [WORKER], bulk: true;
+    /// Returns what is left of all this operator's copies of a blob, if this worker has `--share-damaged-copies`.
+    Worker ReadDamagedCopies { id: BlobId } -> Vec<Payload>, callers: [PEER_WORKER], bulk: true;
     /// Fails unless this worker's device holds an intact copy of a blob that the worker is not deleting.
     Worker VerifyCopy { id: BlobId } -> (), callers: [WORKER];
 }

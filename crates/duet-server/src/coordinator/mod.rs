@@ -6,7 +6,6 @@ mod commands;
 mod cosigning;
 mod device_counts;
 pub(crate) mod embedded;
-mod eviction;
 mod finality;
 mod gate;
 mod gateways;
@@ -20,6 +19,7 @@ mod quorum;
 mod record_pages;
 mod refusal;
 mod releases;
+mod retention;
 mod review;
 mod round_age;
 mod scheduling;
@@ -161,12 +161,9 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_confirm_quorum))
             .merge(self.route_ungated(PrimaryState::handle_get_records))
             .merge(self.route_ungated(PrimaryState::handle_get_models))
-            .merge(self.route_ungated(PrimaryState::handle_get_kept_versions))
             .merge(self.route_ungated(PrimaryState::handle_get_final_manifest))
             .merge(self.route_ungated(PrimaryState::handle_confirm_version))
             .merge(self.route_ungated(PrimaryState::handle_list_final_models))
-            .merge(self.route(PrimaryState::handle_find_missing_versions))
-            .merge(self.route(PrimaryState::handle_find_replicated_blobs))
             .merge(self.route(PrimaryState::handle_get_operator_updates))
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
@@ -182,6 +179,7 @@ impl Coordinator {
                     .route_ungated(PrimaryState::handle_cosign)
                     .merge(self.route_ungated(PrimaryState::handle_replace_block))
                     .merge(self.route_ungated(PrimaryState::handle_exchange_status))
+                    .merge(self.route(PrimaryState::handle_sign_retention))
                     .merge(self.route_ungated(PrimaryState::handle_get_checkpoint))
                     .merge(self.route_ungated(PrimaryState::handle_put_checkpoint)),
             })
@@ -233,9 +231,9 @@ impl Coordinator {
             tokio::select! {
                 result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_batch_interval) => result?,
                 () = self.leadership.handover_signal.notified() => {}
-                () = term.run() => {}
+                // Without the box, the layout of this future exceeds the compiler's recursion limit.
+                () = Box::pin(term.run()) => {}
                 () = term.run_backfill() => {}
-                () = term.run_eviction() => {}
             }
             self.term.send_replace(None);
             tracing::info!(term = number, "is no longer the primary");

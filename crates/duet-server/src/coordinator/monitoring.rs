@@ -36,6 +36,7 @@ impl Coordinator {
             metrics
                 .underreplicated_blobs
                 .set(status.map_or(0, |status| status.progress.underreplicated_blob_count as i64));
+            metrics.unavailable_blobs.set(status.map_or(0, |status| status.progress.unavailable_blob_count as i64));
             metrics.has_disagreement.set(status.is_some_and(|status| status.progress.has_disagreement).into());
             metrics.is_peer_reachable.set(status.is_some_and(|status| status.peer.is_some()).into());
             metrics.is_accepting_uploads.set(status.is_some_and(|status| status.refusal.is_none()).into());

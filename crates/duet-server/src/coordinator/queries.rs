@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use duet_control::{PeerStatus, PhoneFault, TIMING};
@@ -46,11 +45,8 @@ impl PrimaryState {
         if find_listed().flatten().is_none() {
             self.confirm_synchronized().await?;
         }
-        let (is_backfilled, listed) = (self.is_backfilled.load(Ordering::Relaxed), find_listed());
-        ensure!(
-            is_backfilled || !matches!(listed, Some(None)),
-            "the record of version {version} has not yet been copied from the other operator or the workers"
-        );
+        let listed = find_listed();
+        ensure!(!matches!(listed, Some(None)), "version {version} is retained, but no running node has its record");
         Ok(listed.flatten().map(Arc::unwrap_or_clone))
     }
 
@@ -69,15 +65,24 @@ impl PrimaryState {
             }
             self.confirm_synchronized().await?;
         }
-        Ok(find_model())
+        // A model that is published between the two reads must not count as unavailable.
+        let is_retained = self.coordinator.read_chain(|chain| chain.is_model_retained(version));
+        let model = find_model();
+        ensure!(model.is_some() || !is_retained, "version {version} is retained, but no running node has its manifest");
+        Ok(model)
     }
 
     pub(super) async fn handle_get_operator_updates(
         self: Arc<Self>,
-        request: GetOperatorUpdates,
+        GetOperatorUpdates { version }: GetOperatorUpdates,
     ) -> Result<Vec<OperatorUpdate>> {
-        let updates = self.coordinator.read_chain(|chain| chain.get_operator_updates(request.version).cloned());
-        Ok(updates.map(Arc::unwrap_or_clone).unwrap_or_default())
+        self.coordinator.read_chain(|chain| {
+            ensure!(
+                !chain.lacks_operator_updates(version),
+                "version {version} is retained, but no running node has its operator updates"
+            );
+            Ok(chain.get_operator_updates(version).map(|updates| updates.to_vec()).unwrap_or_default())
+        })
     }
 
     pub(super) async fn handle_list_models(self: Arc<Self>, _: ListModels) -> Result<Vec<RetainedModel>> {

@@ -49,16 +49,15 @@ impl PrimaryState {
             .read_chain(|chain| select_predecessors(chain, &versions, chain.list_records(versions.clone()))))
     }
 
-    /// Copies the missing records from the workers. Returns whether none is missing, or no running worker has one.
-    pub(super) async fn restore_record_pages(&self, search: &mut PageSearch) -> bool {
+    /// Copies the missing records from the workers. Those that no running worker has stay unavailable.
+    pub(super) async fn restore_record_pages(&self, search: &mut PageSearch) {
         let gap_ends = self.coordinator.read_chain(list_gap_ends);
         if gap_ends.is_empty() {
-            return true;
+            return;
         }
         if gap_ends != search.gap_ends {
             *search = PageSearch { gap_ends, searched_ids: BTreeSet::new() };
         }
-        let have_registered = self.has_worker_records(&self.scheduler.lock());
         let mut addresses =
             BTreeMap::from_iter(self.list_witnesses().into_iter().map(|(worker, id)| (id, worker.info.address)));
         addresses.retain(|id, _| !search.searched_ids.contains(id));
@@ -75,9 +74,6 @@ impl PrimaryState {
                 }
             }
         }
-        let gap_ends = self.coordinator.read_chain(list_gap_ends);
-        let have_answered = have_registered && addresses.keys().all(|id| search.searched_ids.contains(id));
-        gap_ends.is_empty() || (have_answered && gap_ends == search.gap_ends)
     }
 
     /// Fills each gap from its end, as far as the `pages` of the worker at `address` reach.

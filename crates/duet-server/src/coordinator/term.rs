@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
-use duet_ledger::{Chain, Change, Command, Ledger, ProposalGuard, Proposer, SubmissionResult, TermId};
+use duet_ledger::{Change, Command, Ledger, ProposalGuard, Proposer, SubmissionResult, TermId};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -47,8 +47,6 @@ pub(super) struct PrimaryState {
     pub(super) record_signal: Notify,
     /// Whether the record of any worker has been taken.
     pub(super) has_registration: AtomicBool,
-    /// Whether the other operator has been asked for every record that the synchronized ledger lacks.
-    pub(super) is_backfilled: AtomicBool,
 }
 
 impl PrimaryState {
@@ -80,7 +78,6 @@ impl PrimaryState {
             exchange_signal: Notify::new(),
             record_signal: Notify::new(),
             has_registration: AtomicBool::new(false),
-            is_backfilled: AtomicBool::new(false),
             coordinator,
         }
     }
@@ -110,11 +107,6 @@ impl PrimaryState {
         let guard = self.command_lock.clone().lock_owned().await;
         if let Command::ChangeSetting(Change::DeleteSealingKeys(first_expiry), _) = command {
             self.start_key_deletion(first_expiry)?;
-        }
-        // A block or an adoption deletes by the logged retention, which must therefore be this primary's.
-        let retention = self.coordinator.policy.get_retention();
-        if self.coordinator.read_chain(Chain::get_retention_policy) != Some(retention) {
-            self.coordinator.replica.propose(Command::SetRetention(retention).into()).await??;
         }
         let coordinator = self.coordinator.clone();
         let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);

@@ -106,6 +106,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let memory_error = compute_spare_bytes(&options.resources, deployment.get_parameters(), Rule::AppSupplied).err();
     let identity = Identity {
         is_url_configured: options.is_url_configured,
+        shares_damaged_copies: options.shares_damaged_copies,
         lacks_memory_for_wide_rows: memory_error.is_some(),
         ..Identity::new(party, info, deployment)
     };
@@ -169,6 +170,8 @@ pub(crate) struct Identity {
     info: WorkerInfo,
     /// See [`WorkerOptions::is_url_configured`].
     is_url_configured: bool,
+    /// See [`WorkerOptions::shares_damaged_copies`].
+    shares_damaged_copies: bool,
     /// See [`duet_control::WorkerLoad::lacks_memory_for_wide_rows`].
     lacks_memory_for_wide_rows: bool,
     deployment: Deployment,
@@ -215,6 +218,7 @@ impl Identity {
             incarnation: rand::random(),
             info,
             is_url_configured: true,
+            shares_damaged_copies: false,
             lacks_memory_for_wide_rows: false,
             deployment,
         }

@@ -3,9 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
-use duet_ledger::Policy;
+use duet_ledger::{Policy, RetentionPolicy};
 use duet_model::{NoiseSettings, Rule};
-use duet_protocol::{Deployment, OperatorSecret, Parameters, Party, Profile, Secret, SigningKey};
+use duet_protocol::{Deployment, OperatorSecret, ParameterOptions, Parameters, Party, Profile, Secret, SigningKey};
 use duet_transport::Role;
 use rand::seq::IndexedRandom;
 
@@ -88,13 +88,12 @@ impl Topology {
             false => (rand::random_range(3..=7), rand::random_range(1..=5)),
         };
         let (coordinator_count, copy_count) = (choose(&[3, 3, 3, 3, 3, 5]), choose(&[2, 2, 2, 2, 2, 3]));
+        let list_count = choose(&[u64::from(parameters.max_staleness) + 1, 100]);
+        parameters.options =
+            ParameterOptions::from(RetentionPolicy::from_counts(2, list_count)).merge(parameters.options);
         let policy = Policy {
             copy_count,
             round_deadline: Duration::from_secs(rand::random_range(1..=4)),
-            retained_lists: choose(&[0, 100]),
-            retained_list_days: 0,
-            retained_hourly_models: 0,
-            retained_daily_models: 0,
             min_workers_for_roles: choose(&[2, 4, 32]),
             ..Policy::new(round_size)
         };

@@ -162,7 +162,7 @@ fn explain_retention(error: anyhow::Error, scenario: &Scenario) -> anyhow::Error
     }
     let version_count = u64::from(scenario.rounds) + EXTRA_VERSION_COUNT;
     anyhow!(
-        "{error:#}; set policy.retained_models at both operators to at least {version_count}, plus the rounds of later \
+        "{error:#}; have both operators raise `duet parameters --retained-models` to at least {version_count}, plus the rounds of later \
          runs, and repeat the load"
     )
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use audit::Audit;
 use duet_config::PARTIES;
-use duet_ledger::MAX_SEGMENT_UPLOADS;
+use duet_ledger::{MAX_SEGMENT_UPLOADS, RetentionPolicy};
 use duet_local::{LocalCluster, LocalOptions, NodeRole, TemporaryDirectory};
 use duet_protocol::{Parameters, Party};
 use futures::future::try_join_all;
@@ -67,7 +67,8 @@ pub async fn run_ledger_benchmark(
     let directory = TemporaryDirectory::create_in(&benchmark.parent_directory)?;
     let parameters = Parameters::new(benchmark.catalog_rows, 1, benchmark.round_size);
     let mut options = LocalOptions::new(&benchmark.program, directory.path(), parameters);
-    options.retained_lists = options.retained_lists.max(benchmark.round_count + 1);
+    options.parameters.options.retained_lists =
+        Some(RetentionPolicy::default().retained_lists.max(benchmark.round_count + 1));
     let cluster = LocalCluster::create(options)?;
     for node in cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Coordinator) {
         cluster.start(node.id)?;

@@ -51,6 +51,9 @@ pub struct Arguments {
     /// The evaluation threads of each worker [default: an equal share of the cores]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
+    /// The latest model versions that stay on disk, fixed at the first start [default: 2]
+    #[arg(long, value_name = "COUNT")]
+    retained_models: Option<u64>,
     /// The app computes its own updates, so the plausibility guard is off. Fixed at the first start
     #[arg(long)]
     app_supplied_rule: bool,
@@ -76,6 +79,7 @@ impl Arguments {
         options.load_existing()?;
         set_if_given(&mut options.parameters.catalog_rows, self.rows);
         set_if_given(&mut options.parameters.min_round_size, self.min_round_size);
+        set_if_given(&mut options.parameters.options.retained_models, self.retained_models.map(Some));
         set_if_given(&mut options.round_size, self.round_size);
         set_if_given(&mut options.round_deadline, self.round_deadline_ms.map(Duration::from_millis));
         set_if_given(&mut options.workers_per_operator, self.workers);

@@ -52,6 +52,21 @@ struct NewValues {
     /// The most uploads of one device that may fail the range check in an epoch, up to 255; 0 is no limit
     #[arg(long, value_name = "UPLOADS")]
     max_device_failures: Option<u8>,
+    /// The latest model versions that stay on disk. Lowering any retention deletes files for good
+    #[arg(long, value_name = "COUNT")]
+    retained_models: Option<u64>,
+    /// The latest hours whose first version also stays on disk
+    #[arg(long, value_name = "HOURS")]
+    retained_hourly_models: Option<u32>,
+    /// The latest days whose first version also stays on disk
+    #[arg(long, value_name = "DAYS")]
+    retained_daily_models: Option<u32>,
+    /// The latest rounds whose records and lists stay on disk
+    #[arg(long, value_name = "ROUNDS")]
+    retained_lists: Option<u64>,
+    /// Older records and lists also stay on disk, for at least this many days
+    #[arg(long, value_name = "DAYS")]
+    retained_list_days: Option<u32>,
 }
 
 impl NewValues {
@@ -72,7 +87,11 @@ impl NewValues {
             checks_every_row: self.checks_every_row,
             max_device_listings: self.max_device_listings,
             max_device_failures: self.max_device_failures,
-            ..ParameterOptions::default()
+            retained_models: self.retained_models,
+            retained_hourly_models: self.retained_hourly_models,
+            retained_daily_models: self.retained_daily_models,
+            retained_lists: self.retained_lists,
+            retained_list_days: self.retained_list_days,
         }
     }
 }
@@ -90,7 +109,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // Even values that are in force conflict with a pending or agreed change, which may replace them.
         let approval = create_approval(&status, CosignedChange::SetParameters(parameters));
         if parameters == current && (approval.is_ok() || arguments.values == NewValues::default()) {
-            println!("In force: {current}.");
+            let retention = status.retention.map(ParameterOptions::from).unwrap_or_default();
+            println!("In force: {}.", MutableParameters { options: retention.merge(current.options), ..current });
             return Ok(());
         }
         arguments.config.open()?.get_config().check_changed_parameters(parameters)?;

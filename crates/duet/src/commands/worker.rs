@@ -40,13 +40,18 @@ pub struct Arguments {
     /// Refuse uploads when the data directory holds this much [default: when the disk is nearly full]
     #[arg(long, env = "DUET_MAX_DISK_BYTES", value_name = "BYTES")]
     max_disk_bytes: Option<u64>,
+    /// Let the other operator read this operator's damaged files, to reconstruct one of which neither has an intact copy
+    // It is off because a faulty disk can have put any of its blocks into such a file. Turn it on while the workers log
+    // that the damaged copies do not determine a file. See `journal/bugs/damaged-copies-leaked-foreign-blocks.md`.
+    #[arg(long, env = "DUET_SHARE_DAMAGED_COPIES")]
+    share_damaged_copies: bool,
     /// Let an administrator flip bits in the worker's memory. Only for tests.
     #[arg(long, hide = true, env = "DUET_ALLOW_MEMORY_FAULTS")]
     allow_memory_faults: bool,
 }
 
 pub fn run(
-    Arguments { node, https_listen, url, zone, threads, max_disk_bytes, allow_memory_faults }: Arguments,
+    Arguments { node, https_listen, url, zone, threads, max_disk_bytes, share_damaged_copies, allow_memory_faults }: Arguments,
 ) -> Result<()> {
     let (host, _) = split_address(&node.identity.address)?;
     let https_listen =
@@ -60,6 +65,7 @@ pub fn run(
         thread_count,
         resources: measure_resources(thread_count)?,
         max_disk_bytes,
+        shares_damaged_copies: share_damaged_copies,
         allows_memory_faults: allow_memory_faults,
     };
     node.run(Role::Worker, thread_count.div_ceil(EVALUATION_THREADS_PER_IO_THREAD), async |_, options, monitor| {

@@ -95,6 +95,12 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         ("Lacking copies", format!("{} files", progress.underreplicated_blob_count)),
         ("Other operator", ledger.peer.as_ref().map_or("unreachable".into(), describe_peer)),
     ];
+    if progress.unavailable_blob_count > 0 {
+        facts.push((
+            "Unavailable",
+            format!("{} of those files are on no running worker", progress.unavailable_blob_count),
+        ));
+    }
     facts.extend(list_change_facts(ledger));
     let endpoint_state = ledger.workers.iter().map(|worker| worker.load.endpoint_state).max();
     if endpoint_state.is_some_and(|state| state != EndpointState::ThisWorker) {

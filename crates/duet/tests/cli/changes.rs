@@ -31,7 +31,7 @@ fn assert_contains(output: String, expected: &str) {
 #[tokio::test]
 async fn both_operators_restore_rows_of_a_paused_deployment() {
     let (directory, cluster) = start_cluster_with(|options| {
-        (options.round_deadline, options.retained_models) = (Duration::from_hours(1), 10);
+        (options.round_deadline, options.parameters.options.retained_models) = (Duration::from_hours(1), Some(10));
     })
     .await;
     let (path, phones) = (directory.path(), Phones::open(directory.path()));
@@ -84,7 +84,8 @@ async fn both_operators_restore_rows_of_a_paused_deployment() {
 
 #[tokio::test]
 async fn an_exact_restore_takes_contribution_counts_only_from_an_export_of_its_own_deployment() {
-    let (directory, cluster) = start_cluster_with(|options| options.retained_models = 10).await;
+    let (directory, cluster) =
+        start_cluster_with(|options| options.parameters.options.retained_models = Some(10)).await;
     let (path, settings) = (directory.path(), &cluster.get_deployment().get_parameters().learning);
     Phones::open(path).upload().await.unwrap();
     let mut rows = download_model(&cluster, 1).await;
@@ -106,7 +107,7 @@ async fn an_exact_restore_takes_contribution_counts_only_from_an_export_of_its_o
 /// versions 1 to 3, and the output of the leader's command.
 async fn restore_contributed_row(rule: Rule) -> ([Row; 3], String) {
     let (directory, cluster) = start_cluster_with(|options| {
-        (options.parameters.learning.rule, options.retained_models) = (rule, 10);
+        (options.parameters.learning.rule, options.parameters.options.retained_models) = (rule, Some(10));
     })
     .await;
     let (path, phones) = (directory.path(), Phones::open(directory.path()));
@@ -145,7 +146,8 @@ async fn a_restore_is_exact_and_counts_what_it_discards_under_the_ranking_rule()
 
 #[tokio::test]
 async fn a_restore_from_a_file_follows_the_rule_in_force() {
-    let (directory, cluster) = start_cluster_with(|options| options.retained_models = 10).await;
+    let (directory, cluster) =
+        start_cluster_with(|options| options.parameters.options.retained_models = Some(10)).await;
     let (path, settings) = (directory.path(), &cluster.get_deployment().get_parameters().learning);
     let run_at_both = async |arguments| {
         for party in PARTIES {
@@ -164,7 +166,7 @@ async fn a_restore_from_a_file_follows_the_rule_in_force() {
 #[tokio::test]
 async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_changes() {
     let (directory, cluster) = start_cluster_with(|options| {
-        (options.parameters.learning.rule, options.retained_models) = (Rule::BuiltIn, 10);
+        (options.parameters.learning.rule, options.parameters.options.retained_models) = (Rule::BuiltIn, Some(10));
     })
     .await;
     let (path, phones) = (directory.path(), Phones::open(directory.path()));

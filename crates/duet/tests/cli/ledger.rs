@@ -1,13 +1,14 @@
 //! What a coordinator does with a stored or an adopted ledger.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use duet_config::{PARTIES, get_party_name};
 use duet_consensus::{Replica, StateMachine};
-use duet_ledger::{BlobId, BlockBody, Command, Ledger, LogEntry, Policy, Proposal};
+use duet_ledger::{BlobId, BlockBody, Checkpoint, Command, LogEntry, Proposal};
 use duet_local::{LocalCluster, Node, NodeId, NodeRole};
-use duet_protocol::{BlockHeader, Party, Round, Signed, UploadId, Version, encode_list, hash_bytes};
+use duet_protocol::{BlockHeader, Party, Round, Signed, SignedVersion, UploadId, Version, encode_list, hash_bytes};
 use duet_server::api::{GetCheckpoint, PutCheckpoint, ReadBlob};
 use duet_transport::{Role, Side};
 use tempfile::TempDir;
@@ -94,22 +95,29 @@ pub async fn recover_ledger(directory: &TempDir, cluster: &LocalCluster, party: 
     .await;
 }
 
+/// Returns `checkpoint` without the records of versions 1 to 3. The manifest of version 0 needs its record.
+fn remove_old_records(checkpoint: &Checkpoint, records: &BTreeMap<Version, SignedVersion>) -> Checkpoint {
+    let (bytes, mut remaining) = (borsh::to_vec(checkpoint).unwrap(), records.clone());
+    remaining.retain(|version, _| !(1..=3).contains(&version.0));
+    let [history, remaining] = [records, &remaining].map(|records| borsh::to_vec(records).unwrap());
+    let offset = bytes.windows(history.len()).position(|window| window == history).unwrap();
+    borsh::from_slice(&[&bytes[..offset], &remaining, &bytes[offset + history.len()..]].concat()).unwrap()
+}
+
 /// Recovers the helper from a checkpoint that omits the oldest records, and leaves the leader's coordinator stopped.
 async fn adopt_truncated_checkpoint(directory: &TempDir, cluster: &LocalCluster) {
     let [leader, node] = [Party::Leader, Party::Helper].map(|party| get_coordinator(cluster, party));
     let (client, address) =
         (cluster.get_rpc_client(Party::Leader, Role::Coordinator).unwrap(), node.rpc.advertised.to_string());
     let checkpoint = client.call(Side::Peer, &address, GetCheckpoint {}, TEST_TIMEOUT).await.unwrap().unwrap();
+    let (admin, mut records) = (cluster.get_admin(Party::Leader).unwrap(), BTreeMap::new());
+    for version in (0..=6).map(Version) {
+        records.insert(version, admin.get_version(version).await.unwrap());
+    }
     recover_ledger(directory, cluster, Party::Helper).await;
 
-    // This checkpoint has only the last 3 records, as one of a long history has only the last 256.
-    let deployment = cluster.get_deployment().clone();
-    let key = cluster.get_operator(Party::Leader).load_secret(&deployment).unwrap().derive_identity_key();
-    let policy = Policy { retained_lists: 3, retained_list_days: 0, ..Policy::new(1) };
-    let mut ledger = Ledger::new(deployment.into(), Party::Leader, key, &policy);
-    ledger.apply(Command::Adopt(Box::new(checkpoint))).unwrap();
-    ledger.apply(Command::SetPeerKeptVersions(ledger.get_chain().get_kept_versions().clone())).unwrap();
-    let request = PutCheckpoint { checkpoint: ledger.get_chain().export_checkpoint(), pending: None };
+    // This checkpoint has only the last 3 records and the first, as one of a long history has only the last 256.
+    let request = PutCheckpoint { checkpoint: remove_old_records(&checkpoint, &records), pending: None };
     cluster.kill(leader.id).unwrap();
     cluster.start(node.id).unwrap();
     let helper = cluster.get_admin(Party::Helper).unwrap();
@@ -127,13 +135,11 @@ async fn a_recovered_operator_keeps_the_old_lists_whose_records_it_lacks() {
 
     // The leader adopts the helper's checkpoint, which has only the last 3 records.
     recover_ledger(&directory, &cluster, Party::Leader).await;
-    // A record is not absent before the other operator has been asked for it, which starts 5 s into a term.
-    let backfill_time = std::time::Instant::now() + std::time::Duration::from_secs(5);
     cluster.start(get_coordinator(&cluster, Party::Leader).id).unwrap();
     let leader = cluster.get_admin(Party::Leader).unwrap();
     wait_until("the leader has caught up", async || leader.get_head().await.is_ok()).await;
     let error = leader.get_version(Version(1)).await.unwrap_err();
-    assert!(!error.is::<duet_server::MissingVersionError>() || std::time::Instant::now() >= backfill_time, "{error}");
+    assert!(!error.is::<duet_server::MissingVersionError>(), "{error}");
     let phones = Phones::open(directory.path());
     phones.upload().await.unwrap();
     phones.count_updates(Version(7)).await;

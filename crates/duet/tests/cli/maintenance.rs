@@ -147,8 +147,9 @@ async fn only_the_own_administrator_can_change_a_setting() {
 #[tokio::test]
 async fn retention_deletes_old_rounds_and_the_audit_covers_the_rest() {
     let (directory, cluster) = start_cluster_with(|options| {
-        (options.parameters.max_staleness, options.retained_lists, options.round_size) = (3, 4, 1);
-        options.retained_list_days = 0;
+        (options.parameters.max_staleness, options.round_size) = (3, 1);
+        let retention = &mut options.parameters.options;
+        (retention.retained_lists, retention.retained_list_days) = (Some(4), Some(0));
     })
     .await;
     let phones = Phones::open(directory.path());

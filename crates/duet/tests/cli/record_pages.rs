@@ -112,21 +112,31 @@ async fn damaged_pages_are_repaired_from_the_ledger_and_skipped_after_a_restore(
     assert_records_return(&cluster, &records).await;
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the record is lost")]
-    async fn the_records_of_workers_that_are_down_since_consecutive_restores_are_not_absent() {
-        let (directory, cluster) = start_cluster(4).await;
-        let workers = list_nodes(&cluster, &PARTIES, NodeRole::Worker);
-        let (holders, others): (Vec<_>, Vec<_>) = workers.into_iter().partition(|worker| worker.id.index < 2);
-        kill_nodes(&cluster, &others);
-        let records = publish_after_backup(&directory, &cluster).await;
-        kill_nodes(&cluster, &holders);
-        restore_each_operator(&cluster).await;
-        start_nodes(&cluster, &others);
-        assert_records_return(&cluster, &records).await;
+#[tokio::test]
+async fn the_records_of_workers_that_are_down_since_consecutive_restores_are_not_absent() {
+    let (directory, cluster) = start_cluster(4).await;
+    let workers = list_nodes(&cluster, &PARTIES, NodeRole::Worker);
+    let (holders, others): (Vec<_>, Vec<_>) = workers.into_iter().partition(|worker| worker.id.index < 2);
+    kill_nodes(&cluster, &others);
+    let records = publish_after_backup(&directory, &cluster).await;
+    for worker in &holders {
+        wait_for_first_page(worker).await;
     }
+    kill_nodes(&cluster, &holders);
+    restore_each_operator(&cluster).await;
+    start_nodes(&cluster, &others);
+    for party in PARTIES {
+        let admin = cluster.get_admin(party).unwrap();
+        let get_epoch = async || {
+            admin.get_ledger_status().await.ok().filter(|status| status.is_synchronized).map(|status| status.epoch)
+        };
+        wait_until("the ledger has caught up", async || get_epoch().await.is_some()).await;
+        // An epoch lasts 10 s, and a primary searches for records every 5 s.
+        let end_epoch = get_epoch().await.map(|epoch| epoch + 2);
+        wait_until("the primary has searched the running workers", async || get_epoch().await >= end_epoch).await;
+        let error = admin.get_version(Version(9)).await.unwrap_err();
+        assert!(format!("{error:#}").contains("no running node has its record"), "the record is lost: {error:#}");
+    }
+    start_nodes(&cluster, &holders);
+    assert_records_return(&cluster, &records).await;
 }

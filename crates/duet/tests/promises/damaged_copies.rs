@@ -4,10 +4,13 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use duet_ledger::{BlobId, SegmentId};
 use duet_local::{Node, NodeRole};
 use duet_protocol::{Party, Round, hash_bytes};
+use duet_server::api::{ReadDamagedCopies, ReadDamagedCopy};
+use duet_transport::{Role, Side};
 
-use crate::support::{TestCluster, wait_until_ok};
+use crate::support::{TIMEOUT, TestCluster, wait_until_ok};
 
 /// Returns the segments and the shards on the disk of `worker`.
 fn list_files(worker: &Node) -> Vec<PathBuf> {
@@ -37,8 +40,17 @@ async fn damage_all_copies(cluster: &TestCluster, damage: impl Fn(usize, &mut Ve
     paths
 }
 
+/// Gives the workers of `party` the option `--share-damaged-copies`, from their next start.
+fn share_damaged_copies(cluster: &TestCluster, party: Party) {
+    for node in cluster.nodes.list_nodes().iter().filter(|node| node.id.party == party) {
+        cluster.nodes.extend_environment(node.id, [("DUET_SHARE_DAMAGED_COPIES", "true".into())]);
+    }
+}
+
+/// Only the helper shares its damaged copies, so the leader reconstructs each file that needs them.
 async fn check_recovery(damage: impl Fn(usize, &mut Vec<u8>)) {
     let cluster = TestCluster::start(2, |_| {}).await;
+    share_damaged_copies(&cluster, Party::Helper);
     let upload = cluster.create_upload(&cluster.create_device(), 0).await;
     assert_eq!(cluster.send_upload(&upload).await, Round(0));
     let paths = damage_all_copies(&cluster, damage).await;
@@ -70,37 +82,36 @@ async fn truncated_copies_and_copies_with_zeroed_sectors_are_reconstructed() {
     .await;
 }
 
-mod known_issues {
-    use duet_ledger::{BlobId, SegmentId};
-    use duet_server::api::ReadDamagedCopies;
-    use duet_transport::{Role, Side};
+/// A misdirected write has put a block of another file into every copy of an upload.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_copy_gives_the_other_operator_no_foreign_block() {
+    const FOREIGN_BLOCK: &[u8] = &[b'x'; 4096];
+    let cluster = TestCluster::start(2, |_| {}).await;
+    cluster.send_upload(&cluster.create_upload(&cluster.create_device(), 0).await).await;
+    let mut nodes = cluster.nodes.list_nodes().iter();
+    let worker = nodes.find(|node| (node.id.party, node.id.role) == (Party::Helper, NodeRole::Worker)).unwrap();
+    let mut names = list_files(worker).into_iter().map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
+    let name = names.find(|name| name.starts_with("segment-")).unwrap();
+    let (epoch, hash) = name["segment-".len()..].split_once('-').unwrap();
+    let id = BlobId::Segment(SegmentId { epoch: epoch.parse().unwrap(), hash: hash.parse().unwrap() });
+    let insert_block = |_, bytes: &mut Vec<u8>| bytes[..FOREIGN_BLOCK.len()].copy_from_slice(FOREIGN_BLOCK);
+    damage_all_copies(&cluster, insert_block).await;
+    let [leader, helper] =
+        [Party::Leader, Party::Helper].map(|party| cluster.nodes.get_rpc_client(party, Role::Worker).unwrap());
+    let address = worker.rpc.advertised.to_string();
+    let own_copy =
+        wait_until_ok(async || helper.call(Side::Own, &address, ReadDamagedCopy { id }, TIMEOUT).await).await;
+    assert!(own_copy.unwrap().0.starts_with(FOREIGN_BLOCK));
+    let read_copies = async || leader.call(Side::Peer, &address, ReadDamagedCopies { id }, TIMEOUT).await;
+    let error = read_copies().await.expect_err("the leader reads a foreign block of the helper's disk");
+    assert!(format!("{error:#}").contains("--share-damaged-copies"), "{error:#}");
+    assert!(leader.call(Side::Peer, &address, ReadDamagedCopy { id }, TIMEOUT).await.is_err());
 
-    use super::*;
-    use crate::support::TIMEOUT;
-
-    /// A misdirected write has put a block of another file into every copy of an upload.
-    #[tokio::test(flavor = "multi_thread")]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the leader reads a foreign block of the helper's disk")]
-    async fn a_damaged_copy_gives_the_other_operator_no_foreign_block() {
-        const FOREIGN_BLOCK: &[u8] = &[b'x'; 4096];
-        let cluster = TestCluster::start(2, |_| {}).await;
-        cluster.send_upload(&cluster.create_upload(&cluster.create_device(), 0).await).await;
-        let mut nodes = cluster.nodes.list_nodes().iter();
-        let worker = nodes.find(|node| (node.id.party, node.id.role) == (Party::Helper, NodeRole::Worker)).unwrap();
-        let mut names =
-            list_files(worker).into_iter().map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
-        let name = names.find(|name| name.starts_with("segment-")).unwrap();
-        let (epoch, hash) = name["segment-".len()..].split_once('-').unwrap();
-        let id = BlobId::Segment(SegmentId { epoch: epoch.parse().unwrap(), hash: hash.parse().unwrap() });
-        damage_all_copies(&cluster, |_, bytes| bytes[..FOREIGN_BLOCK.len()].copy_from_slice(FOREIGN_BLOCK)).await;
-        let client = cluster.nodes.get_rpc_client(Party::Leader, Role::Worker).unwrap();
-        let address = worker.rpc.advertised.to_string();
-        let read_copies = async || {
-            client.call(Side::Peer, &address, ReadDamagedCopies { id, searches_operator: false }, TIMEOUT).await
-        };
-        let copies = wait_until_ok(read_copies).await;
-        let is_leaked = copies.iter().any(|copy| copy.0.starts_with(FOREIGN_BLOCK));
-        assert!(!is_leaked, "the leader reads a foreign block of the helper's disk");
-    }
+    share_damaged_copies(&cluster, Party::Helper);
+    damage_all_copies(&cluster, insert_block).await;
+    wait_until_ok(async || {
+        ensure!(read_copies().await?.iter().any(|copy| copy.0.starts_with(FOREIGN_BLOCK)), "no copy is shared");
+        Ok(())
+    })
+    .await;
 }

@@ -13,7 +13,8 @@ use crate::support::{TestCluster, Upload};
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_retry_gets_its_original_round_or_is_rejected() {
     let cluster = TestCluster::start(2, |options| {
-        (options.parameters.max_staleness, options.retained_lists, options.retained_list_days) = (2, 6, 0)
+        options.parameters.max_staleness = 2;
+        options.parameters.options = duet_ledger::RetentionPolicy::from_counts(2, 6).into();
     })
     .await;
     let create_upload = async || cluster.create_upload(&cluster.create_device(), 0).await;

@@ -30,15 +30,10 @@ impl Fixture {
 
     async fn start_with_retention(tables: &str, retained_models: u64) -> Self {
         let directory = TempDir::new().unwrap();
-        let parameters = Parameters::new(500, MIN_ROUND_SIZE, 20);
+        let mut parameters = Parameters::new(500, MIN_ROUND_SIZE, 20);
+        parameters.options = duet_ledger::RetentionPolicy::from_counts(retained_models, 4096).into();
         let options = LocalOptions::new(PROGRAM, directory.path().join("cluster"), parameters);
-        let cluster = LocalCluster::create(LocalOptions {
-            retained_models,
-            retained_hourly_models: 0,
-            retained_daily_models: 0,
-            ..options
-        })
-        .unwrap();
+        let cluster = LocalCluster::create(options).unwrap();
         cluster.start_all().unwrap();
         cluster.wait_until_ready().await.unwrap();
         write_scenario(directory.path(), tables);
@@ -175,6 +170,6 @@ async fn a_deleted_version_fails_the_check_with_the_required_retention() {
     let fixture = Fixture::start_with_retention("", 2).await;
     let output = fixture.run_check(&fixture.run_load(0, 1));
     let text = describe_output(&output);
-    let expected = "version 0 is past retained_models; set policy.retained_models at both operators to at least 5";
+    let expected = "version 0 is past retained_models; have both operators raise `duet parameters --retained-models` to at least 5";
     assert!(!output.status.success() && text.contains(expected), "{text}");
 }

@@ -77,6 +77,7 @@ impl Storage {
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         route(self, Self::handle_store_blob)
             .merge(route(self, Self::handle_read_blob))
+            .merge(route(self, Self::handle_read_damaged_copy))
             .merge(route(self, Self::handle_read_damaged_copies))
             .merge(route(self, Self::handle_verify_copy))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use duet_control::{TIMING, WorkerId};
 use duet_ledger::BlobId;
 use duet_protocol::Payload;
@@ -14,7 +14,7 @@ use tokio::sync::{SemaphorePermit, watch};
 
 use super::Storage;
 use super::reconstruction::reconstruct_blob;
-use crate::api::ReadDamagedCopies;
+use crate::api::{ReadDamagedCopies, ReadDamagedCopy};
 use crate::worker::compute::Priority;
 use crate::worker::view::wait_for_value;
 
@@ -93,10 +93,15 @@ impl Storage {
         let permit = self.fallback_restores.acquire().await?;
         let mut copies = self.collect_damaged_copies(id).await;
         // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
-        let mut bytes = self.combine_copies(id, &copies).await;
+        let (mut bytes, mut refusal) = (self.combine_copies(id, &copies).await, String::new());
         if bytes.is_none() {
-            copies.extend(self.request_peer_copies(id).await);
-            bytes = self.combine_copies(id, &copies).await;
+            match self.request_peer_copies(id).await {
+                Ok(peer_copies) => {
+                    copies.extend(peer_copies);
+                    bytes = self.combine_copies(id, &copies).await;
+                }
+                Err(error) => refusal = format!("; the other operator sent none of its own: {error:#}"),
+            }
         }
         if let Some(bytes) = bytes {
             return Ok((bytes, permit));
@@ -106,35 +111,40 @@ impl Storage {
         if damaged_count > 0 {
             tokio::time::sleep(RECONSTRUCTION_RETRY_DELAY).await;
         }
-        bail!("from the other operator: {error}; {damaged_count} damaged copies do not determine it")
+        bail!("from the other operator: {error}; {damaged_count} damaged copies do not determine it{refusal}")
+    }
+
+    pub(super) async fn handle_read_damaged_copy(
+        self: Arc<Self>,
+        ReadDamagedCopy { id }: ReadDamagedCopy,
+    ) -> Result<Option<Payload>> {
+        let store = self.store.clone();
+        self.store.hang_detector.serve_read(async move { store.salvage(id).await }).await
     }
 
     pub(super) async fn handle_read_damaged_copies(
         self: Arc<Self>,
-        ReadDamagedCopies { id, searches_operator }: ReadDamagedCopies,
+        ReadDamagedCopies { id }: ReadDamagedCopies,
     ) -> Result<Vec<Payload>> {
-        if searches_operator {
-            return Ok(self.collect_damaged_copies(id).await);
-        }
-        let store = self.store.clone();
-        Ok(Vec::from_iter(self.store.hang_detector.serve_read(async move { store.salvage(id).await }).await?))
+        ensure!(self.identity.shares_damaged_copies, "this worker runs without --share-damaged-copies");
+        Ok(self.collect_damaged_copies(id).await)
     }
 
     /// Returns what is left of this operator's copies. A cordoned worker's counts, because a bad disk causes both.
     async fn collect_damaged_copies(&self, id: BlobId) -> Vec<Payload> {
         let holders = self.locate_blob(id).await.unwrap_or_default();
-        let request = ReadDamagedCopies { id, searches_operator: false };
         let calls = (holders.into_iter().take(MAX_COPIES_PER_OPERATOR)).map(|holder| {
-            self.network.call_cordoned_worker(Side::Own, holder, request.clone(), TIMING.attempt_timeout)
+            self.network.call_cordoned_worker(Side::Own, holder, ReadDamagedCopy { id }, TIMING.attempt_timeout)
         });
         join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 
-    async fn request_peer_copies(&self, id: BlobId) -> Vec<Payload> {
-        let Some(peer) = self.choose_peer() else { return Vec::new() };
-        let request = ReadDamagedCopies { id, searches_operator: true };
-        let copies = self.network.call_worker(Side::Peer, peer, request, 2 * TIMING.attempt_timeout).await;
-        copies.into_iter().flatten().take(MAX_COPIES_PER_OPERATOR).collect()
+    async fn request_peer_copies(&self, id: BlobId) -> Result<Vec<Payload>> {
+        let peer = self.choose_peer().context("it has no available worker")?;
+        let mut copies =
+            self.network.call_worker(Side::Peer, peer, ReadDamagedCopies { id }, 2 * TIMING.attempt_timeout).await?;
+        copies.truncate(MAX_COPIES_PER_OPERATOR);
+        Ok(copies)
     }
 
     async fn combine_copies(&self, id: BlobId, copies: &[Payload]) -> Option<Payload> {

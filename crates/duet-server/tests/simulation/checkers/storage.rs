@@ -189,8 +189,7 @@ impl StorageChecker {
 
     /// Returns the version whose publication ends the retention of the list of `version`.
     fn get_list_expiry(&self, version: Version) -> Version {
-        let max_staleness = u64::from(self.topology.deployment.get_parameters().max_staleness);
-        Version(version.0 + self.topology.policy.retained_lists.max(max_staleness + 1))
+        Version(version.0 + self.topology.deployment.get_parameters().options.retained_lists.unwrap())
     }
 
     fn require_blob(&mut self, blob: BlobId, end_version: Version) {
