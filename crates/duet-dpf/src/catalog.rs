@@ -8,6 +8,7 @@ use crate::fetch::{Answer, SELECTION_BYTES};
 use crate::positions::LeafOrder;
 use crate::prg::{Nonce, Seed};
 use crate::proof::PROOF_BYTES;
+use crate::range::DEALT_BYTES;
 use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
 use crate::slots::{SLOT_COUNT, SlotHash};
@@ -66,7 +67,7 @@ impl Catalog {
     pub fn update_secret_bytes(&self, party: Party) -> usize {
         match party {
             Party::Leader => size_of::<Seed>() + PROOF_BYTES,
-            Party::Helper => size_of::<Seed>(),
+            Party::Helper => size_of::<Seed>() + DEALT_BYTES,
         }
     }
 

@@ -1,4 +1,4 @@
-//! The operators' side of the sparsity check. `docs/keys.md` gives the argument.
+//! The operators' side of the sparsity check, and their state in both checks. `docs/keys.md` gives the argument.
 
 use std::fmt;
 
@@ -8,8 +8,9 @@ use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{ComputeWeights, EvaluateProof};
 use crate::prg::{Block, context, derive_bytes};
-use crate::proof::{DEGREE, Proof};
-use crate::{Backend, Party};
+use crate::proof::DEGREE;
+use crate::range::Comparison;
+use crate::{Backend, Error, Party, RangeAnswer, RangeChoices, UpdateKey};
 
 /// The secret point at which proofs are tested, with its table of 8 bytes a row. Phones must never learn it.
 pub struct Challenge {
@@ -45,14 +46,15 @@ impl Challenge {
     }
 
     /// `leaf_sums` are the unreduced sums of the low and the high halves of the leaf states times their weights,
-    /// with the terms that [`Proof::sibling_products`] cancels.
+    /// with the terms that the proof's `sibling_products` cancels.
     pub(crate) fn start_check(
         &self,
         backend: Backend,
-        party: Party,
-        proof: &Proof,
+        key: &UpdateKey,
         leaf_sums: [Block; 2],
+        comparison: Comparison,
     ) -> CheckState {
+        let (party, proof) = (key.party, &key.load_proof());
         let (numerators, denominator) = backend.run_kernel(EvaluateProof { proof, powers: &self.powers });
         let leading_term = if party == Party::Leader { self.powers[DEGREE] } else { 0 };
         let (sum, triple) =
@@ -63,6 +65,7 @@ impl Challenge {
             masked_factors,
             numerator: self.fold_halves(numerators),
             triple,
+            comparison,
         }
     }
 
@@ -77,10 +80,15 @@ impl fmt::Debug for Challenge {
     }
 }
 
-/// One operator's state in the check of one key, which tests `sum * denominator = numerator` on XOR shares.
+/// One operator's state in both checks of one key. It is secret, and must not leave its operator.
 ///
-/// The operators exchange [`opening`](Self::opening)s. The key is valid if and only if their results of
-/// [`finish`](Self::finish) are equal. The state is secret, and must not leave its operator.
+/// The sparsity check tests `sum * denominator = numerator` on XOR shares. The operators exchange
+/// [`opening`](Self::opening)s, and the key is well-formed if and only if their results of [`finish`](Self::finish) are equal.
+///
+/// In the range check the helper calls [`create_choices`](Self::create_choices), the leader
+/// [`answer_choices`](Self::answer_choices), and the helper [`verify_answer`](Self::verify_answer).
+///
+/// Every message is a function of the key, the challenges and the other operator's message.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct CheckState {
     is_leader: bool,
@@ -88,6 +96,7 @@ pub struct CheckState {
     masked_factors: [u64; 2],
     numerator: u64,
     triple: [u64; 3],
+    comparison: Comparison,
 }
 
 impl CheckState {
@@ -103,6 +112,21 @@ impl CheckState {
         let public_term = if self.is_leader { multiply(masked_sum, masked_denominator) } else { 0 };
         let [a, b, c] = self.triple;
         (public_term ^ multiply(masked_sum, b) ^ multiply(masked_denominator, a) ^ c ^ self.numerator).to_le_bytes()
+    }
+
+    /// Returns the helper's message in the range check.
+    pub fn create_choices(&self) -> RangeChoices {
+        self.comparison.create_choices()
+    }
+
+    /// Returns the leader's message in the range check. An error says nothing about the upload.
+    pub fn answer_choices(&self, choices: &RangeChoices) -> Result<RangeAnswer, Error> {
+        self.comparison.answer_choices(choices)
+    }
+
+    /// Returns, at the helper, whether the upload is in range.
+    pub fn verify_answer(&self, answer: &RangeAnswer) -> bool {
+        self.comparison.verify_answer(answer)
     }
 }
 

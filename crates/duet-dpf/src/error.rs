@@ -48,6 +48,9 @@ pub enum Error {
         /// The level that the word corrects; the top level is 0.
         level: usize,
     },
+    /// The operators check an upload under different secrets, limits or checked rows. It says nothing about the upload.
+    #[error("the operators' range challenges have different fingerprints")]
+    ChallengeMismatch,
     /// The answer to a fetch is not the one that the version implies. Which test failed depends on the rows.
     #[error("the fetch answer failed verification")]
     InvalidAnswer,

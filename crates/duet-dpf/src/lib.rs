@@ -61,7 +61,7 @@ pub use fetch::{
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use memory_pool::MemoryPool;
-pub use range::{CheckedRows, RangeChallenge, RangeLimits, Verdict};
+pub use range::{CheckedRows, RangeAnswer, RangeChallenge, RangeChoices, RangeLimits, Verdict};
 pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};
 pub use shares::{KeyShares, Party};
 pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};

@@ -9,10 +9,22 @@ pub(crate) struct Pool<T>(Mutex<Vec<T>>);
 impl<T: Default> Pool<T> {
     /// Runs `operation` on an idle value, or on a new one.
     pub(crate) fn lend_value<R>(&self, operation: impl FnOnce(&mut T) -> R) -> R {
-        let lock_values = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut value = lock_values().pop().unwrap_or_default();
+        let mut value = self.take_value();
         let result = operation(&mut value);
-        lock_values().push(value);
+        self.return_value(value);
         result
+    }
+
+    /// Removes an idle value, or returns a new one.
+    pub(crate) fn take_value(&self) -> T {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).pop().unwrap_or_default()
+    }
+
+    pub(crate) fn return_value(&self, value: T) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).push(value);
+    }
+
+    pub(crate) fn into_values(self) -> Vec<T> {
+        self.0.into_inner().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,7 +1,10 @@
 //! Blocks, domain separators, and the fixed-key AES generator that expands a node state.
 
+use std::ops::Range;
+
 use aes::Aes128Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use bytemuck::Pod;
 
 use crate::slots::TABLE_COUNT;
 use crate::update::LEAF_BLOCKS;
@@ -36,6 +39,10 @@ pub(crate) mod context {
     pub(crate) const RANGE_SEED: &str = "duet-dpf v3 range seed";
     pub(crate) const RANGE_KEY: &str = "duet-dpf v3 range key";
     pub(crate) const RANGE_FINGERPRINT: &str = "duet-dpf v3 range fingerprint";
+    pub(crate) const TRANSFER_SEED: &str = "duet-dpf v3 transfer seed";
+    pub(crate) const UPLOAD_SECRET: &str = "duet-dpf v3 upload secret";
+    pub(crate) const ZERO_TAG: &str = "duet-dpf v3 zero tag";
+    pub(crate) const COMPARISON_KEY: &str = "duet-dpf v3 comparison key";
 }
 
 /// Fills `output` from the concatenation of `inputs`, with BLAKE3 in key derivation mode.
@@ -48,7 +55,7 @@ pub(crate) fn derive_bytes(context: &str, inputs: &[&[u8]], output: &mut [u8]) {
 }
 
 /// Derives an AES-128 key from `input`.
-fn derive_key(context: &str, input: &[u8]) -> [u8; 16] {
+pub(crate) fn derive_key(context: &str, input: &[u8]) -> [u8; 16] {
     let mut key = [0; 16];
     derive_bytes(context, &[input], &mut key);
     key
@@ -118,12 +125,32 @@ pub(crate) fn substitute_and_shift(block: Block) -> Block {
     Block::from_le_bytes(bytes.into())
 }
 
-/// AES-128 under a public key, on [`Block`]s.
+/// AES-128 on [`Block`]s.
 pub(crate) struct Cipher(Aes128Enc);
 
 impl Cipher {
+    pub(crate) fn new(key: &[u8; 16]) -> Self {
+        Self(Aes128Enc::new(key.into()))
+    }
+
     pub(crate) fn derive(context: &str, input: &[u8]) -> Self {
-        Self(Aes128Enc::new(&derive_key(context, input).into()))
+        Self::new(&derive_key(context, input))
+    }
+
+    /// Returns the elements with `indices` of the encryption of the counters from `2^64 * stream`.
+    ///
+    /// The size of `T` divides that of a block.
+    pub(crate) fn read_stream<T: Pod>(&self, stream: u64, indices: Range<usize>) -> Vec<T> {
+        let block_length = BLOCK_BYTES / size_of::<T>();
+        let blocks = self.encrypt_counters(stream, indices.start / block_length..indices.end.div_ceil(block_length));
+        bytemuck::cast_slice(&blocks)[indices.start % block_length..][..indices.len()].to_vec()
+    }
+
+    /// Returns the encryption of `2^64 * stream + index` for each of `indices`.
+    pub(crate) fn encrypt_counters(&self, stream: u64, indices: impl Iterator<Item = usize>) -> Vec<Block> {
+        let mut blocks = Vec::from_iter(indices.map(|index| Block::from(stream) << 64 | index as Block));
+        self.encrypt(&mut blocks);
+        blocks
     }
 
     pub(crate) fn encrypt(&self, blocks: &mut [Block]) {

@@ -6,7 +6,7 @@ use crate::error::{Error, check_length};
 use crate::prg::{Nonce, Seed};
 
 /// The first byte of the public share of both kinds of key.
-pub(crate) const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
 /// The format version and the nonce of the tree.
 pub(crate) const HEADER_BYTES: usize = 1 + size_of::<Nonce>();
 

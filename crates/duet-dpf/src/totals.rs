@@ -12,15 +12,18 @@ use crate::{EMBEDDING_LANE_COUNT, Error, LANE_COUNT, Row};
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const SCALAR_LANE_COUNT: usize = LANE_COUNT - EMBEDDING_LANE_COUNT;
+const LAST_LANE: usize = LANE_COUNT - 1;
 
 /// Odd weights detect every error that is confined to one lane.
-static CHECKSUM_WEIGHTS: LazyLock<[u64; LANE_COUNT]> = LazyLock::new(|| {
+pub(crate) static CHECKSUM_WEIGHTS: LazyLock<[u64; LANE_COUNT]> = LazyLock::new(|| {
     let mut weights = [0_u64; LANE_COUNT];
     derive_bytes(context::CHECKSUM_WEIGHTS, &[], bytemuck::bytes_of_mut(&mut weights));
     weights.map(|weight| weight | 1)
 });
 
-/// The number of low bits of lanes 0 to 63 that are evaluated. Lanes 64 to 67 have at least 16.
+/// The number of low bits of lanes 0 to 63 that are evaluated. Lanes 64 to 66 have at least 16.
+///
+/// Lane 67 is evaluated only at 32 bits. At the other widths its field is zero, so the checksum fails unless the lane is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[expect(missing_docs, reason = "each variant names its number of bits")]
 pub enum Width {
@@ -41,6 +44,7 @@ impl Width {
             (i32::BITS + 1 - magnitudes.leading_zeros()).div_ceil(8) as usize
         };
         let (lane_bytes, scalar_bytes) = (count_bytes(embedding), count_bytes(scalars));
+        let scalar_bytes = if lanes[LAST_LANE] == 0 { scalar_bytes } else { size_of::<i32>() };
         let fits = |width: &Self| lane_bytes <= width.get_lane_bytes() && scalar_bytes <= width.get_scalar_bytes();
         Self::ALL.into_iter().find(fits).expect("every lane fits in 32 bits")
     }
@@ -54,6 +58,23 @@ impl Width {
     /// Returns the sizes of the checksum, of lanes 64 to 67, and of lanes 0 to 63.
     pub(crate) const fn get_field_bytes(self) -> [usize; 3] {
         [CHECKSUM_BYTES, SCALAR_LANE_COUNT * self.get_scalar_bytes(), EMBEDDING_LANE_COUNT * self.get_lane_bytes()]
+    }
+
+    /// Returns the number of low bits of `lane` that are evaluated.
+    pub const fn get_lane_bits(self, lane: usize) -> u32 {
+        match (lane, self) {
+            (..EMBEDDING_LANE_COUNT, _) => 8 * self.get_lane_bytes() as u32,
+            (LAST_LANE, Self::Bits8 | Self::Bits16) => 0,
+            _ => 8 * self.get_scalar_bytes() as u32,
+        }
+    }
+
+    /// Returns `lanes` with a zero in the one that is not evaluated.
+    fn clear_unevaluated_lane(self, mut lanes: Row) -> Row {
+        if self.get_lane_bits(LAST_LANE) == 0 {
+            lanes[LAST_LANE] = 0;
+        }
+        lanes
     }
 
     const fn get_lane_bytes(self) -> usize {
@@ -93,12 +114,13 @@ impl RowTotal {
         let (embedding_lanes, scalar_lanes) = lanes.split_at_mut(EMBEDDING_LANE_COUNT);
         lift_lanes(embedding_lanes, embedding);
         lift_lanes(scalar_lanes, scalars);
-        Self { lanes, checksum: u64::from_le_bytes(*checksum) }
+        Self { lanes: width.clear_unevaluated_lane(lanes), checksum: u64::from_le_bytes(*checksum) }
     }
 
     /// Appends the encoding at `width`, which reduces each lane modulo 2 to the power of its bits.
     pub fn encode(&self, width: Width, output: &mut Vec<u8>) {
-        let (embedding, scalars) = self.lanes.split_at(EMBEDDING_LANE_COUNT);
+        let lanes = width.clear_unevaluated_lane(self.lanes);
+        let (embedding, scalars) = lanes.split_at(EMBEDDING_LANE_COUNT);
         output.extend(self.checksum.to_le_bytes());
         for (lanes, lane_bytes) in [(scalars, width.get_scalar_bytes()), (embedding, width.get_lane_bytes())] {
             match lane_bytes {
@@ -111,11 +133,8 @@ impl RowTotal {
 
     /// Returns whether the lanes equal those of `other` in the bits that `width` evaluates.
     pub fn is_congruent(&self, other: &Self, width: Width) -> bool {
-        self.lanes.iter().zip(&other.lanes).enumerate().all(|(lane, (left, right))| {
-            let lane_bytes =
-                if lane < EMBEDDING_LANE_COUNT { width.get_lane_bytes() } else { width.get_scalar_bytes() };
-            (left ^ right).trailing_zeros() as usize >= 8 * lane_bytes
-        })
+        let mut lanes = self.lanes.iter().zip(&other.lanes).enumerate();
+        lanes.all(|(lane, (left, right))| (left ^ right).trailing_zeros() >= width.get_lane_bits(lane))
     }
 
     /// Returns the difference of the checksum and the checksum of the lanes. It is zero unless a lane wrapped, a
@@ -207,7 +226,8 @@ mod tests {
             (63, [-129, 128], Width::Bits16),
             (0, [-32_768, 32_767], Width::Bits16),
             (64, [-32_768, 32_767], Width::Bits8),
-            (67, [-32_769, 32_768], Width::Bits32),
+            (66, [-32_769, 32_768], Width::Bits32),
+            (67, [-1, 1], Width::Bits32),
             (5, [i32::MIN, 32_768], Width::Bits32),
         ];
         for (lane, values, expected) in cases {
@@ -225,9 +245,12 @@ mod tests {
             values in prop::array::uniform::<_, LANE_COUNT>(any::<i32>()),
             share in prop::collection::vec(any::<u8>(), Width::Bits32.get_total_bytes()),
             shift in 0..32,
+            has_last_lane: bool,
             width in prop::sample::select(&Width::ALL),
         ) {
-            let total = RowTotal::new(values.map(|value| value >> shift));
+            let mut lanes = values.map(|value| value >> shift);
+            lanes[LAST_LANE] *= i32::from(has_last_lane);
+            let total = RowTotal::new(lanes);
             let share = &share[..width.get_total_bytes()];
             let mut opened = encode_total(&total, width);
             combine_totals(&[None, Some(width)], &mut opened, Sign::Plus, share).unwrap();
@@ -241,10 +264,10 @@ mod tests {
     #[test]
     fn lanes_carry_nothing_into_their_neighbors() {
         for width in Width::ALL {
-            let mut sum = encode_total(&RowTotal::new([-1; LANE_COUNT]), width);
-            let addend = encode_total(&RowTotal::new([3; LANE_COUNT]), width);
+            let create_total = |value: i32| RowTotal::new(width.clear_unevaluated_lane([value; LANE_COUNT]));
+            let (mut sum, addend) = (encode_total(&create_total(-1), width), encode_total(&create_total(3), width));
             combine_totals(&[Some(width)], &mut sum, Sign::Plus, &addend).unwrap();
-            assert!(RowTotal::decode(width, &sum) == RowTotal::new([2; LANE_COUNT]));
+            assert!(RowTotal::decode(width, &sum) == create_total(2));
             assert!(combine_totals(&[Some(width)], &mut sum, Sign::Plus, &addend[1..]).is_err());
         }
     }

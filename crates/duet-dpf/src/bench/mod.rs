@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use serde::Serialize;
 
-use self::update::{choose_sparse_width, choose_typical_width};
+use self::update::{LIMITS, choose_sparse_width, choose_typical_checked_rows, choose_typical_width};
 use crate::kernels::EncryptBlocks;
 use crate::{
-    Backend, Catalog, Error, Evaluator, FetchDecoder, KeyShares, MAX_ROWS, Party, Row, Width, generate_fetch,
-    generate_update,
+    Backend, Catalog, CheckedRows, Error, Evaluator, FetchDecoder, KeyShares, LANE_COUNT, MAX_ROWS, Party, Row, Width,
+    generate_fetch, generate_update,
 };
 
 /// A busy server's typical batches. They are below the kernels' limits, because it evaluates requests as they arrive.
@@ -33,9 +33,11 @@ const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 /// and is the median over all threads.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    /// The first pass of a round, which includes the sparsity check. 6.5% of the rows have 16 bits, 0.1% have 32, and the
-    /// others have 8. Every pass has batches of `batch_size` keys.
+    /// The first pass of a round, which includes both checks. 6.5% of the rows have 16 bits, 0.1% have 32, and the others
+    /// have 8. One row in 64 is checked publicly, beside the secret sample. Every pass has batches of `batch_size` keys.
     pub update_ns_per_row: f64,
+    /// The same, with every row checked in all lanes.
+    pub update_all_checked_ns_per_row: f64,
     /// The first pass, with every row at 8 bits.
     pub update_8_bit_ns_per_row: f64,
     /// The first pass, with every row at 16 bits.
@@ -44,7 +46,7 @@ pub struct Report {
     pub update_32_bit_ns_per_row: f64,
     /// A further pass over 1% of the rows at 32 bits, for each row of the catalog.
     pub sparse_pass_ns_per_row: f64,
-    /// The sparsity check alone, which a server runs only if it cannot evaluate an upload on arrival.
+    /// The checks alone, which a server runs only if it cannot evaluate an upload on arrival.
     pub verify_ns_per_row: f64,
     /// Fetch answer, in batches of `fetch_batch_size` keys.
     pub fetch_ns_per_row: f64,
@@ -82,21 +84,24 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         |_| Benchmark { evaluator: &evaluator, phones: Vec::new(), block_samples_ns: RefCell::default() };
     let mut benchmarks: Vec<_> = (0..thread_count.get()).map(create_benchmark).collect();
     let keygen_ns = measure_median(&mut benchmarks, Benchmark::generate_phones)?;
-    let mut measure_pass = |choose_width: &dyn Fn(usize) -> Option<Width>| {
+    let checked_rows = &choose_typical_checked_rows(row_count);
+    let mut measure_pass = |choose_width: &dyn Fn(usize) -> Option<Width>, checked_rows: &CheckedRows| {
         let layout = Arc::new(evaluator.create_layout((0..row_count as usize).map(choose_width).collect()));
-        measure_median(&mut benchmarks, |benchmark| benchmark.measure_pass(&layout))
+        measure_median(&mut benchmarks, |benchmark| benchmark.measure_pass(&layout, checked_rows))
     };
-    let update_ns_per_row = measure_pass(&choose_typical_width)?;
-    let update_8_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits8))?;
-    let update_16_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits16))?;
-    let update_32_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits32))?;
-    let sparse_pass_ns_per_row = measure_pass(&choose_sparse_width)?;
-    let verify_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_checks)?;
+    let update_ns_per_row = measure_pass(&choose_typical_width, checked_rows)?;
+    let update_all_checked_ns_per_row = measure_pass(&choose_typical_width, &CheckedRows::All)?;
+    let update_8_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits8), checked_rows)?;
+    let update_16_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits16), checked_rows)?;
+    let update_32_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits32), checked_rows)?;
+    let sparse_pass_ns_per_row = measure_pass(&choose_sparse_width, checked_rows)?;
+    let verify_ns_per_row = measure_median(&mut benchmarks, |benchmark| benchmark.measure_checks(checked_rows))?;
     let fetch_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_fetches)?;
     let aes_block_ns =
         find_median(benchmarks.into_iter().flat_map(|benchmark| benchmark.block_samples_ns.into_inner()).collect());
     Ok(Report {
         update_ns_per_row,
+        update_all_checked_ns_per_row,
         update_8_bit_ns_per_row,
         update_16_bit_ns_per_row,
         update_32_bit_ns_per_row,
@@ -147,7 +152,10 @@ impl Benchmark<'_> {
         for _ in 0..UPDATE_KEY_COUNT.max(FETCH_KEY_COUNT) {
             let sample = rand::seq::index::sample(rng, row_count, row_count.min(MAX_ROWS));
             let indices: Vec<u32> = sample.iter().map(|index| index as u32).collect();
-            let rows: Vec<(u32, Row)> = indices.iter().map(|&row| (row, rng.random())).collect();
+            let mut sample_lane =
+                |lane| if lane + 1 < LANE_COUNT { rng.random_range(0..=LIMITS.bias as i32) } else { 0 };
+            let rows: Vec<(u32, Row)> =
+                indices.iter().map(|&row| (row, std::array::from_fn(&mut sample_lane))).collect();
             let start = Instant::now();
             let (fetch, decoder) = generate_fetch(catalog, &indices, rng)?;
             let (update, _) = generate_update(catalog, &rows, rng)?;

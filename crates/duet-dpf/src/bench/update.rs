@@ -1,12 +1,24 @@
-//! Times the passes over update keys, and the sparsity check.
+//! Times the passes over update keys, and both checks.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use super::{Benchmark, PARTIES, Phone, Samples, UPDATE_KEY_COUNT, list_repetitions, verify_result};
 use crate::{
-    Accumulator, CheckState, Error, Layout, Party, RowTotal, Sign, TILE_ROWS, UpdateKey, Width, combine_totals,
+    Accumulator, CheckState, CheckedRows, Error, Layout, Party, RangeChallenge, RangeLimits, RowTotal, Sign, TILE_ROWS,
+    UpdateKey, Width, combine_totals,
 };
+
+/// The benchmark's rows are within these limits.
+pub(super) const LIMITS: RangeLimits =
+    RangeLimits { embedding_norm: 8 << 16, bias: 1 << 16, count: 1 << 16, activity: 1 << 16 };
+/// One row in this many is checked publicly.
+const PUBLIC_ROW_PERIOD: usize = 64;
+
+/// Returns the checked rows of a large catalog.
+pub(super) fn choose_typical_checked_rows(row_count: u32) -> CheckedRows {
+    CheckedRows::Sampled { public_rows: (0..row_count).step_by(PUBLIC_ROW_PERIOD).collect() }
+}
 
 /// Returns the width of `row` in a typical first pass.
 pub(super) fn choose_typical_width(row: usize) -> Option<Width> {
@@ -24,7 +36,8 @@ pub(super) fn choose_sparse_width(row: usize) -> Option<Width> {
 
 impl Benchmark<'_> {
     /// Times a first pass if `layout` selects every row, and a further pass otherwise.
-    pub(super) fn measure_pass(&self, layout: &Arc<Layout>) -> Samples {
+    pub(super) fn measure_pass(&self, layout: &Arc<Layout>, checked_rows: &CheckedRows) -> Samples {
+        let range_challenge = self.create_range_challenge(checked_rows);
         let is_first_pass = !layout.get_widths().contains(&None);
         let challenge = is_first_pass.then(|| self.evaluator.prepare_challenge(&rand::random()));
         let create_accumulator =
@@ -40,7 +53,7 @@ impl Benchmark<'_> {
                     self.evaluator.accumulate(keys, Sign::Plus, accumulator);
                     return Vec::new();
                 };
-                self.evaluator.accumulate_and_check(challenge, keys, accumulator)
+                self.evaluator.check_keys(challenge, &attach_challenge(keys, &range_challenge), Some(accumulator))
             })?;
             for &(row, lanes) in self.phones[..UPDATE_KEY_COUNT].iter().flat_map(|phone| &phone.rows) {
                 let Some(width) = layout.get_widths()[row as usize] else { continue };
@@ -54,18 +67,25 @@ impl Benchmark<'_> {
         Ok(samples)
     }
 
-    pub(super) fn measure_checks(&mut self) -> Samples {
+    pub(super) fn measure_checks(&self, checked_rows: &CheckedRows) -> Samples {
+        let range_challenge = self.create_range_challenge(checked_rows);
         let challenge = self.evaluator.prepare_challenge(&rand::random());
         // The first call builds a table.
-        self.evaluator.start_checks(&challenge, &[]);
+        self.evaluator.check_keys(&challenge, &[], None);
         let mut samples = Vec::new();
         for _ in list_repetitions() {
-            self.time_both_parties(&mut samples, |_, keys| self.evaluator.start_checks(&challenge, keys))?;
+            self.time_both_parties(&mut samples, |_, keys| {
+                self.evaluator.check_keys(&challenge, &attach_challenge(keys, &range_challenge), None)
+            })?;
         }
         Ok(samples)
     }
 
-    /// Times the decoding of a batch and `evaluate` for each party, and verifies the checks that `evaluate` starts.
+    fn create_range_challenge(&self, checked_rows: &CheckedRows) -> RangeChallenge {
+        RangeChallenge::new(self.evaluator.catalog(), &rand::random(), Some(LIMITS), checked_rows)
+    }
+
+    /// Times the decoding of a batch and `evaluate` for each party, and half of the messages of the checks that it starts.
     fn time_both_parties(
         &self,
         samples: &mut Vec<f64>,
@@ -80,9 +100,23 @@ impl Benchmark<'_> {
                 keys.map(|keys| evaluate(party, &Vec::from_iter(&keys)))
             })
         });
-        let is_valid = |(a, b): (CheckState, CheckState)| a.finish(&b.opening()) == b.finish(&a.opening());
-        verify_result("sparsity check", leader?.into_iter().zip(helper?).all(is_valid))
+        let is_valid = |(leader, helper): (CheckState, CheckState)| {
+            leader.finish(&helper.opening()) == helper.finish(&leader.opening())
+                && leader.answer_choices(&helper.create_choices()).is_ok_and(|answer| helper.verify_answer(&answer))
+        };
+        let (mut states, mut message_samples) = (leader?.into_iter().zip(helper?), Vec::new());
+        let are_valid =
+            self.time_per_row(PARTIES.len() * UPDATE_KEY_COUNT, &mut message_samples, || states.all(is_valid));
+        samples.iter_mut().rev().take(PARTIES.len()).for_each(|sample| *sample += message_samples[0]);
+        verify_result("check", are_valid)
     }
+}
+
+fn attach_challenge<'a>(
+    keys: &[&'a UpdateKey],
+    challenge: &'a RangeChallenge,
+) -> Vec<(&'a UpdateKey, &'a RangeChallenge)> {
+    keys.iter().map(|&key| (key, challenge)).collect()
 }
 
 /// Fails unless the leader's totals minus the helper's are `expected`, and zero in all other rows.

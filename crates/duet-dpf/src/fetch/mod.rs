@@ -107,7 +107,7 @@ impl FetchKey {
     fn get_parts(&self) -> KeyParts<'_> {
         let Self { party, nonce, root, tree, selection_words } = self;
         let leaf_keys = derive_round_keys(context::SELECTION_KEY, nonce);
-        KeyParts { party: *party, nonce, root, tree, leaf_keys, leaf_words: selection_words }
+        KeyParts { party: *party, nonce, root, tree, leaf_keys, leaf_words: selection_words, is_version_2: false }
     }
 }
 

@@ -20,7 +20,10 @@ pub use backends::Backend;
 pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan, WINDOW_ROWS};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
-pub(crate) use update::{Chunk, EvaluateChunk, Location, ReadTotals, TILE_LEAVES};
+pub(crate) use update::{
+    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, ReadTotals, StartComparisons, TILE_LEAVES,
+    count_bucket_blocks, create_leaf_entry,
+};
 use vector::Vector;
 
 /// A computation with its arguments, which [`Backend::run_kernel`] runs on the back end's vector type.

@@ -62,6 +62,13 @@ pub(crate) trait Vector: Pod {
     fn splat_half(half: u64) -> Self;
     /// Adds the integers of `BYTES` bytes, which is 1, 2, 4 or 8.
     fn add_integers<const BYTES: usize>(self, other: Self) -> Self;
+    /// Returns the low 32 bits of the product of each two lanes.
+    fn multiply_lanes(self, other: Self) -> Self;
+    /// Returns lane 0 of every block, then lane 1 of every block, and so on.
+    #[inline(always)]
+    fn transpose_lanes(self) -> Self {
+        self
+    }
     /// Within each block, alternates the integers of `BYTES` bytes of both vectors: first of their low halves, then of
     /// their high halves. `BYTES` is 1, 2, 4 or 8.
     fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2];

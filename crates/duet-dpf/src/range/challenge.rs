@@ -3,12 +3,10 @@
 use std::fmt;
 use std::ops::Range;
 
-use bytemuck::Pod;
-
 use super::RangeLimits;
 use super::buckets::{ProjectionWeights, RowSecret};
 use super::limits::{ACTIVITY_TABLES, Interval, PROJECTION_COUNT};
-use crate::prg::{BLOCK_BYTES, Block, Cipher, context, derive_bytes};
+use crate::prg::{Cipher, context, derive_bytes};
 use crate::{Catalog, TILE_ROWS};
 
 /// The secret sample has one of each run of this many positions.
@@ -46,14 +44,13 @@ pub struct RangeChallenge {
     pub(super) offsets: Vec<u32>,
 }
 
-/// The pseudorandom sequences of a challenge. Each is AES in counter mode, with this number in the upper half.
-#[derive(Clone, Copy)]
-enum Stream {
-    ActivityBuckets = 0,
-    Sample = 1,
-    RowSecrets = 2,
-    Weights = 3,
-    Offsets = 4,
+/// The pseudorandom sequences of a challenge; see [`Cipher::read_stream`].
+mod stream {
+    pub(super) const ACTIVITY_BUCKETS: u64 = 0;
+    pub(super) const SAMPLE: u64 = 1;
+    pub(super) const ROW_SECRETS: u64 = 2;
+    pub(super) const WEIGHTS: u64 = 3;
+    pub(super) const OFFSETS: u64 = 4;
 }
 
 impl RangeChallenge {
@@ -73,12 +70,12 @@ impl RangeChallenge {
         let cipher = Cipher::derive(context::RANGE_KEY, &seed);
         let mut weights: Box<ProjectionWeights> = Box::new(bytemuck::Zeroable::zeroed());
         let lane_weights = weights.as_flattened_mut().as_flattened_mut();
-        let bytes: Vec<u8> = read_stream(&cipher, Stream::Weights, 0..lane_weights.len());
+        let bytes: Vec<u8> = cipher.read_stream(stream::WEIGHTS, 0..lane_weights.len());
         for (weight, byte) in lane_weights.iter_mut().zip(bytes) {
             *weight = WEIGHTS[usize::from(byte) % WEIGHTS.len()] as u32;
         }
         let intervals = limits.map_or(Vec::new(), |limits| limits.list_intervals());
-        let offsets = read_stream(&cipher, Stream::Offsets, 0..PROJECTION_COUNT);
+        let offsets = cipher.read_stream(stream::OFFSETS, 0..PROJECTION_COUNT);
         Self { catalog: catalog.clone(), seed, limits, public_positions, cipher, weights, intervals, offsets }
     }
 
@@ -89,9 +86,17 @@ impl RangeChallenge {
         fingerprint
     }
 
+    pub(crate) fn has_limits(&self) -> bool {
+        self.limits.is_some()
+    }
+
+    pub(crate) fn get_row_count(&self) -> usize {
+        self.catalog.row_count() as usize
+    }
+
     /// Returns the bucket of each of `positions` in each table of activities.
     pub(crate) fn list_activity_buckets(&self, positions: Range<usize>) -> Vec<[u8; ACTIVITY_TABLES]> {
-        read_stream(&self.cipher, Stream::ActivityBuckets, positions)
+        self.cipher.read_stream(stream::ACTIVITY_BUCKETS, positions)
     }
 
     /// Returns the checked ones of `positions` in ascending order, each with its secret.
@@ -100,7 +105,7 @@ impl RangeChallenge {
             None => Vec::from_iter(positions),
             Some(public_positions) => {
                 let runs = positions.start / SAMPLE_PERIOD..positions.end.div_ceil(SAMPLE_PERIOD);
-                let sample = (runs.clone().zip(read_stream::<u8>(&self.cipher, Stream::Sample, runs)))
+                let sample = (runs.clone().zip(self.cipher.read_stream::<u8>(stream::SAMPLE, runs)))
                     .map(|(run, byte)| run * SAMPLE_PERIOD + usize::from(byte) % SAMPLE_PERIOD);
                 let [start, end] = [positions.start, positions.end]
                     .map(|bound| public_positions.partition_point(|&position| (position as usize) < bound));
@@ -111,9 +116,7 @@ impl RangeChallenge {
                 checked_positions
             }
         };
-        let mut blocks =
-            Vec::from_iter(checked_positions.iter().map(|&position| create_counter(Stream::RowSecrets, position)));
-        self.cipher.encrypt(&mut blocks);
+        let blocks = self.cipher.encrypt_counters(stream::ROW_SECRETS, checked_positions.iter().copied());
         checked_positions.into_iter().zip(blocks.into_iter().map(|block| RowSecret(block.to_le_bytes()))).collect()
     }
 }
@@ -130,17 +133,4 @@ fn list_sorted_positions(catalog: &Catalog, rows: &[u32]) -> Vec<u32> {
     positions.sort_unstable();
     positions.dedup();
     positions
-}
-
-/// Returns the elements of `stream` with `indices`. The size of `T` divides that of a block.
-fn read_stream<T: Pod>(cipher: &Cipher, stream: Stream, indices: Range<usize>) -> Vec<T> {
-    let block_length = BLOCK_BYTES / size_of::<T>();
-    let counters = indices.start / block_length..indices.end.div_ceil(block_length);
-    let mut blocks = Vec::from_iter(counters.map(|index| create_counter(stream, index)));
-    cipher.encrypt(&mut blocks);
-    bytemuck::cast_slice(&blocks)[indices.start % block_length..][..indices.len()].to_vec()
-}
-
-fn create_counter(stream: Stream, index: usize) -> Block {
-    (stream as Block) << 64 | index as Block
 }

@@ -1,23 +1,21 @@
-//! The operators' entry point for update keys, which distributes the chunks of a layout over threads.
+//! The operators' entry point for update keys, which divides them into batches.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fmt, io};
 
-use rayon::prelude::*;
-
+use super::batch::{Batch, BatchChallenges, Buffers};
 use super::layout::TreeIndex;
 use super::{Accumulator, Layout, UpdateKey};
-use crate::huge_pages::MappedBlocks;
-use crate::kernels::{Chunk, EvaluateChunk, GroupFormat, KeyKind, PackKeys};
+use crate::kernels::{GroupFormat, KeyKind};
 use crate::memory_pool::MemoryPool;
-use crate::pool::Pool;
-use crate::prg::Block;
-use crate::{Backend, Catalog, Challenge, CheckState, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width};
+use crate::{
+    Backend, Catalog, Challenge, CheckState, CheckedRows, RangeChallenge, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width,
+};
 
 /// Evaluates update keys over the rows of one catalog. Build it once and share it between threads.
 ///
 /// Its methods expect keys that were decoded for the same catalog. No branch and no memory address depends on a seed or
-/// a control bit.
+/// a control bit. The addresses of the range check's buckets depend on its challenge.
 pub struct Evaluator {
     catalog: Catalog,
     backend: Backend,
@@ -25,8 +23,7 @@ pub struct Evaluator {
     /// Selects every row, for checks without an accumulator. It is that of the last check with one, to save its memory.
     check_layout: Mutex<Option<Arc<Layout>>>,
     memory_pool: Arc<MemoryPool>,
-    packed_keys: Pool<MappedBlocks>,
-    node_states: Pool<MappedBlocks>,
+    buffers: Buffers,
 }
 
 impl Evaluator {
@@ -42,8 +39,7 @@ impl Evaluator {
             backend,
             tree_index: OnceLock::new(),
             check_layout: Mutex::default(),
-            packed_keys: Pool::default(),
-            node_states: Pool::default(),
+            buffers: Buffers::default(),
         }
     }
 
@@ -75,9 +71,7 @@ impl Evaluator {
     /// If `widths` does not have one element for each row of the catalog.
     pub fn create_layout(&self, widths: Vec<Option<Width>>) -> Layout {
         self.assert_row_count("widths", widths.len());
-        let index = self.tree_index.get_or_init(|| TreeIndex::new(&self.catalog));
-        let format = GroupFormat::new(&self.catalog, KeyKind::Update, self.backend);
-        Layout::new(format, index, widths, self.memory_pool.clone())
+        Layout::new(self.create_format(), self.get_tree_index(), widths, self.memory_pool.clone())
     }
 
     /// Returns the sum of the shares of `keys` for every row at 32 bits, which is the simplest way to evaluate a few keys.
@@ -94,94 +88,89 @@ impl Evaluator {
     /// Up to 4 keys share a vector, so a batch costs as much as the next multiple of 4.
     pub fn accumulate(&self, keys: &[&UpdateKey], sign: Sign, accumulator: &mut Accumulator) {
         self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
+        let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         for keys in keys.chunks(UPDATE_BATCH_SIZE) {
-            self.evaluate_batch(keys, accumulator.split_chunks(), Some(sign), None);
+            let (groups, chunks) = (keys.chunks(format.get_key_count()).collect(), accumulator.split_chunks());
+            Batch { backend, format, buffers, groups, chunks, sign: Some(sign) }.accumulate();
         }
     }
 
-    /// Adds the shares of `keys` to `accumulator` and starts their sparsity checks, in one expansion of each tree.
+    /// Starts both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
+    /// `rayon` thread pool. Only keys with the same range challenge share a vector.
     ///
     /// # Panics
-    /// If the layout of `accumulator` does not select every row.
+    /// If the layout of `accumulator` does not select every row, or a key has format version 2.
+    pub fn check_keys(
+        &self,
+        challenge: &Challenge,
+        keys: &[(&UpdateKey, &RangeChallenge)],
+        mut accumulator: Option<&mut Accumulator>,
+    ) -> Vec<CheckState> {
+        self.assert_row_count("challenge", challenge.get_row_count());
+        for (key, range_challenge) in keys {
+            assert!(!key.is_version_2(), "a key of format version 2 cannot be checked");
+            self.assert_row_count("range challenge", range_challenge.get_row_count());
+        }
+        let layout = self.select_check_layout(accumulator.as_deref());
+        let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
+        let mut order = Vec::from_iter(0..keys.len());
+        order.sort_by_key(|&index| std::ptr::from_ref(keys[index].1));
+        let runs = order.chunk_by(|&a, &b| std::ptr::eq(keys[a].1, keys[b].1));
+        let groups: Vec<(Vec<&UpdateKey>, &RangeChallenge)> = (runs.flat_map(|run| run.chunks(format.get_key_count())))
+            .map(|group| (group.iter().map(|&index| keys[index].0).collect(), keys[group[0]].1))
+            .collect();
+        let leaf_candidates = self.get_tree_index().get_leaf_candidates();
+        let check_batch = |groups: &[(Vec<&UpdateKey>, &RangeChallenge)]| {
+            let (groups, ranges) = groups.iter().map(|(keys, challenge)| (keys.as_slice(), *challenge)).unzip();
+            let (chunks, sign) = match &mut accumulator {
+                Some(accumulator) => (accumulator.split_chunks(), Some(Sign::Plus)),
+                None => (layout.chunks.iter().map(|chunk| (chunk, &mut [][..])).collect(), None),
+            };
+            let challenges = BatchChallenges { sparsity: challenge, ranges, leaf_candidates };
+            Batch { backend, format, buffers, groups, chunks, sign }.check_keys(&challenges)
+        };
+        let states = groups.chunks(UPDATE_BATCH_SIZE / format.get_key_count()).flat_map(check_batch);
+        let mut states = Vec::from_iter(order.into_iter().zip(states));
+        states.sort_by_key(|(index, _)| *index);
+        states.into_iter().map(|(_, state)| state).collect()
+    }
+
+    /// Like [`check_keys`](Self::check_keys) with an accumulator, without a range check.
     pub fn accumulate_and_check(
         &self,
         challenge: &Challenge,
         keys: &[&UpdateKey],
         accumulator: &mut Accumulator,
     ) -> Vec<CheckState> {
-        self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
-        assert!(accumulator.get_layout().selects_every_row, "the sparsity check needs a layout with every row");
-        *self.lock_check_layout() = Some(accumulator.get_layout().clone());
-        let check_batch =
-            |keys| self.evaluate_batch(keys, accumulator.split_chunks(), Some(Sign::Plus), Some(challenge));
-        keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
+        let range_challenge = RangeChallenge::new(&self.catalog, &[0; 32], None, &CheckedRows::All);
+        self.check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), Some(accumulator))
     }
 
-    /// Starts the sparsity check of each key, on the current `rayon` thread pool.
+    /// Like [`check_keys`](Self::check_keys) without an accumulator, without a range check.
     pub fn start_checks(&self, challenge: &Challenge, keys: &[&UpdateKey]) -> Vec<CheckState> {
+        let range_challenge = RangeChallenge::new(&self.catalog, &[0; 32], None, &CheckedRows::All);
+        self.check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), None)
+    }
+
+    /// Returns the layout of `accumulator`, or any layout with every row.
+    fn select_check_layout(&self, accumulator: Option<&Accumulator>) -> Arc<Layout> {
+        if let Some(layout) = accumulator.map(Accumulator::get_layout) {
+            self.assert_row_count("accumulator", layout.get_widths().len());
+            assert!(layout.selects_every_row, "the sparsity check needs a layout with every row");
+            return self.lock_check_layout().insert(layout.clone()).clone();
+        }
         let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.catalog.row_count() as usize]);
         let layout = self.lock_check_layout().clone();
         let layout = layout.unwrap_or_else(|| Arc::new(create_layout()));
-        self.lock_check_layout().get_or_insert(layout.clone());
-        let list_chunks = || layout.chunks.iter().map(|chunk| (chunk, &mut [][..])).collect();
-        let check_batch = |keys| self.evaluate_batch(keys, list_chunks(), None, Some(challenge));
-        keys.chunks(UPDATE_BATCH_SIZE).flat_map(check_batch).collect()
+        self.lock_check_layout().get_or_insert(layout).clone()
     }
 
-    /// Changes the totals of `chunks` if there is a `sign`, and returns the checks if there is a `challenge`.
-    fn evaluate_batch(
-        &self,
-        keys: &[&UpdateKey],
-        chunks: Vec<(&Chunk, &mut [u8])>,
-        sign: Option<Sign>,
-        challenge: Option<&Challenge>,
-    ) -> Vec<CheckState> {
-        let weights = challenge.map(|challenge| {
-            self.assert_row_count("challenge", challenge.get_row_count());
-            challenge.get_weight_pairs()
-        });
-        let (backend, key_count) = (self.backend, keys.len());
-        let format = &GroupFormat::new(&self.catalog, KeyKind::Update, backend);
-        let parts = Vec::from_iter(keys.iter().map(|key| key.get_parts()));
-        let create_sums = || vec![[0; 2]; key_count];
-        let leaf_sums = self.packed_keys.lend_value(|memory| {
-            let groups = memory.reserve(format.count_batch_blocks(key_count));
-            (groups.par_chunks_mut(format.count_group_blocks()).zip(parts.par_chunks(format.get_key_count())))
-                .for_each(|(group, keys)| backend.run_kernel(PackKeys { format, keys, group }));
-            let evaluate_chunk =
-                |mut leaf_sums: Vec<[Block; 2]>, ((chunk, totals), next_chunk): ((&Chunk, &mut [u8]), &Chunk)| {
-                    self.node_states.lend_value(|states| {
-                        let (totals, leaf_sums) = (sign.map(|sign| (sign, totals)), &mut leaf_sums);
-                        backend.run_kernel(EvaluateChunk {
-                            format,
-                            groups,
-                            chunk,
-                            next_chunk,
-                            states,
-                            totals,
-                            weights,
-                            leaf_sums,
-                        });
-                    });
-                    leaf_sums
-                };
-            let next_chunks: Vec<&Chunk> =
-                chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk).collect();
-            chunks.into_par_iter().zip(next_chunks).fold(create_sums, evaluate_chunk).reduce(
-                create_sums,
-                |mut sums, other_sums| {
-                    sums.as_flattened_mut()
-                        .iter_mut()
-                        .zip(other_sums.as_flattened())
-                        .for_each(|(sum, other)| *sum ^= other);
-                    sums
-                },
-            )
-        });
-        let Some(challenge) = challenge else { return Vec::new() };
-        let start_check =
-            |(key, sums): (&&UpdateKey, _)| challenge.start_check(backend, key.party, &key.load_proof(), sums);
-        keys.iter().zip(leaf_sums).map(start_check).collect()
+    fn create_format(&self) -> GroupFormat<'_> {
+        GroupFormat::new(&self.catalog, KeyKind::Update, self.backend)
+    }
+
+    fn get_tree_index(&self) -> &TreeIndex {
+        self.tree_index.get_or_init(|| TreeIndex::new(&self.catalog))
     }
 
     fn lock_check_layout(&self) -> MutexGuard<'_, Option<Arc<Layout>>> {

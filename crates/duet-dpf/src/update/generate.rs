@@ -11,12 +11,13 @@ use super::LEAF_BLOCKS;
 use super::payload::{decode_expansion, encode_payload};
 use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::Proof;
+use crate::range::deal_transfers;
 use crate::shares::HEADER_BYTES;
 use crate::slots::Placement;
 use crate::tree::{StatePair, find_placement, list_positions};
 use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree, field};
 
-/// Generates the key that adds each value in `rows` to its row, with their checksums and the sparsity proof.
+/// Generates the key that adds each value in `rows` to its row, with their checksums and what both checks need.
 ///
 /// Also returns the rows that the key omits because they have no slot assignment, which happens to fewer than
 /// one key in 2^38.
@@ -98,7 +99,8 @@ fn build_update(
     let leader_proof = proof.subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
     let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof)].concat();
     let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| find_placement(leaves, *position).is_none());
-    let shares = KeyShares { public_share, leader_share, helper_share: roots[1].to_vec() };
+    let helper_share = [&roots[1][..], &deal_transfers(&nonce, &roots)].concat();
+    let shares = KeyShares { public_share, leader_share, helper_share };
     Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
 }
 

@@ -11,10 +11,14 @@ use crate::{Catalog, Error, Party};
 
 const PAYLOADS_OFFSET: usize = size_of::<Seed>() + size_of::<Nonce>();
 
+/// Its keys have no oblivious transfers, and only the low half of lane 66 in their head block.
+const PREVIOUS_VERSION: u8 = 2;
+
 /// One operator's validated update key. Its words stay encoded, because the kernels interleave several keys.
 pub struct UpdateKey {
     pub(crate) party: Party,
-    /// The root, the tree's nonce, the payloads, the tree, the leaves' nonce, and for the leader its proof share.
+    version: u8,
+    /// The root, the tree's nonce, the payloads, the tree, the leaves' nonce, and the correlations.
     bytes: Vec<u8>,
     tree_range: Range<usize>,
 }
@@ -22,27 +26,42 @@ pub struct UpdateKey {
 impl UpdateKey {
     /// Decodes the shares that `party` received. Only their version and their sizes can be invalid.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
-        let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.update_public_bytes())?;
-        let (root, proof) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
-        let shape = catalog.update_shape();
-        let (leaf_nonce, payloads) = body[shape.count_packed_bytes()..].split_at(size_of::<Nonce>());
-        let tree_offset = PAYLOADS_OFFSET + payloads.len();
-        let tree_range = tree_offset..tree_offset + shape.encoded_bytes();
-        let mut bytes = Vec::with_capacity(tree_range.end + leaf_nonce.len() + proof.len());
-        [root, nonce, payloads].iter().for_each(|part| bytes.extend_from_slice(part));
-        shape.unpack_tree(body, &mut bytes);
-        [leaf_nonce, proof].iter().for_each(|part| bytes.extend_from_slice(part));
-        Ok(Self { party, bytes, tree_range })
+        Self::decode_version(catalog, party, FORMAT_VERSION, public_share, secret_share)
     }
 
-    /// Decodes the shares of an upload that has passed its checks, in this release or with format version 2.
+    /// Like [`decode`](Self::decode), but also accepts format version 2, whose keys can be summed and not checked.
     pub fn decode_stored(
         catalog: &Catalog,
         party: Party,
         public_share: &[u8],
         secret_share: &[u8],
     ) -> Result<Self, Error> {
-        Self::decode(catalog, party, public_share, secret_share)
+        let version = if public_share.first() == Some(&PREVIOUS_VERSION) { PREVIOUS_VERSION } else { FORMAT_VERSION };
+        Self::decode_version(catalog, party, version, public_share, secret_share)
+    }
+
+    fn decode_version(
+        catalog: &Catalog,
+        party: Party,
+        version: u8,
+        public_share: &[u8],
+        secret_share: &[u8],
+    ) -> Result<Self, Error> {
+        let (nonce, body) = decode_header(version, public_share, catalog.update_public_bytes())?;
+        let secret_bytes = match version {
+            PREVIOUS_VERSION => Self::count_version_2_secret_bytes(party),
+            _ => catalog.update_secret_bytes(party),
+        };
+        let (root, correlations) = decode_root(secret_share, secret_bytes)?;
+        let shape = catalog.update_shape();
+        let (leaf_nonce, payloads) = body[shape.count_packed_bytes()..].split_at(size_of::<Nonce>());
+        let tree_offset = PAYLOADS_OFFSET + payloads.len();
+        let tree_range = tree_offset..tree_offset + shape.encoded_bytes();
+        let mut bytes = Vec::with_capacity(tree_range.end + leaf_nonce.len() + correlations.len());
+        [root, nonce, payloads].iter().for_each(|part| bytes.extend_from_slice(part));
+        shape.unpack_tree(body, &mut bytes);
+        [leaf_nonce, correlations].iter().for_each(|part| bytes.extend_from_slice(part));
+        Ok(Self { party, version, bytes, tree_range })
     }
 
     /// Returns the size of the secret share of `party` in format version 2. The public share has today's size.
@@ -53,7 +72,8 @@ impl UpdateKey {
     /// Returns the key's memory, so that a test can simulate a hardware error.
     ///
     /// Bytes 0 to 15 are the root, which every row depends on, and bytes 16 to 31 the nonce. Then follow the payloads
-    /// of 280 bytes, which the sparsity check does not cover, the tree, the leaves' nonce and the leader's proof share.
+    /// of 280 bytes, which the sparsity check does not cover, the tree, the leaves' nonce, and the leader's proof share
+    /// or the helper's keys of the oblivious transfers.
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
     }
@@ -66,21 +86,31 @@ impl UpdateKey {
             tree: &self.bytes[self.tree_range.clone()],
             leaf_keys: derive_round_keys(context::LEAF_KEY, self.get_leaf_nonce()),
             leaf_words: &self.bytes[PAYLOADS_OFFSET..self.tree_range.start],
+            is_version_2: self.is_version_2(),
         }
     }
 
     pub(crate) fn load_proof(&self) -> Proof {
         match self.party {
-            Party::Leader => bytemuck::pod_read_unaligned(&self.bytes[self.bytes.len() - PROOF_BYTES..]),
+            Party::Leader => bytemuck::pod_read_unaligned(self.get_correlations()),
             Party::Helper => Proof::derive_helper_share(self.get_leaf_nonce(), self.get_root()),
         }
     }
 
-    fn get_root(&self) -> &Seed {
+    pub(crate) fn is_version_2(&self) -> bool {
+        self.version == PREVIOUS_VERSION
+    }
+
+    /// Returns the secret share after its root: the leader's share of the proof, or the helper's keys of the transfers.
+    pub(crate) fn get_correlations(&self) -> &[u8] {
+        &self.bytes[self.tree_range.end + size_of::<Nonce>()..]
+    }
+
+    pub(crate) fn get_root(&self) -> &Seed {
         self.bytes.first_chunk().expect("a key starts with its root")
     }
 
-    fn get_leaf_nonce(&self) -> &Nonce {
+    pub(crate) fn get_leaf_nonce(&self) -> &Nonce {
         self.bytes[self.tree_range.end..].first_chunk().expect("the leaves' nonce follows the tree")
     }
 }

@@ -1,6 +1,7 @@
 //! Update keys: one leaf for each row, expanded to additive shares of its lanes and of their checksum.
 
 mod accumulator;
+mod batch;
 mod evaluator;
 mod forests;
 mod generate;
@@ -17,5 +18,5 @@ pub use generate::{corrupt_update, generate_update, generate_update_from_totals}
 pub use key::UpdateKey;
 pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;
-pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, TAIL_BLOCK};
+pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, SCALAR_OFFSETS, TAIL_BLOCK};
 pub(crate) use payload_slots::PayloadHash;

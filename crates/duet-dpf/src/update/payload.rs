@@ -5,15 +5,18 @@ use crate::{EMBEDDING_LANE_COUNT, LANE_COUNT, RowTotal};
 
 /// Blocks that hold one byte of each of lanes 0 to 63. An expansion starts with 4 such planes, least significant first.
 pub(crate) const PLANE_BLOCKS: usize = EMBEDDING_LANE_COUNT / BLOCK_BYTES;
-/// Holds the checksum, and then the low 16 bits of lanes 64 to 67.
+/// Holds the checksum, the low 16 bits of lanes 64 and 65, and lane 66.
 pub(crate) const HEAD_BLOCK: usize = size_of::<i32>() * PLANE_BLOCKS;
-/// Its first half holds the high 16 bits of lanes 64 to 67. Its second half is unused.
+/// Its first half holds the high 16 bits of lanes 64 and 65, and lane 67. Its second half is unused.
 pub(crate) const TAIL_BLOCK: usize = HEAD_BLOCK + 1;
 pub(crate) const LEAF_BLOCKS: usize = TAIL_BLOCK + 1;
 /// The used bytes of an expansion, and so the size of a payload.
 pub(crate) const PAYLOAD_BYTES: usize = LEAF_BLOCKS * BLOCK_BYTES - BLOCK_BYTES / 2;
 
 const CHECKSUM_OFFSET: usize = HEAD_BLOCK * BLOCK_BYTES;
+/// For each of lanes 64 to 67, the offset of each of its bytes from the head block.
+pub(crate) const SCALAR_OFFSETS: [[u8; 4]; LANE_COUNT - EMBEDDING_LANE_COUNT] =
+    [[8, 9, 16, 17], [10, 11, 18, 19], [12, 13, 14, 15], [20, 21, 22, 23]];
 
 /// For each lane, the offset of each of its bytes, least significant first.
 const LANE_OFFSETS: [[usize; 4]; LANE_COUNT] = {
@@ -23,7 +26,7 @@ const LANE_OFFSETS: [[usize; 4]; LANE_COUNT] = {
         let (lane, byte) = (index / 4, index % 4);
         offsets[lane][byte] = match lane.checked_sub(EMBEDDING_LANE_COUNT) {
             None => byte * EMBEDDING_LANE_COUNT + lane,
-            Some(scalar) => CHECKSUM_OFFSET + size_of::<u64>() * (1 + byte / 2) + 2 * scalar + byte % 2,
+            Some(scalar) => CHECKSUM_OFFSET + SCALAR_OFFSETS[scalar][byte] as usize,
         };
         index += 1;
     }

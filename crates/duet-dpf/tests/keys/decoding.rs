@@ -1,12 +1,13 @@
 //! Sizes, invalid requests, non-canonical bytes, and what a share shows of its rows.
 
 use duet_dpf::{
-    Backend, Catalog, Error, FetchKey, LANE_COUNT, MAX_CATALOG_ROWS, Party, UpdateKey, generate_fetch,
-    generate_session, generate_update,
+    Backend, Catalog, CheckedRows, Error, FetchKey, LANE_COUNT, MAX_CATALOG_ROWS, Party, RangeChallenge, UpdateKey,
+    generate_fetch, generate_session, generate_update,
 };
 use rand::RngExt;
 
 use crate::fetch::Operators;
+use crate::range::LIMITS;
 use crate::support::{Fixture, PARTIES, create_accumulator};
 
 #[test]
@@ -14,7 +15,7 @@ fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
     assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (187_305, 55_537));
     assert_eq!(catalog.locate_shared_levels(), 17..48_497);
-    assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7352, 16]);
+    assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7352, 9616]);
     assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 56_328));
 }
 
@@ -62,7 +63,7 @@ fn another_format_version_is_rejected() {
     let mut shares = fixture.generate_random_update();
     shares.public_share[0] = 1;
     let result = UpdateKey::decode(&fixture.catalog, Party::Helper, &shares.public_share, &shares.helper_share);
-    assert_eq!(result.err(), Some(Error::UnsupportedVersion { expected: 2, actual: 1 }));
+    assert_eq!(result.err(), Some(Error::UnsupportedVersion { expected: 3, actual: 1 }));
 }
 
 #[test]
@@ -70,6 +71,7 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
     let mut fixture = Fixture::new(100);
     let (evaluator, operators) = (fixture.build_fastest_evaluator(), Operators::new(&mut fixture));
     let challenge = evaluator.prepare_challenge(&[0; 32]);
+    let range_challenge = RangeChallenge::new(&fixture.catalog, &[0; 32], Some(LIMITS), &CheckedRows::All);
     let mut accumulator = create_accumulator(&evaluator, &fixture.sample_widths(1.0));
     let valid_shares =
         [fixture.generate_random_update(), generate_fetch(&fixture.catalog, &[], &mut fixture.rng).unwrap().0];
@@ -88,7 +90,7 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
         let is_resized = part.len() != length;
         let result = if case % 2 == 0 {
             UpdateKey::decode(&catalog, party, &parts[0], &parts[1])
-                .map(|key| evaluator.accumulate_and_check(&challenge, &[&key], &mut accumulator).len())
+                .map(|key| evaluator.check_keys(&challenge, &[(&key, &range_challenge)], Some(&mut accumulator)).len())
         } else {
             FetchKey::decode(&catalog, party, &parts[0], &parts[1]).map(|key| operators.answer_fetches(&[key]).len())
         };

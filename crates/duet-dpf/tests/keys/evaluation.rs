@@ -8,7 +8,8 @@ use rand::RngExt;
 
 use crate::reference::finish_check;
 use crate::support::{
-    Fixture, PARTIES, create_accumulator, decode_full_totals, encode_totals, open_totals, read_all_totals,
+    Fixture, PARTIES, check_sparsity, create_accumulator, decode_full_totals, encode_totals, open_totals,
+    read_all_totals,
 };
 
 /// Around each boundary: a node, a tile, the padding, both sizes of a chunk, the second level of arity 4, the first
@@ -100,7 +101,7 @@ fn results_do_not_depend_on_the_threads_or_on_earlier_calls() {
             [(&evaluator, thread_count), (&fixture.build_fastest_evaluator(), 1)].map(|(evaluator, thread_count)| {
                 let mut accumulator = create_accumulator(evaluator, &widths);
                 let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
-                let checks = pool.install(|| evaluator.accumulate_and_check(&challenge, keys, &mut accumulator));
+                let checks = pool.install(|| check_sparsity(evaluator, &challenge, keys, Some(&mut accumulator)));
                 (read_all_totals(&accumulator), checks.iter().map(|check| check.opening()).collect::<Vec<_>>())
             });
         assert!(actual == expected, "thread_count={thread_count}");
@@ -154,7 +155,7 @@ fn rows_beyond_the_catalog_are_never_evaluated() {
 fn a_check_never_skips_a_row() {
     let evaluator = Fixture::new(2).build_fastest_evaluator();
     let mut accumulator = create_accumulator(&evaluator, &[Some(Width::Bits8), None]);
-    evaluator.accumulate_and_check(&evaluator.prepare_challenge(&[0; 32]), &[], &mut accumulator);
+    check_sparsity(&evaluator, &evaluator.prepare_challenge(&[0; 32]), &[], Some(&mut accumulator));
 }
 
 #[test]
@@ -187,11 +188,13 @@ fn compare_passes(fixture: &mut Fixture, party: Party, layouts: &[Vec<Option<Wid
         let keys = Vec::from_iter(&keys);
         for evaluator in fixture.list_evaluators() {
             let challenge = evaluator.prepare_challenge(&verify_key);
-            let mut check_lists = vec![evaluator.start_checks(&challenge, &keys)];
+            let mut check_lists = vec![check_sparsity(&evaluator, &challenge, &keys, None)];
             for (index, (widths, expected)) in layouts.iter().zip(&expected_totals).enumerate() {
                 let mut accumulator = create_accumulator(&evaluator, widths);
                 match get_sign(widths) {
-                    Sign::Plus => check_lists.push(evaluator.accumulate_and_check(&challenge, &keys, &mut accumulator)),
+                    Sign::Plus => {
+                        check_lists.push(check_sparsity(&evaluator, &challenge, &keys, Some(&mut accumulator)))
+                    }
                     Sign::Minus => evaluator.accumulate(&keys, Sign::Minus, &mut accumulator),
                 }
                 let (end, split) = (widths.len() as u32, fixture.rng.random_range(0..=widths.len() as u32));

@@ -1,12 +1,15 @@
-//! Update keys of format version 1 still give the shares that earlier releases computed.
+//! Update keys of format versions 1 and 2 still give the shares that earlier releases computed.
 
 use std::fs;
 
-use duet_dpf::{Backend, Catalog, Error, Evaluator, LANE_COUNT, LegacyUpdateKey, Party, Row, UpdateKey, Width};
+use duet_dpf::{
+    Backend, Catalog, Error, Evaluator, LANE_COUNT, LegacyUpdateKey, Party, Row, Sign, UpdateKey, Width,
+    combine_totals, count_total_bytes,
+};
 use rand::Rng;
 use serde_json::Value;
 
-use crate::support::{Fixture, PARTIES, create_accumulator, decode_full_totals, read_all_totals};
+use crate::support::{Fixture, PARTIES, create_accumulator, decode_full_totals, encode_totals, read_all_totals};
 use crate::vectors::{ROW_COUNT, ROWS, SLOT_SEED, get_path, get_value};
 
 #[test]
@@ -18,7 +21,7 @@ fn the_version_1_vectors_give_their_committed_results() {
     let [leader_rows, helper_rows] = [(Party::Leader, "leader"), (Party::Helper, "helper")].map(|(party, name)| {
         let secret_share = read_file(&format!("update-{name}.bin"));
         let error = UpdateKey::decode(&catalog, party, &public_share, &secret_share).err();
-        assert_eq!(error, Some(Error::UnsupportedVersion { expected: 2, actual: 1 }));
+        assert_eq!(error, Some(Error::UnsupportedVersion { expected: 3, actual: 1 }));
         let key = LegacyUpdateKey::decode(&catalog, party, &public_share, &secret_share).unwrap();
         let rows = evaluate_key(&evaluator, &key, &vec![Some(Width::Bits32); ROW_COUNT as usize]);
         assert_eq!(blake3::hash(bytemuck::cast_slice(&rows)).to_string(), expected[name]["update_blake3"]);
@@ -57,6 +60,46 @@ fn a_spare_bit_in_a_version_1_key_is_rejected() {
     public_share[17 + 16 + 48] = 0x10;
     let error = LegacyUpdateKey::decode(&catalog, Party::Helper, &public_share, &[0; 16]).err();
     assert_eq!(error, Some(Error::NonzeroSpareBits { level: 1 }));
+}
+
+#[test]
+fn the_version_2_vectors_give_their_committed_results() {
+    let read_file = |name: &str| fs::read(get_path(&format!("version-2/{name}"))).unwrap();
+    let expected: Value = serde_json::from_slice(&read_file("expected.json")).unwrap();
+    let (catalog, public_share) = (Catalog::new(ROW_COUNT, SLOT_SEED).unwrap(), read_file("update-public.bin"));
+    let evaluator = Evaluator::new(catalog.clone(), Backend::detect());
+    for (party, name) in [(Party::Leader, "leader"), (Party::Helper, "helper")] {
+        let secret_share = read_file(&format!("update-{name}.bin"));
+        let error = UpdateKey::decode(&catalog, party, &public_share, &secret_share).err();
+        assert_eq!(error, Some(Error::UnsupportedVersion { expected: 3, actual: 2 }));
+        let key = UpdateKey::decode_stored(&catalog, party, &public_share, &secret_share).unwrap();
+        let mut accumulator = create_accumulator(&evaluator, &vec![Some(Width::Bits32); ROW_COUNT as usize]);
+        evaluator.accumulate(&[&key], Sign::Plus, &mut accumulator);
+        assert_eq!(blake3::hash(&read_all_totals(&accumulator)).to_string(), expected[name]["update_blake3"]);
+    }
+}
+
+#[test]
+fn keys_of_versions_2_and_3_share_a_pass_on_every_backend() {
+    let mut fixture = Fixture::new(2100);
+    let widths = fixture.sample_widths(0.9);
+    let (mut keys, mut expected) = (Vec::new(), vec![0; count_total_bytes(&widths)]);
+    for (version, party) in [2, 3, 3, 2, 3, 2, 2].into_iter().zip(PARTIES.repeat(4)) {
+        let mut shares = fixture.generate_random_update();
+        if version == 2 {
+            shares.public_share[0] = version;
+            shares.helper_share.truncate(UpdateKey::count_version_2_secret_bytes(Party::Helper));
+        }
+        let (public_share, secret_share) = (&shares.public_share, shares.secret_share(party));
+        let table = fixture.reference.evaluate_update(party, public_share, secret_share);
+        combine_totals(&widths, &mut expected, Sign::Plus, &encode_totals(&widths, &table)).unwrap();
+        keys.push(UpdateKey::decode_stored(&fixture.catalog, party, public_share, secret_share).unwrap());
+    }
+    for evaluator in fixture.list_evaluators() {
+        let mut accumulator = create_accumulator(&evaluator, &widths);
+        evaluator.accumulate(&Vec::from_iter(&keys), Sign::Plus, &mut accumulator);
+        assert!(read_all_totals(&accumulator) == expected, "{evaluator:?}");
+    }
 }
 
 fn evaluate_key(evaluator: &Evaluator, key: &LegacyUpdateKey, widths: &[Option<Width>]) -> Vec<Row> {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use duet_dpf::{
-    Accumulator, Backend, Catalog, Evaluator, FetchKey, KeyShares, LANE_COUNT, MAX_ROWS, Party, Row, RowTotal, Sign,
-    UpdateKey, Width, generate_update,
+    Accumulator, Backend, Catalog, Challenge, CheckState, CheckedRows, Evaluator, FetchKey, KeyShares, LANE_COUNT,
+    MAX_ROWS, Party, RangeChallenge, Row, RowTotal, Sign, UpdateKey, Width, generate_update,
 };
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -89,9 +89,20 @@ impl Fixture {
     pub fn run_check(&mut self, evaluator: &Evaluator, shares: &KeyShares) -> bool {
         let challenge = evaluator.prepare_challenge(&self.rng.random());
         let keys = PARTIES.map(|party| self.decode_update(party, shares));
-        let states = evaluator.start_checks(&challenge, &keys.each_ref());
+        let states = check_sparsity(evaluator, &challenge, &keys.each_ref(), None);
         states[0].finish(&states[1].opening()) == states[1].finish(&states[0].opening())
     }
+}
+
+/// Starts the checks of `keys` under a range challenge without limits.
+pub fn check_sparsity(
+    evaluator: &Evaluator,
+    challenge: &Challenge,
+    keys: &[&UpdateKey],
+    accumulator: Option<&mut Accumulator>,
+) -> Vec<CheckState> {
+    let range_challenge = RangeChallenge::new(evaluator.catalog(), &[0; 32], None, &CheckedRows::All);
+    evaluator.check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), accumulator)
 }
 
 pub fn create_accumulator(evaluator: &Evaluator, widths: &[Option<Width>]) -> Accumulator {

@@ -6,8 +6,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use duet_dpf::{
-    Backend, Catalog, Evaluator, FetchEvaluator, FetchKey, KeyShares, LANE_COUNT, Row, RowTotal, ServingRow,
-    ServingTable, Sign, UpdateKey, Width, combine_totals, generate_session,
+    Backend, Catalog, CheckedRows, Evaluator, FetchEvaluator, FetchKey, KeyShares, LANE_COUNT, RangeChallenge,
+    RangeLimits, Row, RowTotal, ServingRow, ServingTable, Sign, UpdateKey, Width, combine_totals, generate_session,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
@@ -21,6 +21,10 @@ pub const ROW_COUNT: u32 = 90_111;
 pub const SLOT_SEED: [u8; 32] = [0x11; 32];
 const VERIFY_KEY: [u8; 32] = [0x22; 32];
 const RECORD_HASH: [u8; 32] = [0x33; 32];
+const RANGE_SECRET: [u8; 32] = [0x44; 32];
+/// The update exceeds them.
+const RANGE_LIMITS: RangeLimits = RangeLimits { embedding_norm: 25_000, bias: 3100, count: 3100, activity: 3100 };
+const PUBLIC_ROWS: [u32; 2] = [31, 5000];
 pub const ROWS: [u32; 5] = [0, 1, 31, 4242, ROW_COUNT - 1];
 const KEY_NAMES: [&str; 2] = ["update", "fetch"];
 
@@ -71,6 +75,8 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     let serving_table = ServingTable::from_rows(&catalog, &RECORD_HASH, &model).unwrap();
     let fetch_evaluator = FetchEvaluator::new(catalog.clone(), Backend::detect());
     let (widths, challenge) = (vec![Some(Width::Bits32); model.len()], evaluator.prepare_challenge(&VERIFY_KEY));
+    let checked_rows = CheckedRows::Sampled { public_rows: PUBLIC_ROWS.to_vec() };
+    let range_challenge = RangeChallenge::new(&catalog, &RANGE_SECRET, Some(RANGE_LIMITS), &checked_rows);
     let [(leader_table, leader_answer, leader_check), (helper_table, helper_answer, helper_check)] =
         PARTIES.map(|party| {
             let update_key =
@@ -78,7 +84,8 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
             let fetch_keys =
                 [FetchKey::decode(&catalog, party, &fetch.public_share, fetch.secret_share(party)).unwrap()];
             let mut accumulator = create_accumulator(&evaluator, &widths);
-            let check = evaluator.accumulate_and_check(&challenge, &[&update_key], &mut accumulator).remove(0);
+            let check =
+                evaluator.check_keys(&challenge, &[(&update_key, &range_challenge)], Some(&mut accumulator)).remove(0);
             let answer = fetch_evaluator.answer_fetches(&fetch_keys, &serving_table).unwrap().remove(0);
             (read_all_totals(&accumulator), answer, check)
         });
@@ -108,6 +115,8 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     });
     let check_output = leader_check.finish(&helper_check.opening());
     assert_eq!(helper_check.finish(&leader_check.opening()), check_output);
+    let choices = helper_check.create_choices();
+    let range_answer = leader_check.answer_choices(&choices).unwrap();
     let describe_party = |table: &[u8], answer: &[u8], opening: [u8; 16]| {
         json!({
             "update_first_row": hex::encode(&table[..Width::Bits32.get_total_bytes()]),
@@ -125,5 +134,13 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
         "leader": describe_party(&leader_table, &leader_answer, leader_check.opening()),
         "helper": describe_party(&helper_table, &helper_answer, helper_check.opening()),
         "check_output": hex::encode(check_output),
+        "range_check": {
+            "secret": hex::encode(RANGE_SECRET),
+            "limits": [RANGE_LIMITS.embedding_norm, RANGE_LIMITS.bias, RANGE_LIMITS.count, RANGE_LIMITS.activity],
+            "public_rows": PUBLIC_ROWS,
+            "choices": hex::encode(borsh::to_vec(&choices).unwrap()),
+            "answer_blake3": blake3::hash(&borsh::to_vec(&range_answer).unwrap()).to_string(),
+            "is_in_range": helper_check.verify_answer(&range_answer),
+        },
     })
 }

@@ -36,8 +36,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     for (name, value) in report.as_object().into_iter().flatten() {
         match value.as_f64() {
-            Some(number) if value.is_f64() => println!("{name:<28}{number:.3}"),
-            _ => println!("{name:<28}{}", value.to_string().trim_matches('"')),
+            Some(number) if value.is_f64() => println!("{name:<32}{number:.3}"),
+            _ => println!("{name:<32}{}", value.to_string().trim_matches('"')),
         }
     }
     Ok(())

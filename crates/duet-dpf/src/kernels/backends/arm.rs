@@ -28,6 +28,7 @@ impl Vector for Neon {
         fn broadcast_lane(self, lane: usize) -> Self { cast(vdupq_n_u32(cast::<_, [u32; 4]>(self)[lane])) }
 
         fn splat_half(half: u64) -> Self { cast(vdupq_n_u64(half)) }
+        fn multiply_lanes(self, other: Self) -> Self { cast(vmulq_u32(cast(self), cast(other))) }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
             match BYTES {
                 1 => Self(vaddq_u8(self.0, other.0)),

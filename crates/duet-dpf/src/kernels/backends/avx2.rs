@@ -45,6 +45,10 @@ impl Vector for Avx2 {
         fn look_up_bytes(self, indices: Self) -> Self { Self(_mm256_shuffle_epi8(self.0, indices.0)) }
 
         fn splat_half(half: u64) -> Self { Self(_mm256_set1_epi64x(half as i64)) }
+        fn multiply_lanes(self, other: Self) -> Self { Self(_mm256_mullo_epi32(self.0, other.0)) }
+        fn transpose_lanes(self) -> Self {
+            Self(_mm256_permutevar8x32_epi32(self.0, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)))
+        }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
             Self(match BYTES {
                 1 => _mm256_add_epi8(self.0, other.0),

@@ -50,6 +50,11 @@ impl Vector for Avx512 {
         fn look_up_bytes(self, indices: Self) -> Self { Self(_mm512_shuffle_epi8(self.0, indices.0)) }
 
         fn splat_half(half: u64) -> Self { Self(_mm512_set1_epi64(half as i64)) }
+        fn multiply_lanes(self, other: Self) -> Self { Self(_mm512_mullo_epi32(self.0, other.0)) }
+        fn transpose_lanes(self) -> Self {
+            let indices = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+            Self(_mm512_permutexvar_epi32(indices, self.0))
+        }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
             Self(match BYTES {
                 1 => _mm512_add_epi8(self.0, other.0),

@@ -93,6 +93,10 @@ impl Vector for Portable {
         cast([half; 2])
     }
 
+    fn multiply_lanes(self, other: Self) -> Self {
+        self.combine_lanes(other, u32::wrapping_mul)
+    }
+
     fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
         // Without their top bits, the integers carry nothing into their neighbors.
         let top_bits = (Block::MAX / ((1 << (8 * BYTES)) - 1)) << (8 * BYTES - 1);

@@ -39,6 +39,7 @@ impl Vector for Sse {
         fn look_up_bytes(self, indices: Self) -> Self { Self(_mm_shuffle_epi8(self.0, indices.0)) }
 
         fn splat_half(half: u64) -> Self { Self(_mm_set1_epi64x(half as i64)) }
+        fn multiply_lanes(self, other: Self) -> Self { Self(_mm_mullo_epi32(self.0, other.0)) }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
             Self(match BYTES {
                 1 => _mm_add_epi8(self.0, other.0),

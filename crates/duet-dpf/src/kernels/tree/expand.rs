@@ -40,6 +40,11 @@ impl Entry {
         Self { words: self.words.map(|offset| offset.wrapping_add((child * OFFSETS_PER_VECTOR) as u16)), ..self }
     }
 
+    #[inline(always)]
+    pub(crate) fn get_state_index(&self) -> usize {
+        usize::from(self.state) / OFFSETS_PER_VECTOR
+    }
+
     /// Returns the first vector of each of the node's words, within those of its level.
     #[inline]
     pub(super) fn locate_words(&self) -> [usize; TABLE_COUNT] {
@@ -54,9 +59,11 @@ pub(super) struct GroupCipher<V> {
     pub(super) round_keys: RoundKeys<V>,
     /// For each output block, what is XORed into a state before the first round: the counter, and the first round key.
     pub(super) input_masks: [V; LEAF_BLOCKS],
+    /// All ones for each update key of format version 2.
+    pub(super) version_2_mask: V,
 }
 
-// SAFETY: the fields are arrays of one `Pod` type, so there is no padding.
+// SAFETY: the fields consist of one `Pod` type, so there is no padding.
 unsafe impl<V: Pod> Zeroable for GroupCipher<V> {}
 // SAFETY: as for `Zeroable`.
 unsafe impl<V: Pod> Pod for GroupCipher<V> {}
@@ -111,6 +118,11 @@ impl<V: Vector> Source<'_, V> {
             counters[node] = [entries[node].locate_words()[0] & (arity.child_count() - 1)];
         }
         self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, counters, [0])
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_version_2_mask(&self) -> V {
+        self.cipher.version_2_mask
     }
 
     #[inline(always)]

@@ -23,6 +23,7 @@ pub(crate) struct KeyParts<'a> {
     pub(crate) leaf_keys: RoundKeys,
     /// The selection words or the payloads.
     pub(crate) leaf_words: &'a [u8],
+    pub(crate) is_version_2: bool,
 }
 
 /// Fills `group` from `keys`, of which there may be fewer than a vector has blocks.
@@ -114,6 +115,11 @@ fn pack_cipher<V: Vector>(
     for round in 0..=ROUND_COUNT {
         cipher.round_keys[round] = V::load(&round_keys[round]);
     }
+    let mut version_2_masks = [0; MAX_WIDTH];
+    for (mask, key) in version_2_masks.iter_mut().zip(keys) {
+        *mask = if key.is_version_2 { Block::MAX } else { 0 };
+    }
+    cipher.version_2_mask = V::load(&version_2_masks);
     for block in 0..LEAF_BLOCKS {
         let mut counters = [0; MAX_WIDTH];
         for index in 0..keys.len() {

@@ -1,5 +1,6 @@
 //! Expands the leaves of a group of keys as far as their widths need, and adds the group's sum to their totals.
 
+use super::buckets::{ChunkSecrets, GroupBuckets};
 use super::{Chunk, TILE_LEAVES};
 use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
@@ -13,18 +14,20 @@ const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
 /// Covers the latency of main memory for the totals.
 const PREFETCH_DISTANCE_TILES: usize = 4;
 
+/// With a `range_check`, also adds each activity lane to its buckets.
 #[inline(always)]
 pub(super) fn add_leaves<V: Vector>(
     source: &Source<V>,
     chunk: &Chunk,
     mut totals: &mut [V],
     mut prefetcher: Prefetcher<V>,
+    range_check: &mut Option<(&ChunkSecrets, &mut GroupBuckets<V>)>,
 ) {
     let mut ends = [[V::zeroed(); TILE_LEAVES]; 2];
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
         let tile_bytes = TILE_LEAVES * width.get_total_bytes();
-        for entries in chunk.leaves[index].as_chunks().0 {
+        for (tile_index, entries) in chunk.leaves[index].as_chunks().0.iter().enumerate() {
             for offset in (0..tile_bytes).step_by(CACHE_LINE_BYTES) {
                 V::prefetch(totals.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + offset));
             }
@@ -32,7 +35,13 @@ pub(super) fn add_leaves<V: Vector>(
             (tile, totals) = totals.split_at_mut(tile_bytes / size_of::<V>());
             let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
             add_embeddings(source, width, entries, embeddings, &mut ends, &mut prefetcher);
-            add_ends(width, &ends, heads);
+            add_ends(width, &ends, source.get_version_2_mask(), heads);
+            if let Some((secrets, buckets)) = range_check {
+                match chunk.leaf_counts[index] - tile_index * TILE_LEAVES {
+                    TILE_LEAVES.. => buckets.add_activities(secrets, entries, &ends[0]),
+                    leaf_count => buckets.add_activities(secrets, &entries[..leaf_count], &ends[0]),
+                }
+            }
         }
     });
 }
@@ -71,35 +80,57 @@ fn add_embeddings<V: Vector>(
             }
         }
         Width::Bits32 => {
-            for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
-                let mut halves = [[V::zeroed(); GROUP_VECTORS]; 2];
-                unroll!(half in [0, 1] {
-                    prefetcher.prefetch_step();
-                    let blocks = [[0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK], [8, 9, 10, 11, 12, 13, 14, 15, TAIL_BLOCK]][half];
-                    let planes: [V; 9] = source.expand_leaves(entries, blocks);
-                    ends[half][index] = planes[8];
-                    halves[half] = join_integers::<V, 1>(&planes[..4], &planes[4..]);
-                });
+            for (index, entry) in entries.iter().enumerate() {
+                prefetcher.prefetch_step();
+                prefetcher.prefetch_step();
+                let parts;
+                (parts, [ends[0][index], ends[1][index]]) = expand_full_leaf(source, entry);
                 unroll!(part in [0, 1] {
-                    let lanes = join_integers::<V, 2>(&halves[0][4 * part..], &halves[1][4 * part..]);
-                    add_skewed_shares::<V, 4>(lanes, &mut totals[(2 * index + part) * step_vectors..]);
+                    add_skewed_shares::<V, 4>(parts[part], &mut totals[(2 * index + part) * step_vectors..]);
                 });
             }
         }
     }
 }
 
+/// Returns lanes 0 to 63 of a leaf at 32 bits, and its head and tail blocks.
+///
+/// For key `k`, vector `4 * h + i` of part `p` has the 4 lanes from `16 * (i ^ k) + 8 * p + 4 * h`.
+#[inline(always)]
+pub(super) fn expand_full_leaf<V: Vector>(source: &Source<V>, entry: &Entry) -> ([[V; GROUP_VECTORS]; 2], [V; 2]) {
+    let (mut halves, mut ends) = ([[V::zeroed(); GROUP_VECTORS]; 2], [V::zeroed(); 2]);
+    unroll!(half in [0, 1] {
+        let blocks = [[0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK], [8, 9, 10, 11, 12, 13, 14, 15, TAIL_BLOCK]][half];
+        let planes: [V; 9] = source.expand_leaves(std::array::from_ref(entry), blocks);
+        ends[half] = planes[8];
+        halves[half] = join_integers::<V, 1>(&planes[..4], &planes[4..]);
+    });
+    let [low, high] = &halves;
+    ([join_integers::<V, 2>(low, high), join_integers::<V, 2>(&low[4..], &high[4..])], ends)
+}
+
 /// Adds the checksums and lanes 64 to 67.
 #[inline(always)]
-fn add_ends<V: Vector>(width: Width, [heads, tails]: &[[V; TILE_LEAVES]; 2], totals: &mut [V]) {
+fn add_ends<V: Vector>(width: Width, [heads, tails]: &[[V; TILE_LEAVES]; 2], version_2_mask: V, totals: &mut [V]) {
     let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
-    let [checksums, low_halves] = separate_halves(*heads);
+    let [checksums, mut low_halves] = separate_halves(*heads);
     add_group_sums::<V, 8, _>(checksums, checksum_totals);
     if width == Width::Bits32 {
-        let [high_halves, _] = separate_halves(*tails);
+        // Format version 2 has the low halves of all 4 lanes in its head block. Version 3 exchanges the last of them
+        // with the high half of lane 66.
+        let exchanged_field = V::splat_half(0xffff << 32);
+        let exchanged_field = exchanged_field.xor(exchanged_field.and(version_2_mask));
+        let [mut high_halves, _] = separate_halves(*tails);
+        for (low, high) in low_halves.iter_mut().zip(&mut high_halves) {
+            let difference = low.shift_right(16).xor(*high).and(exchanged_field);
+            (*low, *high) = (low.xor(difference.shift_left(16)), high.xor(difference));
+        }
         let [a, c, e, g, b, d, f, h] = join_integers::<V, 2>(&low_halves, &high_halves);
         add_group_sums::<V, 4, _>([a, b, c, d, e, f, g, h], scalar_totals);
     } else {
+        for low in &mut low_halves {
+            *low = low.and(V::splat_half(u64::MAX >> 16));
+        }
         add_group_sums::<V, 2, _>(low_halves, scalar_totals);
     }
 }

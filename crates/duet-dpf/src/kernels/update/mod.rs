@@ -1,13 +1,18 @@
-//! Update evaluation and the sum of the sparsity check.
+//! Update evaluation and the sums of both checks.
 
+mod buckets;
 mod leaves;
 mod totals;
 
+use self::buckets::GroupBuckets;
+pub(crate) use self::buckets::{ChunkSecrets, StartComparisons, count_bucket_blocks};
 pub(crate) use self::totals::{Location, ReadTotals};
 use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
 use super::{Kernel, MAX_SUBTREE_LEAVES, Vector};
 use crate::huge_pages::MappedBlocks;
 use crate::prg::Block;
+use crate::slots::Candidates;
+use crate::update::LEAF_BLOCKS;
 use crate::{Sign, Width};
 
 /// Leaves of one width whose totals are interleaved, so that their checksums fill whole vectors.
@@ -19,6 +24,8 @@ pub(crate) struct Chunk {
     pub(crate) subtree: Subtree,
     /// The leaves of each of [`Width::ALL`].
     pub(crate) leaves: [Vec<Entry>; 3],
+    /// Their numbers without the padding.
+    pub(crate) leaf_counts: [usize; 3],
 }
 
 impl Chunk {
@@ -28,11 +35,17 @@ impl Chunk {
     }
 }
 
+/// Returns the entry of the leaf at `index` in a dense chunk.
+pub(crate) fn create_leaf_entry(index: usize, candidates: Candidates) -> Entry {
+    Entry::new(index, candidates, LEAF_BLOCKS)
+}
+
 /// Expands one chunk for each group of keys.
 pub(crate) struct EvaluateChunk<'a> {
     pub(crate) format: &'a GroupFormat<'a>,
     /// The results of [`PackKeys`](super::PackKeys).
     pub(crate) groups: &'a [Block],
+    pub(crate) group_count: usize,
     pub(crate) chunk: &'a Chunk,
     /// The chunk that this thread probably expands next.
     pub(crate) next_chunk: &'a Chunk,
@@ -40,10 +53,20 @@ pub(crate) struct EvaluateChunk<'a> {
     pub(crate) states: &'a mut MappedBlocks,
     /// The chunk's totals, unless only the check is computed.
     pub(crate) totals: Option<(Sign, &'a mut [u8])>,
-    /// The weights of each two positions, if the check is computed. Then the chunk must be dense.
-    pub(crate) weights: Option<&'a [[u64; 2]]>,
+    /// With a check, the chunk must be dense.
+    pub(crate) check: Option<ChunkCheck<'a>>,
+}
+
+/// The inputs and the running sums of both checks.
+pub(crate) struct ChunkCheck<'a> {
+    /// The weights of each two positions.
+    pub(crate) weights: &'a [[u64; 2]],
     /// For each key, the unreduced sums of the low and the high halves of the leaves times their weights.
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
+    /// For each group, with `None` if it has no range check.
+    pub(crate) secrets: Vec<Option<&'a ChunkSecrets>>,
+    /// [`count_bucket_blocks`] blocks for each group.
+    pub(crate) buckets: &'a mut [Block],
 }
 
 impl Kernel for EvaluateChunk<'_> {
@@ -51,29 +74,41 @@ impl Kernel for EvaluateChunk<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { format, groups, chunk: chunk @ Chunk { subtree, .. }, mut totals, .. } = self;
+        let Self { format, groups, group_count, chunk: chunk @ Chunk { subtree, .. }, mut totals, mut check, .. } =
+            self;
         let mut states = States::<V>::new(self.states);
         complement_if_subtracting(&mut totals);
-        let (group_count, leaf_level) = (self.leaf_sums.len().div_ceil(V::WIDTH), subtree.levels.len());
-        for (index, leaf_sums) in self.leaf_sums.chunks_mut(V::WIDTH).enumerate() {
-            let (group, level) = (format.get_group(groups, index), leaf_level - usize::from(self.weights.is_some()));
+        let leaf_level = subtree.levels.len();
+        for index in 0..group_count {
+            let (group, level) = (format.get_group(groups, index), leaf_level - usize::from(check.is_some()));
             let (mut source, children) = states.expand_levels(format, group, subtree, level);
-            if let Some(weights) = self.weights {
+            let mut range_check: Option<(&ChunkSecrets, &mut GroupBuckets<V>)> = None;
+            if let Some(ChunkCheck { weights, leaf_sums, secrets, buckets }) = &mut check {
                 expand_and_sum_leaves(
                     &source,
                     &subtree.levels[level],
                     children,
                     &weights[chunk.first_leaf / 2..],
-                    leaf_sums,
+                    &mut leaf_sums[index * V::WIDTH..][..V::WIDTH],
                 );
                 source = format.create_source(group, leaf_level, children);
+                let block_count = count_bucket_blocks(V::WIDTH);
+                let buckets = bytemuck::cast_slice_mut(&mut buckets[index * block_count..][..block_count]);
+                range_check = secrets[index].zip(buckets.first_mut());
             }
             if let Some((_, totals)) = &mut totals {
                 let prefetcher = match index + 1 < group_count {
                     true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
                     false => Prefetcher::new(format.get_group(groups, 0), &self.next_chunk.subtree),
                 };
-                leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher);
+                leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher, &mut range_check);
+            } else if let Some((secrets, buckets)) = &mut range_check {
+                for (entries, &leaf_count) in chunk.leaves.iter().zip(&chunk.leaf_counts) {
+                    buckets.expand_activities(&source, secrets, entries, leaf_count);
+                }
+            }
+            if let Some((secrets, buckets)) = range_check {
+                buckets.add_checked_leaves(&source, secrets);
             }
         }
         complement_if_subtracting(&mut totals);

@@ -37,7 +37,7 @@ impl MerkleTable {
 impl Reference {
     pub fn answer_fetch(&self, party: Party, public_share: &[u8], secret_share: &[u8], table: &MerkleTable) -> Vec<u8> {
         let leaf_count = self.row_count.div_ceil(32);
-        assert_eq!(public_share[0], 2, "format version");
+        assert_eq!(public_share[0], 3, "format version");
         let list_slots = |leaves_per_node, node| self.list_update_slots(32 * leaves_per_node, node);
         let leaves = Self::expand_tree(party, public_share, secret_share, leaf_count, &[], list_slots);
         let cipher = derive_cipher("v2 selection key", &public_share[1..17]);

@@ -1,6 +1,7 @@
-//! A plain evaluator that follows `docs/keys.md` and shares no code with the library. It is not constant time.
+//! A plain evaluator that follows the documents and shares no code with the library. It is not constant time.
 
 mod fetch;
+mod range;
 mod update;
 
 use aes::Aes128;

@@ -1,4 +1,4 @@
-//! Update keys of both versions, and the sparsity check.
+//! Update keys of all versions, and the sparsity check.
 
 use duet_dpf::{Party, Row, RowTotal};
 
@@ -93,6 +93,8 @@ impl Reference {
             }
             let read_lane = |lane: usize| match lane {
                 0..64 => [0, 64, 128, 192].map(|offset| bytes[offset + lane]),
+                66 if public_share[0] == 3 => [268, 269, 270, 271].map(|offset| bytes[offset]),
+                67 if public_share[0] == 3 => [276, 277, 278, 279].map(|offset| bytes[offset]),
                 _ => [264, 265, 272, 273].map(|offset| bytes[offset + 2 * (lane - 64)]),
             };
             let lanes = std::array::from_fn(|lane| i32::from_le_bytes(read_lane(lane)));
@@ -163,16 +165,16 @@ impl Reference {
     }
 
     fn expand_update_tree<'a>(&self, party: Party, public_share: &'a [u8], secret_share: &[u8]) -> Leaves<'a> {
-        assert_eq!(public_share[0], 2, "format version");
+        assert!(matches!(public_share[0], 2 | 3), "format version");
         let list_slots = |leaves_per_node, node| self.list_update_slots(leaves_per_node, node);
         Self::expand_tree(party, public_share, secret_share, self.row_count.next_multiple_of(2), &[4, 4, 2], list_slots)
     }
 }
 
 /// Returns the helper's proof share.
-pub fn derive_proof_share(public_share: &[u8], root: &[u8]) -> Vec<u8> {
+pub fn derive_proof_share(public_share: &[u8], secret_share: &[u8]) -> Vec<u8> {
     let leaf_nonce = &public_share[public_share.len() - 353 * 280 - 16..][..16];
-    derive_bytes("v1 proof share", &[leaf_nonce, root].concat(), 7336)
+    derive_bytes("v1 proof share", &[leaf_nonce, &secret_share[..16]].concat(), 7336)
 }
 
 /// Returns the output share, given the result of [`Reference::start_check`] and the other party's opening.

@@ -1,0 +1,179 @@
+//! The private test that each of the helper's quotients is the leader's, or the one before it.
+//!
+//! For each projection the helper receives one of three messages, which its quotient's residue selects. The leader masks
+//! two of them with the labels of the two quotients that it accepts, and makes the third random. A helper that selects
+//! other messages can therefore test only one guess. The messages add up to one tag for the upload.
+
+use std::fmt;
+use std::hint::black_box;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::RangeChallenge;
+use super::buckets::BucketSums;
+use super::limits::RESIDUE_COUNT;
+use super::transfers::{TransferKey, TransferSeed, derive_transfer_seed, expand_key_indices, expand_keys};
+use crate::error::check_length;
+use crate::prg::{Block, Cipher, context, derive_bytes};
+use crate::{Error, Party, UpdateKey};
+
+const MODULUS: u32 = RESIDUE_COUNT as u32;
+const CHOICE_BITS: usize = 2;
+const CHOICES_PER_BYTE: usize = 8 / CHOICE_BITS;
+
+/// The helper's message in the range check of one key.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RangeChoices {
+    /// See [`RangeChallenge::get_fingerprint`].
+    fingerprint: [u8; 16],
+    /// For each projection, the helper's residue minus the index of its key.
+    shifts: Vec<u8>,
+}
+
+/// The leader's answer to [`RangeChoices`].
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RangeAnswer {
+    /// For each projection, the encrypted messages of the residues 1 and 2. That of the residue 0 is zero.
+    ciphertexts: Vec<[u32; RESIDUE_COUNT - 1]>,
+    tag: u32,
+}
+
+/// One operator's state in the range check of one key. A challenge without limits has no quotients.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Comparison {
+    fingerprint: [u8; 16],
+    /// Both operators know it, and the phone does not.
+    upload_secret: [u8; 32],
+    /// A hash of this operator's shares of the sums that must be zero.
+    zero_tag: u32,
+    transfer_seed: TransferSeed,
+    quotients: Vec<u32>,
+    /// At the leader, the quotient before each of `quotients`.
+    previous_quotients: Vec<u32>,
+    /// At the helper, its key of each transfer.
+    dealt_keys: Vec<TransferKey>,
+}
+
+/// The two uses of a comparison's cipher.
+#[derive(Clone, Copy)]
+enum Domain {
+    Pad = 0,
+    Label = 1,
+}
+
+impl Comparison {
+    /// `sums` are the buckets of `key`, which only a challenge with limits has.
+    #[inline(always)]
+    pub(crate) fn new(challenge: &RangeChallenge, key: &UpdateKey, sums: Option<&BucketSums>) -> Self {
+        let (mut upload_secret, mut zero_tag) = ([0; 32], 0_u32);
+        derive_bytes(context::UPLOAD_SECRET, &[&challenge.seed, key.get_leaf_nonce()], &mut upload_secret);
+        let (mut quotients, mut previous_quotients, mut dealt_keys) = (Vec::new(), Vec::new(), Vec::new());
+        if let Some(sums) = sums {
+            let zero_sums = sums.list_zero_sums();
+            let inputs = [&upload_secret, bytemuck::cast_slice(&zero_sums)];
+            derive_bytes(context::ZERO_TAG, &inputs, bytemuck::bytes_of_mut(&mut zero_tag));
+            quotients = sums.project(&challenge.weights);
+            for ((value, interval), offset) in quotients.iter_mut().zip(&challenge.intervals).zip(&challenge.offsets) {
+                let start = if key.party == Party::Leader { interval.start } else { 0 };
+                *value = interval.compute_quotient(value.wrapping_add(*offset).wrapping_sub(start));
+            }
+            match key.party {
+                Party::Leader => previous_quotients.extend(
+                    (challenge.intervals.iter().zip(&quotients))
+                        .map(|(interval, &quotient)| interval.decrement_quotient(quotient)),
+                ),
+                Party::Helper => dealt_keys = bytemuck::pod_collect_to_vec(key.get_correlations()),
+            }
+        }
+        Self {
+            fingerprint: challenge.get_fingerprint(),
+            upload_secret,
+            zero_tag,
+            transfer_seed: derive_transfer_seed(key.get_leaf_nonce(), key.get_root()),
+            quotients,
+            previous_quotients,
+            dealt_keys,
+        }
+    }
+
+    pub(crate) fn create_choices(&self) -> RangeChoices {
+        let mut shifts = vec![0; self.quotients.len().div_ceil(CHOICES_PER_BYTE)];
+        let key_indices = expand_key_indices(&self.transfer_seed);
+        for (index, (quotient, key_index)) in self.quotients.iter().zip(key_indices).enumerate() {
+            let shift = (quotient % MODULUS + MODULUS - key_index) % MODULUS;
+            shifts[index / CHOICES_PER_BYTE] |= (shift as u8) << (index % CHOICES_PER_BYTE * CHOICE_BITS);
+        }
+        RangeChoices { fingerprint: self.fingerprint, shifts }
+    }
+
+    pub(crate) fn answer_choices(&self, choices: &RangeChoices) -> Result<RangeAnswer, Error> {
+        if choices.fingerprint != self.fingerprint {
+            return Err(Error::ChallengeMismatch);
+        }
+        check_length("choice list", &choices.shifts, self.quotients.len().div_ceil(CHOICES_PER_BYTE))?;
+        let transfers = self.quotients.iter().zip(&self.previous_quotients).zip(expand_keys(&self.transfer_seed));
+        // For each projection and residue, the inputs of the pad and of the label.
+        let mut blocks: Vec<[[Block; 2]; RESIDUE_COUNT]> = Vec::with_capacity(self.quotients.len());
+        for (index, ((&quotient, &previous_quotient), keys)) in transfers.enumerate() {
+            let shift =
+                usize::from(choices.shifts[index / CHOICES_PER_BYTE] >> (index % CHOICES_PER_BYTE * CHOICE_BITS))
+                    % (1 << CHOICE_BITS);
+            blocks.push(std::array::from_fn(|residue| {
+                let value = [quotient, previous_quotient].into_iter().fold(keys[RESIDUE_COUNT], |value, accepted| {
+                    value ^ (value ^ u64::from(accepted)) & create_residue_mask(accepted, residue)
+                });
+                let key = keys[(residue + RESIDUE_COUNT - shift) % RESIDUE_COUNT];
+                [create_input(Domain::Pad, index, key), create_input(Domain::Label, index, value)]
+            }));
+        }
+        self.derive_cipher(choices).encrypt(blocks.as_flattened_mut().as_flattened_mut());
+        let mut answer = RangeAnswer { ciphertexts: Vec::with_capacity(blocks.len()), tag: self.zero_tag };
+        for blocks in blocks {
+            let [first, second, third] = blocks.map(|[pad, label]| (pad ^ label) as u32);
+            answer.ciphertexts.push([first ^ second, first ^ third]);
+            answer.tag ^= first;
+        }
+        Ok(answer)
+    }
+
+    pub(crate) fn verify_answer(&self, answer: &RangeAnswer) -> bool {
+        let (mut blocks, mut tag) = (Vec::with_capacity(2 * self.quotients.len()), self.zero_tag);
+        let transfers = self.quotients.iter().zip(&self.dealt_keys).zip(&answer.ciphertexts);
+        for (index, ((&quotient, &key), ciphertexts)) in transfers.enumerate() {
+            blocks.extend([create_input(Domain::Pad, index, key), create_input(Domain::Label, index, quotient.into())]);
+            for (residue, ciphertext) in (1..).zip(ciphertexts) {
+                tag ^= ciphertext & create_residue_mask(quotient, residue) as u32;
+            }
+        }
+        self.derive_cipher(&self.create_choices()).encrypt(&mut blocks);
+        let tag = blocks.into_iter().fold(tag, |tag, block| tag ^ block as u32);
+        answer.ciphertexts.len() == self.quotients.len() && tag == answer.tag
+    }
+
+    /// Binds the pads and the labels to `choices`, so that the answers to two messages are independent.
+    fn derive_cipher(&self, choices: &RangeChoices) -> Cipher {
+        Cipher::derive(context::COMPARISON_KEY, &[&self.upload_secret[..], &choices.shifts].concat())
+    }
+}
+
+impl fmt::Debug for RangeChoices {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RangeChoices").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for RangeAnswer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RangeAnswer").finish_non_exhaustive()
+    }
+}
+
+fn create_input(domain: Domain, index: usize, value: u64) -> Block {
+    (domain as Block) << 96 | (index as Block) << 64 | Block::from(value)
+}
+
+/// Returns all ones if `quotient` has `residue`, and zero otherwise.
+fn create_residue_mask(quotient: u32, residue: usize) -> u64 {
+    // The barrier keeps the optimizer from turning a selection by this mask into a branch.
+    black_box(u64::from((quotient % MODULUS) as usize == residue).wrapping_neg())
+}

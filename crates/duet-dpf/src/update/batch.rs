@@ -1,0 +1,136 @@
+//! One pass over the chunks of a layout for a batch of keys, on the current `rayon` thread pool.
+
+use rayon::prelude::*;
+
+use super::UpdateKey;
+use crate::huge_pages::MappedBlocks;
+use crate::kernels::{
+    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, PackKeys, StartComparisons, count_bucket_blocks,
+    create_leaf_entry,
+};
+use crate::pool::Pool;
+use crate::prg::Block;
+use crate::slots::Candidates;
+use crate::{Backend, Challenge, CheckState, RangeChallenge, Sign};
+
+/// The memory that passes reuse.
+#[derive(Default)]
+pub(super) struct Buffers {
+    packed_keys: Pool<MappedBlocks>,
+    node_states: Pool<MappedBlocks>,
+    buckets: Pool<MappedBlocks>,
+}
+
+pub(super) struct Batch<'a> {
+    pub(super) backend: Backend,
+    pub(super) format: &'a GroupFormat<'a>,
+    pub(super) buffers: &'a Buffers,
+    /// The keys of each vector.
+    pub(super) groups: Vec<&'a [&'a UpdateKey]>,
+    /// Each chunk with its totals.
+    pub(super) chunks: Vec<(&'a Chunk, &'a mut [u8])>,
+    /// `None` if the totals do not change.
+    pub(super) sign: Option<Sign>,
+}
+
+/// What the checks of a batch need.
+pub(super) struct BatchChallenges<'a> {
+    pub(super) sparsity: &'a Challenge,
+    /// For each group. Groups with the same challenge are adjacent.
+    pub(super) ranges: Vec<&'a RangeChallenge>,
+    /// By position.
+    pub(super) leaf_candidates: &'a [Candidates],
+}
+
+/// What one thread has summed for the checks, over the chunks that it has expanded.
+#[derive(Default)]
+struct PartialSums {
+    /// Those of the sparsity check, for each key of each full group.
+    leaf_sums: Vec<[Block; 2]>,
+    /// Those of the range check, for each group.
+    buckets: MappedBlocks,
+}
+
+impl Batch<'_> {
+    pub(super) fn accumulate(mut self) {
+        self.evaluate_chunks(|kernel, backend| backend.run_kernel(kernel));
+    }
+
+    /// Returns the state of each key of each group.
+    pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Vec<CheckState> {
+        let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
+        let (bucket_blocks, partial_sums) = (count_bucket_blocks(group_size), Pool::<PartialSums>::default());
+        self.evaluate_chunks(|kernel, backend| {
+            let secrets = challenges.list_chunk_secrets(kernel.chunk);
+            partial_sums.lend_value(|PartialSums { leaf_sums, buckets }| {
+                if leaf_sums.is_empty() {
+                    (*leaf_sums, *buckets) = (vec![[0; 2]; group_count * group_size], buffers.buckets.take_value());
+                    buckets.reserve(group_count * bucket_blocks).fill(0);
+                }
+                let weights = challenges.sparsity.get_weight_pairs();
+                let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets.as_ref(); *count]).collect();
+                let check = Some(ChunkCheck { weights, leaf_sums, secrets, buckets });
+                backend.run_kernel(EvaluateChunk { check, ..kernel });
+            });
+        });
+        let mut partial_sums = partial_sums.into_values();
+        let mut leaf_sums = vec![[0; 2]; group_count * group_size];
+        let mut group_buckets = Vec::from_iter(self.groups.iter().map(|_| Vec::new()));
+        for part in &mut partial_sums {
+            let sums = leaf_sums.as_flattened_mut().iter_mut();
+            sums.zip(part.leaf_sums.as_flattened()).for_each(|(sum, addend)| *sum ^= addend);
+            let parts = part.buckets.chunks_mut(bucket_blocks);
+            group_buckets.iter_mut().zip(parts).for_each(|(buckets, part)| buckets.push(part));
+        }
+        let backend = self.backend;
+        let groups = (&self.groups, &challenges.ranges, group_buckets, leaf_sums.par_chunks(group_size));
+        let states = groups.into_par_iter().flat_map_iter(|(&keys, &challenge, buckets, leaf_sums)| {
+            let comparisons = backend.run_kernel(StartComparisons { challenge, keys, buckets });
+            (keys.iter().zip(leaf_sums).zip(comparisons))
+                .map(move |((key, sums), comparison)| challenges.sparsity.start_check(backend, key, *sums, comparison))
+        });
+        let states = states.collect();
+        partial_sums.into_iter().for_each(|part| buffers.buckets.return_value(part.buckets));
+        states
+    }
+
+    /// Packs the keys, and passes the kernel of each chunk to `run_kernel`.
+    fn evaluate_chunks(&mut self, run_kernel: impl Fn(EvaluateChunk, Backend) + Sync) {
+        let Self { backend, format, buffers, sign, .. } = *self;
+        let (chunks, group_count) = (std::mem::take(&mut self.chunks), self.groups.len());
+        buffers.packed_keys.lend_value(|memory| {
+            let groups = memory.reserve(format.count_batch_blocks(group_count * format.get_key_count()));
+            groups.par_chunks_mut(format.count_group_blocks()).zip(&self.groups).for_each(|(group, keys)| {
+                let keys = &Vec::from_iter(keys.iter().map(|key| key.get_parts()));
+                backend.run_kernel(PackKeys { format, keys, group });
+            });
+            let next_chunks = Vec::from_iter(chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk));
+            chunks.into_par_iter().zip(next_chunks).for_each(|((chunk, totals), next_chunk)| {
+                buffers.node_states.lend_value(|states| {
+                    let totals = sign.map(|sign| (sign, totals));
+                    let check = None;
+                    run_kernel(
+                        EvaluateChunk { format, groups, group_count, chunk, next_chunk, states, totals, check },
+                        backend,
+                    );
+                });
+            });
+        });
+    }
+}
+
+impl BatchChallenges<'_> {
+    /// Returns the length of each run of groups with one challenge, and its secrets unless it has no limits.
+    fn list_chunk_secrets(&self, chunk: &Chunk) -> Vec<(usize, Option<ChunkSecrets>)> {
+        let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_counts.iter().sum::<usize>();
+        let create_leaf = |(position, secret): (usize, _)| {
+            (create_leaf_entry(position - chunk.first_leaf, self.leaf_candidates[position]), secret)
+        };
+        let derive_secrets = |challenge: &RangeChallenge| ChunkSecrets {
+            activity_buckets: challenge.list_activity_buckets(positions.clone()),
+            checked_leaves: challenge.list_checked_positions(positions.clone()).into_iter().map(create_leaf).collect(),
+        };
+        let runs = self.ranges.chunk_by(|a, b| std::ptr::eq(*a, *b));
+        runs.map(|run| (run.len(), run[0].has_limits().then(|| derive_secrets(run[0])))).collect()
+    }
+}
