@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+import yaml
 from playwright.sync_api import expect, sync_playwright
 
 ROOT = Path(__file__).parent.parent
@@ -99,6 +100,19 @@ def test_every_node_is_healthy_and_passes_promtool(directory):
         assert download_text(f"http://{target}/readyz") == "ready\n"
         metrics = download_text(f"http://{target}/metrics")
         subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+
+
+def test_every_alert_on_a_histogram_has_a_bucket_bound_as_its_threshold(directory):
+    """Inside a bucket Prometheus interpolates, so an alert would fire on values below its threshold."""
+    metrics = "".join(download_text(f"http://{target}/metrics") for target in list_targets(directory))
+    groups = yaml.safe_load((ROOT / "deploy/prometheus/alerts.yml").read_text())["groups"]
+    expressions = [rule["expr"] for group in groups for rule in group["rules"] if "_bucket" in rule["expr"]]
+    assert expressions
+    for expression in expressions:
+        match = re.fullmatch(r"histogram_quantile\(.*?(duet_\w+_bucket).*\) > ([\d.]+)", expression)
+        assert match and expression.count("_bucket") == 1, f"cannot find the threshold of {expression}"
+        bounds = re.findall(match[1] + r'{[^}]*le="([^"]+)"', metrics)
+        assert float(match[2]) in map(float, bounds), expression
 
 
 def test_every_log_line_is_json(directory):

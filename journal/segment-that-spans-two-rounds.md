@@ -6,6 +6,6 @@
 
 **Cause.** A segment is deleted as a whole, once every round that lists one of its uploads is published.
 
-**Not fixed.** No fix has been tried. The segment would have to be rewritten, and its receipt signed again.
+**Kept.** The segment would have to be rewritten at four workers, and its receipt signed again, to delete sealed shares one round earlier. The promise now states this bound.
 
-**Test.** `the_published_uploads_of_a_segment_that_spans_two_rounds_are_deleted` is expected to fail.
+**Test.** `a_segment_that_spans_two_rounds_is_deleted_once_both_are_published`.

@@ -6,6 +6,6 @@
 
 **Cause.** Connections between nodes outlive a certificate. A phone's failed handshake is no failed upload, and a worker does not report its expiry to the primary.
 
-**Not fixed.** No fix was tried. Workers would have to report it. Their metric has the expiry, and `DuetCredentialExpiring` fires 21 days before it.
+**Fix.** Each worker reports whether its certificate has expired by the operator's agreed time. See [what the status can know](status-evidence.md).
 
-**Test.** `an_expired_certificate_of_the_leaders_workers_shows_as_a_refusal` is expected to fail.
+**Test.** `an_expired_certificate_of_the_leaders_workers_shows_as_a_refusal`.

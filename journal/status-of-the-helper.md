@@ -27,8 +27,7 @@ stopped, so that every session failed.
 to a complete body count as failures. Both operators show a refusal once failures span 5 s with no ack at any worker. It ends with the next ack, or 10 s after the last
 failure. They also show one while an operator has no model in memory. Workers are told neither, so neither refuses an upload.
 
-**Cost.** Workers' reports and the primaries' statuses have one more field each. A fault of unknown cause shows only while uploads fail at least every 10 s,
-so `rare_uploads_that_all_fail_show_as_a_refusal` is expected to fail. A helper that refuses every token looks like a fault of the phones,
-so `a_helper_that_refuses_every_token_shows_as_a_refusal` is expected to fail too.
+**Cost.** Workers' reports and the primaries' statuses have one more field each. A fault of unknown cause showed only while uploads failed at least every 10 s,
+and a helper that refused every token looked like a fault of the phones. [A later design](status-evidence.md) shows both.
 
-**Tests.** Those in the simulation's `status.rs` and in `upload_outcomes.rs`, and `uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_model`.
+**Tests.** Those in the simulation's `status.rs` and in `outcomes.rs`, and `uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_model`.

@@ -19,6 +19,8 @@ spec:
   template:
     spec:
       restartPolicy: Never
+      automountServiceAccountToken: false
+      enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: initialize
@@ -27,7 +29,12 @@ spec:
           envFrom: [configMapRef: {name: duet-network}]
           volumeMounts: [{name: config, mountPath: /etc/duet}, {name: data, mountPath: /var/lib/duet}]
       volumes:
-        - {name: config, configMap: {name: duet}}
+        - name: config
+          projected:
+            defaultMode: 288 # 0440
+            sources:
+              - configMap: {name: duet}
+              - secret: {name: duet-coordinator, items: [{key: root.key, path: keys/root.key}]}
         - {name: data, persistentVolumeClaim: {claimName: data-duet-coordinator-0}}
 ---
 apiVersion: v1
@@ -48,6 +55,8 @@ spec:
   template:
     spec:
       restartPolicy: Never
+      automountServiceAccountToken: false
+      enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: initialize
@@ -56,7 +65,12 @@ spec:
           envFrom: [configMapRef: {name: duet-network}]
           volumeMounts: [{name: config, mountPath: /etc/duet}, {name: data, mountPath: /var/lib/duet}]
       volumes:
-        - {name: config, configMap: {name: duet}}
+        - name: config
+          projected:
+            defaultMode: 288 # 0440
+            sources:
+              - configMap: {name: duet}
+              - secret: {name: duet-coordinator, items: [{key: root.key, path: keys/root.key}]}
         - {name: data, persistentVolumeClaim: {claimName: data-duet-coordinator-1}}
 ---
 apiVersion: v1
@@ -77,6 +91,8 @@ spec:
   template:
     spec:
       restartPolicy: Never
+      automountServiceAccountToken: false
+      enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: initialize
@@ -85,5 +101,10 @@ spec:
           envFrom: [configMapRef: {name: duet-network}]
           volumeMounts: [{name: config, mountPath: /etc/duet}, {name: data, mountPath: /var/lib/duet}]
       volumes:
-        - {name: config, configMap: {name: duet}}
+        - name: config
+          projected:
+            defaultMode: 288 # 0440
+            sources:
+              - configMap: {name: duet}
+              - secret: {name: duet-coordinator, items: [{key: root.key, path: keys/root.key}]}
         - {name: data, persistentVolumeClaim: {claimName: data-duet-coordinator-2}}

@@ -18,6 +18,9 @@ tests:
       - {series: 'duet_guard_suspect_rows_total{job="duet"}', values: 0x30}
       - {series: 'duet_loaded_version{job="duet"}', values: 0+1x30}
       - {series: 'duet_credential_expiry_timestamp_seconds{job="duet"}', values: 9000000x30}
+      - {series: 'duet_undeleted_key_age_seconds{job="duet"}', values: 1209600x30}
+      - {series: 'duet_rounds_per_epoch{job="duet"}', values: 200x30}
+      - {series: 'duet_observed_rounds_per_epoch{job="duet"}', values: 0x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="1"}', values: 0+60x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="8"}', values: 0+60x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="+Inf"}', values: 0+60x30}
@@ -47,6 +50,9 @@ tests:
       - {series: 'duet_guard_suspect_rows_total{job="duet"}', values: 0x10 1x19}
       - {series: 'duet_loaded_version{job="duet"}', values: 3x30}
       - {series: 'duet_credential_expiry_timestamp_seconds{job="duet"}', values: 900000x30}
+      - {series: 'duet_undeleted_key_age_seconds{job="duet"}', values: 1296000x30}
+      - {series: 'duet_rounds_per_epoch{job="duet"}', values: 200x30}
+      - {series: 'duet_observed_rounds_per_epoch{job="duet"}', values: 401x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="1"}', values: 0+30x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="8"}', values: 0+60x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="+Inf"}', values: 0+60x30}
@@ -71,6 +77,21 @@ tests:
           - {labels: '{alertname="DuetWorkerBehind"}', value: 1}
           - {labels: '{alertname="DuetSlowRequests"}', value: 1}
           - {labels: '{alertname="DuetCredentialExpiring"}', value: 1}
+          - {labels: '{alertname="DuetRoundsPerEpochWrong"}', value: 1}
+          - {labels: '{alertname="DuetExpiredKeysNotDeleted"}', value: 1}
+  - name: an epoch is shorter than half of its parameter at one of two operators
+    interval: 1m
+    input_series:
+      - {series: 'duet_rounds_per_epoch{job="duet-leader"}', values: 200x30}
+      - {series: 'duet_observed_rounds_per_epoch{job="duet-leader"}', values: 80x30}
+      - {series: 'duet_rounds_per_epoch{job="duet-helper"}', values: 200x30}
+      - {series: 'duet_observed_rounds_per_epoch{job="duet-helper"}', values: 100x30}
+    alert_rule_test:
+      - alertname: DuetRoundsPerEpochWrong
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: duet-leader, severity: warning}
+            exp_annotations: {summary: "The observed rounds per epoch are 0.4 times rounds_per_epoch."}
   - name: an operator with no primary
     interval: 1m
     input_series:

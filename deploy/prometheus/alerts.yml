@@ -99,3 +99,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 21 days."}
+      - alert: DuetRoundsPerEpochWrong
+        # A coordinator that has not measured yet reports 0.
+        expr: >-
+          max by (job) (duet_observed_rounds_per_epoch / duet_rounds_per_epoch) > 2
+          or 0 < max by (job) (duet_observed_rounds_per_epoch / duet_rounds_per_epoch) < 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The observed rounds per epoch are {{ $value | printf `%.1f` }} times rounds_per_epoch."}
+      - alert: DuetExpiredKeysNotDeleted
+        expr: duet_undeleted_key_age_seconds > 14 * 24 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The root.key of {{ $labels.instance }} opens the uploads of more than 14 days."}

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_protocol::{Deployment, Profile};
-use duet_transport::{Authority, RequiredRotations, Role, RotationIds, read_rotation_ids};
+use duet_transport::{Authority, RequiredRotations, Role, read_rotation_ids};
 use pem::{EncodeConfig, LineEnding, Pem};
 
 use crate::operator::{AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE};
+use crate::rotation::KnownRotations;
 use crate::{Operator, files};
 
 /// The certificates that were issued. None is ever removed, because only a clock could tell that one has expired.
@@ -29,7 +30,7 @@ const CREDENTIAL_ROLES: [Role; 3] = [Role::Worker, Role::Coordinator, Role::Admi
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Certificate {
     serial_number: Vec<u8>,
-    rotation_ids: RotationIds,
+    rotation_ids: Vec<u64>,
     pem: String,
 }
 
@@ -37,15 +38,16 @@ impl Operator {
     /// Replaces the TLS key and certificate of every role, and revokes the administrator's earlier ones. The others stay
     /// valid until [`Self::revoke_credentials`], because nodes use them until they get their new files.
     pub fn renew_credentials(&self, validity_days: u32) -> Result<()> {
-        let (authority, mut required) = (self.load_authority()?, self.collect_required_rotations()?);
-        required.admin.insert(rand::random());
+        let (authority, known) = (self.load_authority()?, self.collect_rotations()?);
+        self.check_credential_files()?;
+        let issued = self.record_issued_certificates()?;
+        let (ids, required) = known.rotate(rand::random(), issued.iter().map(|issued| &issued.rotation_ids[..]));
         let issue = |role| {
             let hosts = if role == Role::Worker { self.get_config().list_endpoint_hosts()? } else { Vec::new() };
             let validity = Duration::from_hours(24) * validity_days;
-            duet_transport::issue_rotated_credential(&authority, role, &hosts, validity, &required.admin)
+            duet_transport::issue_rotated_credential(&authority, role, &hosts, validity, &ids)
         };
         let credentials = CREDENTIAL_ROLES.into_iter().map(issue).collect::<Result<Vec<_>>>()?;
-        self.record_issued_certificates()?;
         let revoked = read_all_certificates(&[self.get_credential_path(Role::Admin)])?;
         self.extend_revocations(&authority, revoked, &required)?;
         for (role, credential) in CREDENTIAL_ROLES.into_iter().zip(credentials) {
@@ -58,21 +60,21 @@ impl Operator {
     /// revocation list. Returns the length of that list.
     pub fn revoke_credentials(&self, other_paths: &[PathBuf]) -> Result<usize> {
         other_paths.iter().try_for_each(|path| read_first_certificate(path).map(drop))?;
-        let (authority, mut required) = (self.load_authority()?, self.collect_required_rotations()?);
+        let (authority, known) = (self.load_authority()?, self.collect_rotations()?);
+        self.check_credential_files()?;
         let (mut revoked, mut issued) = (read_all_certificates(other_paths)?, self.record_issued_certificates()?);
         let paths = CREDENTIAL_ROLES.map(|role| self.get_credential_path(role));
         for path in &paths {
             let (certificate, path) = (read_first_certificate(path)?, path.display());
             ensure!(!revoked.contains(&certificate), "{path} is in use; run `duet rotate credentials` first");
             ensure!(
-                !required.admin.is_empty() && certificate.rotation_ids == required.admin,
+                known.is_latest(&certificate.rotation_ids),
                 "{path} is not from the latest rotation, or is from an earlier release; run `duet rotate credentials` first"
             );
             issued.remove(&certificate);
         }
         revoked.append(&mut issued);
-        required.node.clone_from(&required.admin);
-        let revoked_count = self.extend_revocations(&authority, revoked, &required)?;
+        let revoked_count = self.extend_revocations(&authority, revoked, &known.revoke())?;
         for path in paths {
             let credential = encode_blocks(&read_blocks(&path, |tag| !is_revocation_tag(tag))?);
             files::write_private(&path, &(credential + &self.read_revocations()?))?;
@@ -87,11 +89,12 @@ impl Operator {
 
     /// Returns the rotations that any file on this machine requires. The key directory may be an old backup, and new
     /// credentials must still satisfy the other operator, which follows the profile.
-    fn collect_required_rotations(&self) -> Result<RequiredRotations> {
+    fn collect_rotations(&self) -> Result<KnownRotations> {
         let mut text = self.read_revocations()?;
         for role in CREDENTIAL_ROLES {
             text += &encode_blocks(&read_blocks(&self.get_credential_path(role), is_revocation_tag)?);
         }
+        let local = RequiredRotations::parse_pem(std::mem::take(&mut text).as_bytes())?;
         if self.get_profile_path().try_exists()? {
             text += &files::read_json::<Profile>(&self.get_profile_path())?.authority_pem;
         }
@@ -99,7 +102,13 @@ impl Operator {
             let deployment: Deployment = files::read_json(&self.get_deployment_path())?;
             text += &deployment.get_profile(self.get_config().party).authority_pem;
         }
-        RequiredRotations::parse_pem(text.as_bytes())
+        Ok(KnownRotations { local, published: RequiredRotations::parse_pem(text.as_bytes())? })
+    }
+
+    /// Fails before the first write if a later one would be refused, so that the files stay consistent.
+    fn check_credential_files(&self) -> Result<()> {
+        let paths = CREDENTIAL_ROLES.map(|role| self.get_credential_path(role));
+        paths.into_iter().chain([self.get_key_path(REVOKED_FILE)]).try_for_each(|path| files::check_replaceable(&path))
     }
 
     /// Adds the current certificates to [`ISSUED_FILE`], and returns all that it holds.

@@ -1,8 +1,8 @@
 //! Durable replacement of small files, and the permission check on private ones.
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -11,9 +11,8 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::private_file::write_private_file;
+use crate::private_file::{resolve_private_file, write_private_file};
 
-const PUBLIC_MODE: u32 = 0o644;
 const SECRET_FILE_VERSION: u32 = 1;
 /// The format of a root secret from which HPKE keys have been deleted.
 const DERIVED_SECRETS_VERSION: u32 = 2;
@@ -34,16 +33,16 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub(crate) fn write_public(path: &Path, text: &str) -> Result<()> {
-    write_in_directory(path, |_, path| {
-        duet_io::replace_file(path, &path.with_added_extension(format!("{}.new", std::process::id())), |file| {
-            file.write_all(text.as_bytes())?;
-            file.set_permissions(Permissions::from_mode(PUBLIC_MODE))
-        })
-    })
+    write_in_directory(path, || duet_io::replace_public_file(path, |file| file.write_all(text.as_bytes())))
 }
 
 pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
-    write_in_directory(path, |directory, path| write_private_file(directory, path, text))
+    write_in_directory(path, || write_private_file(path, text))
+}
+
+/// Fails if [`write_private`] would refuse `path`.
+pub(crate) fn check_replaceable(path: &Path) -> Result<()> {
+    resolve_private_file(path).map(drop).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub(crate) fn read_private(path: &Path) -> Result<String> {
@@ -115,13 +114,13 @@ pub fn check_format_version(actual: u32, expected: u32) -> Result<()> {
     Ok(())
 }
 
-/// Creates the directory of `path`, and calls `write_file(directory, path)`.
-fn write_in_directory(path: &Path, write_file: impl FnOnce(&Path, &Path) -> io::Result<()>) -> Result<()> {
+/// Creates the directory of `path`, and calls `write_file`.
+fn write_in_directory(path: &Path, write_file: impl FnOnce() -> io::Result<()>) -> Result<()> {
     let replace = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no file name")?;
         duet_io::create_directory(directory)?;
-        Ok(write_file(directory, &path)?)
+        Ok(write_file()?)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -12,6 +12,7 @@ mod operator;
 mod party;
 mod policy;
 mod private_file;
+mod rotation;
 mod token_issuer;
 mod watchdog;
 

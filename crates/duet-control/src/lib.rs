@@ -12,6 +12,7 @@ mod clock;
 mod cosigning;
 mod device_limit;
 mod directory;
+mod epoch_meter;
 mod health;
 mod key_schedule;
 mod leadership;
@@ -32,6 +33,7 @@ pub use cosigning::{
 };
 pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
+pub use epoch_meter::EpochMeter;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition};

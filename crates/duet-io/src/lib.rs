@@ -2,11 +2,15 @@
 //! small writes.
 
 mod batching;
+#[cfg(unix)]
+mod destination;
 mod durable;
 mod payload;
 mod retry;
 
 pub use batching::BatchingStream;
+#[cfg(unix)]
+pub use destination::{Destination, replace_public_file};
 pub use durable::{create_directory, replace_file, sync_directory};
 pub use payload::{MAX_PREALLOCATION_BYTES, Payload, decode_shared, encode_shared};
 pub use retry::{Backoff, retry};

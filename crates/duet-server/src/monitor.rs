@@ -17,6 +17,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+/// The threshold of `DuetSlowRequests`. It is a bucket's bound, because a quantile inside a bucket is only interpolated.
+const SLOW_REQUEST_SECONDS: f64 = 3.0;
+
 /// What a node shows to its operator's monitoring. Clones share their state.
 #[derive(Clone)]
 pub struct Monitor {
@@ -71,6 +74,9 @@ pub(crate) struct CoordinatorMetrics {
     pub(crate) published_version: Gauge,
     pub(crate) open_round: Gauge,
     pub(crate) open_round_uploads: Gauge,
+    pub(crate) rounds_per_epoch: Gauge,
+    pub(crate) observed_rounds_per_epoch: Gauge<f64, AtomicU64>,
+    pub(crate) undeleted_key_age_seconds: Gauge,
     pub(crate) live_workers: Gauge,
     worker_faults: Family<Labels<3>, Gauge>,
     /// The labels that `worker_faults` has.
@@ -94,6 +100,16 @@ impl CoordinatorMetrics {
             published_version: monitor.register_gauge("published_version", "The latest published version, or -1"),
             open_round: monitor.register_gauge("open_round", "The round that takes uploads"),
             open_round_uploads: monitor.register_gauge("open_round_uploads", "The uploads in the open round"),
+            rounds_per_epoch: monitor.register_gauge("rounds_per_epoch", "The value of that parameter"),
+            observed_rounds_per_epoch: monitor.register_metric(
+                "observed_rounds_per_epoch",
+                "The active devices divided by the size of a round, or 0 until that is measured",
+                Gauge::default(),
+            ),
+            undeleted_key_age_seconds: monitor.register_gauge(
+                "undeleted_key_age_seconds",
+                "The time since the expiry of the oldest HPKE key that this coordinator's root.key derives",
+            ),
             live_workers: monitor.register_gauge("live_workers", "The workers that are registered with the primary"),
             worker_faults: monitor.register_metric(
                 "worker_fault",
@@ -165,7 +181,11 @@ pub(crate) struct WorkerMetrics {
 
 impl WorkerMetrics {
     pub(crate) fn new(monitor: &Monitor) -> Self {
-        let create_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.004, 2.0, 14));
+        let create_histogram: fn() -> Histogram = || {
+            let mut bounds = Vec::from_iter(exponential_buckets(0.004, 2.0, 14).chain([SLOW_REQUEST_SECONDS]));
+            bounds.sort_by(f64::total_cmp);
+            Histogram::new(bounds)
+        };
         let create_size_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(1.0, 2.0, 9));
         Self {
             requests: monitor.register_metric(

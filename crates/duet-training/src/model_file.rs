@@ -1,8 +1,7 @@
 //! Converts between model rows and floating-point embeddings in safetensors or NumPy files.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -324,11 +323,6 @@ fn write_npy<T: npyz::AutoSerialize + Copy, const WIDTH: usize>(path: &Path, row
     })
 }
 
-/// Replaces the file at `path` atomically and durably. A model is public, so everyone can read it.
 fn replace_model_file(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> Result<()> {
-    let staging_path = path.with_added_extension(format!("{}.new", std::process::id()));
-    Ok(duet_io::replace_file(path, &staging_path, |file| {
-        write(file)?;
-        file.set_permissions(Permissions::from_mode(0o644))
-    })?)
+    Ok(duet_io::replace_public_file(path, write)?)
 }

@@ -71,11 +71,11 @@ impl Client {
         Self { budget: budget.clone(), ..self }
     }
 
-    /// Describes the certificates whose validity period has made a handshake of this node fail in the last seconds. That
-    /// includes the handshakes of a server with the same [`Tls`].
-    pub fn list_certificate_problems(&self) -> Vec<String> {
+    /// Describes the validity periods and the RPC versions that have made a handshake of this node fail in the last
+    /// seconds. That includes the handshakes of a server with the same [`Tls`].
+    pub fn list_handshake_problems(&self) -> Vec<String> {
         let Transport::Sockets(pool) = &self.transport else { return Vec::new() };
-        pool.tls.get_validity_problems().list_recent()
+        pool.tls.get_handshake_problems().list_recent()
     }
 
     /// Returns whether the certificate that this client presents has expired at `unix_time`.

@@ -15,6 +15,7 @@ mod connections;
 mod dialer;
 mod draining;
 mod framing;
+mod handshake_problems;
 mod http2;
 mod https;
 mod identity;
@@ -31,7 +32,6 @@ mod server;
 mod socket;
 mod tls;
 mod traffic;
-mod validity;
 
 pub use affiliation::Affiliation;
 pub use budget::MemoryBudget;

@@ -11,8 +11,8 @@ use rcgen::{
 use rustls::pki_types::ServerName;
 use time::OffsetDateTime;
 
+use crate::Role;
 use crate::rotations::encode_rotation_uri;
-use crate::{Role, RotationIds};
 
 /// Certificates are valid from this long before their creation, because clocks may be hours apart.
 const BACKDATING: Duration = Duration::from_hours(48);
@@ -55,7 +55,7 @@ pub fn issue_credential(
     extra_hosts: &[String],
     validity: Duration,
 ) -> Result<String> {
-    issue_rotated_credential(authority, role, extra_hosts, validity, &RotationIds::new())
+    issue_rotated_credential(authority, role, extra_hosts, validity, &[])
 }
 
 /// Issues a credential like [`issue_credential`], whose certificate also names `rotation_ids`.
@@ -64,7 +64,7 @@ pub fn issue_rotated_credential(
     role: Role,
     extra_hosts: &[String],
     validity: Duration,
-    rotation_ids: &RotationIds,
+    rotation_ids: &[u64],
 ) -> Result<String> {
     let mut names = vec![role.get_dns_name().to_owned()];
     for host in extra_hosts {

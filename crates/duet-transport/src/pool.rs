@@ -161,7 +161,7 @@ impl Pool {
         stream.set_nodelay(true)?;
         let stream = Socket::new(stream, None);
         let record_error =
-            |error: &io::Error| self.tls.get_validity_problems().record_error(&destination.address, error);
+            |error: &io::Error| self.tls.get_handshake_problems().record_error(&destination.address, error);
         let connector = self.tls.get_connector(destination.side);
         let mut stream = connector
             .connect(get_server_name(destination.role), stream)

@@ -1,6 +1,6 @@
 //! Revocation that needs neither a record of the revoked certificates nor a clock.
 //!
-//! Each rotation draws a random ID. A certificate names the ID of its own rotation and those of the earlier ones. No
+//! Each rotation draws a random ID. A certificate names the ID of its own rotation and those of recent ones. No
 //! certificate that was issued before a rotation can name its ID, so requiring that ID refuses all of them.
 
 use std::collections::BTreeSet;
@@ -15,15 +15,15 @@ use crate::Role;
 /// The start of the subject alternative name that lists the IDs.
 const URI_PREFIX: &str = "urn:duet:rotations:";
 
-/// The random IDs of rotations.
+/// The random IDs of rotations that a verifier requires.
 pub type RotationIds = BTreeSet<u64>;
 
-/// The rotations that the certificates of one authority must name.
+/// The rotations that the certificates of one authority must name. Release 0.4.0 also required all earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequiredRotations {
-    /// For administrators: every known rotation.
+    /// For administrators: the latest rotation.
     pub admin: RotationIds,
-    /// For workers and coordinators: the rotations up to the last revocation.
+    /// For workers and coordinators: the latest rotation at the time of the last revocation.
     pub node: RotationIds,
 }
 
@@ -57,8 +57,8 @@ impl RequiredRotations {
     }
 }
 
-/// Returns the IDs that the DER-encoded `certificate` names. Those of releases up to 0.3.0 name none.
-pub fn read_rotation_ids(certificate: &[u8]) -> Result<RotationIds> {
+/// Returns the IDs that the DER-encoded `certificate` names, in their order. Those of releases up to 0.3.0 name none.
+pub fn read_rotation_ids(certificate: &[u8]) -> Result<Vec<u64>> {
     let certificate = CertificateDer::from(certificate);
     let certificate = webpki::EndEntityCert::try_from(&certificate)?;
     let ids =
@@ -66,6 +66,6 @@ pub fn read_rotation_ids(certificate: &[u8]) -> Result<RotationIds> {
     ids.map(|id| u64::from_str_radix(id, 16).with_context(|| format!("the rotation ID {id:?} is invalid"))).collect()
 }
 
-pub(crate) fn encode_rotation_uri(ids: &RotationIds) -> String {
+pub(crate) fn encode_rotation_uri(ids: &[u64]) -> String {
     URI_PREFIX.to_owned() + &Vec::from_iter(ids.iter().map(|id| format!("{id:x}"))).join(":")
 }

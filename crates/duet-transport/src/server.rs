@@ -4,6 +4,7 @@ use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use rustls::server::Acceptor;
 use tokio::{
     io::AsyncRead,
     net::{TcpListener, TcpStream},
@@ -11,7 +12,7 @@ use tokio::{
     task::{AbortHandle, JoinSet},
     time::timeout,
 };
-use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::{
     Affiliation, Role, Router, RpcError, Side, Tls,
@@ -65,8 +66,14 @@ async fn run_handshake(
     streams: mpsc::UnboundedSender<Box<TlsStream<Socket>>>,
 ) -> Result<()> {
     let caller_ip = stream.peer_addr()?.ip().to_string();
-    let handshake = timeout(HANDSHAKE_TIMEOUT, tls.get_rpc_acceptor().accept(Socket::new(stream, None))).await?;
-    let stream = handshake.inspect_err(|error| tls.get_validity_problems().record_error(&caller_ip, error))?;
+    let problems = tls.get_handshake_problems();
+    let handshake = async {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), Socket::new(stream, None)).await?;
+        problems.record_protocols(&caller_ip, start.client_hello().alpn().into_iter().flatten());
+        start.into_stream(tls.get_rpc_server_config()).await
+    };
+    let stream =
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?.inspect_err(|error| problems.record_error(&caller_ip, error))?;
     Ok(streams.send(Box::new(stream))?)
 }
 

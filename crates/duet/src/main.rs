@@ -16,7 +16,7 @@ mod training;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
@@ -31,7 +31,8 @@ struct CommandLine {
 
 fn main() -> ExitCode {
     allocator::configure_heap();
-    let command = CommandLine::parse().command;
+    let matches = ignore_empty_variables(CommandLine::command()).get_matches();
+    let command = CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command;
     runtime::raise_open_file_limit();
     match command.run().and_then(|()| duet_console::flush_stdout().context("cannot write to standard output")) {
         Ok(()) => ExitCode::SUCCESS,
@@ -42,10 +43,16 @@ fn main() -> ExitCode {
     }
 }
 
+/// Treats an empty environment variable as unset. Templates of containers and services produce one for a missing value.
+fn ignore_empty_variables(command: clap::Command) -> clap::Command {
+    let is_empty = |name: &std::ffi::OsStr| std::env::var_os(name).is_some_and(|value| value.is_empty());
+    command
+        .mut_args(|argument| if argument.get_env().is_some_and(is_empty) { argument.env(None) } else { argument })
+        .mut_subcommands(ignore_empty_variables)
+}
+
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]

@@ -1,10 +1,12 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use duet_transport::{Authority, RequiredRotations, issue_rotated_credential, read_rotation_ids};
 use tempfile::TempDir;
 
 use super::*;
 use crate::config::tests::LEADER;
+use crate::rotation::MAX_NAMED_ROTATIONS;
 
 fn initialize_operator(directory: &TempDir, name: &str, text: &str) -> Operator {
     let path = directory.path().join(name).join("duet.toml");
@@ -166,6 +168,66 @@ fn revocations_accumulate_reach_the_profile_and_spare_the_current_credentials() 
     helper.load_tls(&deployment, Role::Worker).unwrap();
 }
 
+/// Release 0.4.0 named and required every rotation.
+#[test]
+fn credentials_of_0_4_0_work_until_they_are_revoked_and_their_successors_are_small() {
+    let (_directory, leader, _, deployment) = join_operators();
+    let [certificate_pem, key_pem] =
+        ["authority.pem", "authority.key"].map(|name| files::read_text(&leader.get_key_path(name)).unwrap());
+    let (authority, roles) = (Authority { certificate_pem, key_pem }, [Role::Admin, Role::Worker, Role::Coordinator]);
+    let mut required = RequiredRotations::parse_pem(leader.read_revocations().unwrap().as_bytes()).unwrap();
+    required.admin.extend(0..3 * MAX_NAMED_ROTATIONS as u64);
+    files::write_private(&leader.get_key_path("authority.revoked.pem"), &required.encode_pem()).unwrap();
+    let earlier = roles.map(|role| {
+        let (ids, validity) = (Vec::from_iter(required.admin.clone()), std::time::Duration::from_hours(1));
+        let text = issue_rotated_credential(&authority, role, &[], validity, &ids).unwrap() + &required.encode_pem();
+        files::write_private(&leader.get_credential_path(role), &text).unwrap();
+        (role, text)
+    });
+    let list_accepted = || earlier.each_ref().map(|(role, text)| is_accepted(&leader, &deployment, *role, text));
+    assert_eq!(list_accepted(), [true; 3]);
+
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(list_accepted(), [false, true, true]);
+    assert!(read_named_ids(&leader).len() > required.admin.len(), "nodes with the earlier files accept it");
+    leader.renew_credentials(1).unwrap();
+    assert_eq!(read_named_ids(&leader).len(), MAX_NAMED_ROTATIONS);
+    leader.revoke_credentials(&[]).unwrap();
+    assert_eq!(list_accepted(), [false; 3]);
+}
+
+fn read_named_ids(operator: &Operator) -> Vec<u64> {
+    let blocks = pem::parse_many(files::read_text(&operator.get_credential_path(Role::Worker)).unwrap()).unwrap();
+    read_rotation_ids(blocks.iter().find(|block| block.tag() == "CERTIFICATE").unwrap().contents()).unwrap()
+}
+
+#[test]
+fn the_targets_of_linked_key_files_are_replaced() {
+    let (directory, leader, _, _) = join_operators();
+    let files = ["root.key", "worker.pem"].map(|name| (leader.get_key_path(name), directory.path().join(name)));
+    let old_texts = files.each_ref().map(|(path, target)| {
+        fs::rename(path, target).and(std::os::unix::fs::symlink(target, path)).unwrap();
+        files::read_text(target).unwrap()
+    });
+    leader.delete_sealing_keys(Day(20_000)).and(leader.renew_credentials(1)).unwrap();
+    for ((path, target), old_text) in files.iter().zip(old_texts) {
+        assert!(path.is_symlink() && files::read_private(target).unwrap() != old_text, "{}", path.display());
+    }
+}
+
+#[test]
+fn a_key_file_with_another_hard_link_is_refused_before_any_change() {
+    let (directory, leader, _, _) = join_operators();
+    for name in ["root.key", "admin.pem"] {
+        fs::hard_link(leader.get_key_path(name), directory.path().join(name)).unwrap();
+    }
+    let revocations = leader.read_revocations().unwrap();
+    assert_error(leader.delete_sealing_keys(Day(20_000)), "root.key: the file has 2 hard links");
+    assert_error(leader.renew_credentials(1), "admin.pem: the file has 2 hard links");
+    assert_error(leader.revoke_credentials(&[]), "admin.pem: the file has 2 hard links");
+    assert_eq!(leader.read_revocations().unwrap(), revocations);
+}
+
 #[test]
 fn initialization_never_replaces_keys() {
     let (_directory, leader, _, deployment) = join_operators();
@@ -204,8 +266,6 @@ fn addresses_can_change_but_keys_and_parameters_cannot() {
 }
 
 mod known_issues {
-    use duet_transport::{RequiredRotations, read_rotation_ids};
-
     use super::*;
 
     #[test]
@@ -225,9 +285,10 @@ mod known_issues {
         backup.iter().for_each(|(text, path)| files::write_private(path, text).unwrap());
         leader.renew_credentials(1).unwrap();
         let required = RequiredRotations::parse_pem(deployment.get_profile(Party::Leader).authority_pem.as_bytes());
-        let blocks = pem::parse_many(files::read_text(&leader.get_credential_path(Role::Worker)).unwrap()).unwrap();
-        let certificate = blocks.iter().find(|block| block.tag() == "CERTIFICATE").unwrap();
-        let ids = read_rotation_ids(certificate.contents()).unwrap();
-        assert!(ids.is_superset(&required.unwrap().node), "the other operator refuses the new credential");
+        let ids = read_named_ids(&leader);
+        assert!(
+            required.unwrap().node.iter().all(|id| ids.contains(id)),
+            "the other operator refuses the new credential"
+        );
     }
 }

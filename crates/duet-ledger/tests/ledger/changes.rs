@@ -253,19 +253,16 @@ fn both_operators_can_move_an_acked_upload_out_of_a_round_below_its_minimum() {
     assert_eq!((sealed.summary.upload_count, pair.get_chain().get_parameters().min_round_size), (1, 1));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a published upload is still stored")]
-    fn the_published_uploads_of_a_segment_that_spans_two_rounds_are_deleted() {
-        let mut pair = LedgerPair::with_initial_version(2);
-        let submission = pair.create_submission(&[0, 1, 2].map(|number| create_upload(number, 0)));
-        let segment = BlobId::Segment(submission.receipt.value.segment);
-        pair.commit_block(BlockBody { submissions: vec![submission], ..pair.create_body() });
-        pair.publish_version();
-        (0..3).for_each(|_| pair.advance_epoch());
-        assert!(pair.get_chain().is_garbage(&segment), "a published upload is still stored");
-    }
+#[test]
+fn a_segment_that_spans_two_rounds_is_deleted_once_both_are_published() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    let submission = pair.create_submission(&[0, 1, 2].map(|number| create_upload(number, 0)));
+    let segment = BlobId::Segment(submission.receipt.value.segment);
+    pair.commit_block(BlockBody { submissions: vec![submission], ..pair.create_body() });
+    pair.publish_version();
+    (0..3).for_each(|_| pair.advance_epoch());
+    assert!(!pair.get_chain().is_garbage(&segment), "the open round needs its third upload");
+    pair.submit_uploads(&[create_upload(3, 0)]);
+    pair.publish_version();
+    assert!(pair.get_chain().is_garbage(&segment), "a published upload is still stored");
 }

@@ -37,8 +37,9 @@ pub struct ClusterStatus {
     pub coordinators: Vec<CoordinatorStatus>,
     /// The primary's view, if there is a primary.
     pub ledger: Option<LedgerStatus>,
-    /// The certificates whose validity period has made one of the caller's own handshakes fail.
-    pub certificate_problems: Vec<String>,
+    /// The validity periods and the RPC versions that have made one of the caller's own handshakes fail.
+    #[serde(rename = "certificate_problems")]
+    pub handshake_problems: Vec<String>,
 }
 
 /// The state of one coordinator.
@@ -97,7 +98,7 @@ impl Admin {
         Ok(ClusterStatus {
             coordinators,
             ledger: ledger.ok(),
-            certificate_problems: self.client.list_certificate_problems(),
+            handshake_problems: self.client.list_handshake_problems(),
         })
     }
 

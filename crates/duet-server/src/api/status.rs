@@ -35,6 +35,10 @@ pub struct LedgerStatus {
     pub round_size: u32,
     /// The fewest uploads with which the open round can be sealed. It follows the size of the recent rounds.
     pub min_round_size: u32,
+    /// The value of that parameter.
+    pub rounds_per_epoch: u32,
+    /// The active devices divided by the size of a round, once the primary has [measured](duet_control::EpochMeter) that.
+    pub observed_rounds_per_epoch: Option<f64>,
     /// The rate at which uploads entered the ledger in the last 10 seconds.
     pub uploads_per_second: f64,
     /// Whether this operator's administrator has paused the rounds.
@@ -61,8 +65,9 @@ pub struct LedgerStatus {
     pub changes: ChangeStatus,
     /// What each coordinator lacks that another has, by its address.
     pub impairments: BTreeMap<String, Vec<Impairment>>,
-    /// The certificates whose validity period has just made one of the primary's handshakes fail.
-    pub certificate_problems: Vec<String>,
+    /// The validity periods and the RPC versions that have just made one of the primary's handshakes fail.
+    #[serde(rename = "certificate_problems")]
+    pub handshake_problems: Vec<String>,
 }
 
 /// What an operator knows of the other.

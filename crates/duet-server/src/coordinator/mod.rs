@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine};
-use duet_control::DeviceLimiter;
+use duet_control::{DeviceLimiter, EpochMeter};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
@@ -87,6 +87,8 @@ struct Coordinator {
     leadership: Arc<LeadershipMonitor<ReplicatedLedger>>,
     /// Reaches the other operator's primary.
     peer: PrimaryClient,
+    /// Every coordinator measures, so that the result outlasts an election.
+    epoch_meter: Mutex<EpochMeter>,
     /// Set while this coordinator is the primary.
     term: watch::Sender<Option<Arc<PrimaryState>>>,
 }
@@ -117,7 +119,18 @@ impl Coordinator {
         let peer =
             PrimaryClient::new(client.clone(), Side::Peer, deployment.get_peer_profile(party).coordinators.clone());
         let term = watch::Sender::new(None);
-        let coordinator = Arc::new(Self { party, deployment, policy, secret, replica, client, leadership, peer, term });
+        let coordinator = Arc::new(Self {
+            party,
+            deployment,
+            policy,
+            secret,
+            replica,
+            client,
+            leadership,
+            peer,
+            epoch_meter: Mutex::default(),
+            term,
+        });
         let router = coordinator.create_router().merge(raft_router);
         Ok((coordinator, router))
     }

@@ -178,6 +178,7 @@ impl PrimaryState {
                 loaded_version,
             },
         );
+        let observed_rounds_per_epoch = self.coordinator.epoch_meter.lock().get_estimate();
         let throughput = self.throughput.lock();
         let (pause, mut status) = self.coordinator.read_ledger(|ledger| {
             let (chain, settings) = (ledger.get_chain(), ledger.get_settings());
@@ -192,6 +193,8 @@ impl PrimaryState {
                 open_upload_count: chain.get_open_upload_count(),
                 round_size: cosigner.get_round_size(chain),
                 min_round_size: chain.get_min_round_size(),
+                rounds_per_epoch: chain.get_parameters().learning.rounds_per_epoch,
+                observed_rounds_per_epoch,
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: cosigner.has_own_pause(settings),
                 refusal: None,
@@ -204,7 +207,7 @@ impl PrimaryState {
                 peer,
                 changes: cosigner.get_change_status(now, ledger, &scheduler),
                 impairments: self.coordinator.leadership.list_impairments(),
-                certificate_problems: self.coordinator.client.list_certificate_problems(),
+                handshake_problems: self.coordinator.client.list_handshake_problems(),
             };
             (cosigner.describe_pause(settings), status)
         });

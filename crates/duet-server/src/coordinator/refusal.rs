@@ -52,5 +52,5 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
 /// Returns a known reason for which running nodes are not connected to the primary.
 fn find_link_fault(status: &LedgerStatus, primary_address: &str) -> Option<String> {
     let impairment = status.impairments.get(primary_address).and_then(|impairments| impairments.first());
-    status.certificate_problems.first().cloned().or(impairment.map(|impairment| format!("the primary {impairment}")))
+    status.handshake_problems.first().cloned().or(impairment.map(|impairment| format!("the primary {impairment}")))
 }

@@ -14,6 +14,7 @@ mod admin;
 mod changes;
 mod checkers;
 mod cut_off_workers;
+mod deletion;
 mod disk;
 mod elections;
 mod endpoint;

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustls::{
-    CertificateError, RootCertStore,
+    CertificateError, RootCertStore, ServerConfig,
     pki_types::{CertificateDer, UnixTime},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -22,7 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use self::configs::Configs;
 pub(crate) use self::configs::{ALPN_HTTP2, get_server_name};
 use self::verifiers::{AuthorityVerifier, parse_roots, read_expiry, read_role};
-use crate::{Affiliation, Role, Side, Traffic, validity::ValidityProblems};
+use crate::{Affiliation, Role, Side, Traffic, handshake_problems::HandshakeProblems};
 
 /// An established connection looks for a new revocation list this often.
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(3);
@@ -40,7 +40,7 @@ type ReadFile = fn(&Path) -> Result<Vec<u8>>;
 pub struct Tls {
     affiliation: Arc<Affiliation>,
     credential: Arc<CredentialFile>,
-    validity_problems: Arc<ValidityProblems>,
+    handshake_problems: Arc<HandshakeProblems>,
     traffic: Traffic,
 }
 
@@ -79,7 +79,7 @@ impl Tls {
         Ok(Self {
             affiliation: Arc::new(affiliation),
             credential: Arc::new(credential),
-            validity_problems: Arc::default(),
+            handshake_problems: Arc::default(),
             traffic: Traffic::default(),
         })
     }
@@ -108,8 +108,8 @@ impl Tls {
         &self.affiliation
     }
 
-    pub(crate) fn get_validity_problems(&self) -> &ValidityProblems {
-        &self.validity_problems
+    pub(crate) fn get_handshake_problems(&self) -> &HandshakeProblems {
+        &self.handshake_problems
     }
 
     pub(crate) fn get_connector(&self, side: Side) -> TlsConnector {
@@ -120,8 +120,8 @@ impl Tls {
         })
     }
 
-    pub(crate) fn get_rpc_acceptor(&self) -> TlsAcceptor {
-        self.credential.get_configs().rpc_server.clone().into()
+    pub(crate) fn get_rpc_server_config(&self) -> Arc<ServerConfig> {
+        self.credential.get_configs().rpc_server.clone()
     }
 
     pub(crate) fn get_https_acceptor(&self) -> TlsAcceptor {

@@ -48,7 +48,7 @@ impl AuthorityVerifier {
         let (Ok(role), Ok(ids)) = (read_role(certificate), read_rotation_ids(certificate)) else {
             return Err(CertificateError::BadEncoding.into());
         };
-        if ids.is_superset(self.required_rotations.get_ids(role)) {
+        if self.required_rotations.get_ids(role).iter().all(|id| ids.contains(id)) {
             Ok(())
         } else {
             Err(CertificateError::Revoked.into())

@@ -1,12 +1,15 @@
 //! Authentication and access control.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
 use duet_transport::{
     Affiliation, Client, Method, RequiredRotations, Role, RpcError, Side, Tls, generate_authority, issue_credential,
     issue_revocation_list, issue_rotated_credential, serve_rpc,
 };
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::fixture::{Echo, Operators, TIMEOUT, VALIDITY, bind_loopback, build_echo_router, create_affiliation};
 
@@ -87,14 +90,43 @@ async fn certificate_that_expires_in_use_is_named_at_both_ends() {
         let (listener, address) = bind_loopback();
         tokio::spawn(serve_rpc(listener, server.clone(), build_echo_router()));
         let ends = [server, client].map(|tls| Client::new(tls, None));
-        let is_named =
-            |(end, expected): (&Client, &str)| end.list_certificate_problems().concat().starts_with(expected);
+        let is_named = |(end, expected): (&Client, &str)| end.list_handshake_problems().concat().starts_with(expected);
         let call_until_named = async {
             while !ends.iter().zip(expected).all(is_named) {
                 assert!(ends[1].call(Side::Own, &address, Echo(vec![]), TIMEOUT).await.is_err());
             }
         };
         tokio::time::timeout(TIMEOUT, call_until_named).await.unwrap();
+    }
+}
+
+/// Release 0.4.0 offers the protocol `duet/3`. A browser, which offers `h2`, is no node.
+#[tokio::test]
+#[expect(deprecated, reason = "the servers use ring too")]
+async fn a_node_of_another_release_is_named_by_its_caller_and_by_its_server() {
+    let (operators, provider) = (Operators::generate(), Arc::new(rustls::crypto::ring::default_provider()));
+    let expected = "runs a release with another RPC version";
+    let pem = issue_credential(&operators.peer, Role::Worker, &[], VALIDITY).unwrap();
+    let chain = vec![CertificateDer::from_pem_slice(pem.as_bytes()).unwrap()];
+    let builder = ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions().unwrap();
+    let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).unwrap();
+    let mut config = builder.with_no_client_auth().with_single_cert(chain, key).unwrap();
+    config.alpn_protocols = vec![b"duet/3".into()];
+    let (listener, address) = bind_loopback();
+    tokio::spawn(async move { TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await?.0).await });
+    let client = operators.create_client(Side::Own, Role::Worker);
+    client.call(Side::Peer, &address, Echo(vec![]), TIMEOUT).await.unwrap_err();
+    assert!(client.list_handshake_problems().concat().starts_with(&format!("{address} {expected}")));
+
+    let (tls, (listener, address)) = (operators.load_tls(Side::Own, Role::Worker), bind_loopback());
+    tokio::spawn(serve_rpc(listener, tls.clone(), build_echo_router()));
+    for (protocol, is_named) in [("h2", false), ("duet/3", true)] {
+        let builder = ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+        let mut config = builder.unwrap().with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+        config.alpn_protocols = vec![protocol.into()];
+        let (name, stream) = ("worker.duet.internal".try_into().unwrap(), TcpStream::connect(&address).await.unwrap());
+        TlsConnector::from(Arc::new(config)).connect(name, stream).await.unwrap_err();
+        assert_eq!(Client::new(tls.clone(), None).list_handshake_problems().concat().contains(expected), is_named);
     }
 }
 
@@ -185,7 +217,7 @@ async fn a_credential_that_lacks_a_rotation_that_the_other_operator_requires_is_
 #[tokio::test]
 async fn revocation_closes_a_connection_whose_certificate_has_expired() {
     let operators = Operators::generate();
-    let credential = issue_rotated_credential(&operators.own, Role::Worker, &[], VALIDITY, &[1].into()).unwrap();
+    let credential = issue_rotated_credential(&operators.own, Role::Worker, &[], VALIDITY, &[1]).unwrap();
     let (listener, address) = bind_loopback();
     tokio::spawn(serve_rpc(
         listener,

@@ -15,8 +15,8 @@ const MAX_THREAD_COUNT: usize = 4;
 /// empty directory, without --initialize, and rejoins by itself.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  duet coordinator --address coordinator-0.leader.example:7400 --data-dir /var/lib/duet --initialize
-  duet coordinator --address coordinator-0.leader.example:7400 --data-dir /var/lib/duet")]
+  duet coordinator --address coordinator-0.leader.example:7400 --data-dir /var/lib/duet/coordinator --initialize
+  duet coordinator --address coordinator-0.leader.example:7400 --data-dir /var/lib/duet/coordinator")]
 pub struct Arguments {
     #[command(flatten)]
     node: NodeArguments,

@@ -20,7 +20,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// every co-signed block. The settings, such as a pause, come back from the workers.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  duet recover --address coordinator-0.leader.example:7400 --data-dir /var/lib/duet")]
+  duet recover --address coordinator-0.leader.example:7400 --data-dir /var/lib/duet/coordinator")]
 pub struct Arguments {
     #[command(flatten)]
     identity: IdentityArguments,

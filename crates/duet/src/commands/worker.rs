@@ -20,7 +20,7 @@ const EVALUATION_THREADS_PER_IO_THREAD: usize = 2;
 /// A worker joins by starting. It needs only the configuration, the deployment file and worker.pem.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  duet worker --address worker-7.leader.example:7400 --data-dir /var/lib/duet
+  duet worker --address worker-7.leader.example:7400 --data-dir /var/lib/duet/worker
   DUET_ADDRESS=10.0.0.7:7400 DUET_DATA_DIR=data duet worker --zone rack-2 --url https://w7.leader.example")]
 pub struct Arguments {
     #[command(flatten)]

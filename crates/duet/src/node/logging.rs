@@ -59,7 +59,10 @@ impl LogArguments {
 fn parse_filter(filter: &str) -> Result<String> {
     for directive in filter.split(',').map(str::trim) {
         ensure!(
-            directive.contains('=') || directive.parse::<LevelFilter>().is_ok(),
+            // An empty level would parse as `error`.
+            !directive.is_empty()
+                && !directive.ends_with('=')
+                && (directive.contains('=') || directive.parse::<LevelFilter>().is_ok()),
             "{directive:?} is not off, error, warn, info, debug, trace or MODULE=LEVEL"
         );
     }

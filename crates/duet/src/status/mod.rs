@@ -54,16 +54,14 @@ impl Summary {
             ],
             rows: list_workers(ledger),
         });
-        let certificate_problems = status
-            .certificate_problems
-            .iter()
-            .chain(ledger.into_iter().flat_map(|ledger| &ledger.certificate_problems));
-        let certificate_facts = certificate_problems.map(|problem| ("Certificate", problem.clone()));
+        let handshake_problems =
+            status.handshake_problems.iter().chain(ledger.into_iter().flat_map(|ledger| &ledger.handshake_problems));
+        let handshake_facts = handshake_problems.map(|problem| ("Failed handshake", problem.clone()));
         Self {
             title: format!("Duet {}", get_party_name(party)),
             problem: ledger.map_or_else(|| Some(explain_missing_primary(status)), |ledger| ledger.refusal.clone()),
             round_progress: ledger.map(|ledger| (ledger.open_upload_count, ledger.round_size)),
-            facts: ledger.into_iter().flat_map(list_facts).chain(certificate_facts).collect(),
+            facts: ledger.into_iter().flat_map(list_facts).chain(handshake_facts).collect(),
             tables: [coordinators].into_iter().chain(workers).collect(),
         }
     }
@@ -77,7 +75,7 @@ impl Summary {
 pub fn explain_missing_primary(status: &ClusterStatus) -> String {
     let mut replicas = status.coordinators.iter().filter_map(|coordinator| coordinator.replica.as_ref()).peekable();
     if replicas.peek().is_none() {
-        return status.certificate_problems.first().map_or("no coordinator answers", String::as_str).into();
+        return status.handshake_problems.first().map_or("no coordinator answers", String::as_str).into();
     }
     let problem = replicas.find_map(|replica| replica.problem.as_ref());
     problem.map_or("there is no primary".into(), |problem| format!("there is no primary ({problem})"))
@@ -90,6 +88,7 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         ("Published version", format!("{version}, with {published_upload_count} uploads")),
         ("Open round", format!("{open_round}, with {open_upload_count} of {round_size} uploads")),
         ("Minimum round size", format!("{} uploads", ledger.min_round_size)),
+        ("Rounds per epoch", describe_epoch(ledger.rounds_per_epoch, ledger.observed_rounds_per_epoch)),
         ("Throughput", format!("{:.1} uploads/s", ledger.uploads_per_second)),
         ("Awaiting evaluation", format!("{} uploads", progress.backlog_upload_count)),
         ("Lacking copies", format!("{} files", progress.underreplicated_blob_count)),
@@ -110,6 +109,17 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         facts.push(("Next version", "waiting, because no two computations of it agree".into()));
     }
     facts
+}
+
+/// `DuetRoundsPerEpochWrong` has the same limits.
+fn describe_epoch(configured: u32, observed: Option<f64>) -> String {
+    let Some(observed) = observed else { return format!("{configured}, not measured yet") };
+    let warning = match observed / f64::from(configured) {
+        ratio if ratio > 2.0 => "; too low a value weakens privacy, so raise it with `duet parameters`",
+        ratio if ratio < 0.5 => "; too high a value slows learning, so lower it with `duet parameters`",
+        _ => "",
+    };
+    format!("{configured}, observed {observed:.0}{warning}")
 }
 
 fn describe_peer(peer: &PeerSummary) -> String {
@@ -190,13 +200,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_epoch_that_differs_more_than_twofold_has_a_warning() {
+        assert_eq!(describe_epoch(200, Some(100.0)), "200, observed 100");
+        assert_eq!(describe_epoch(200, Some(400.0)), "200, observed 400");
+        assert!(describe_epoch(200, Some(99.0)).contains("lower it"));
+        assert!(describe_epoch(200, Some(401.0)).contains("raise it"));
+    }
+
+    #[test]
     fn text_from_other_nodes_is_escaped() {
         let error = Some("<script>\u{1b}[2J".into());
         let coordinators = vec![CoordinatorStatus { address: "a:1".into(), replica: None, error }];
-        let summary = Summary::new(
-            Party::Helper,
-            &ClusterStatus { coordinators, ledger: None, certificate_problems: Vec::new() },
-        );
+        let summary =
+            Summary::new(Party::Helper, &ClusterStatus { coordinators, ledger: None, handshake_problems: Vec::new() });
         let (page, text) = (summary.render_page(), summary.to_string());
         assert!(page.contains("&lt;script&gt;") && !page.contains("<script>"));
         assert!(text.contains("<script>") && !text.contains('\u{1b}'));

@@ -13,7 +13,9 @@ use duet_transport::{Authority, Role, issue_credential};
 use tempfile::TempDir;
 
 use crate::support::phones::Phones;
-use crate::support::{PROGRAM, assert_failure, build_command, collect_output, run_duet, wait_until};
+use crate::support::{
+    PROGRAM, assert_failure, build_command, collect_output, run_duet, start_cluster_with, wait_until,
+};
 use crate::worker_faults::{format_worker_arguments, list_leader_nodes};
 
 /// Polls the leader until its state is `expected`. No earlier state may be "Accepting uploads".
@@ -212,4 +214,23 @@ async fn the_last_worker_in_endpoints_is_not_drained_and_its_loss_shows_as_a_ref
     wait_for_both_states(&directory, "Refusing uploads: new phones cannot connect").await;
     cluster.start(workers[1].id).unwrap();
     wait_for_both_states(&directory, "Accepting uploads").await;
+}
+
+/// Every upload comes from a new device.
+#[tokio::test]
+async fn both_statuses_warn_of_more_active_devices_than_rounds_per_epoch_allows() {
+    let (directory, _cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.parameters.learning.rounds_per_epoch) = (1, 1);
+    })
+    .await;
+    let phones = Phones::open(directory.path());
+    for party in PARTIES {
+        wait_until("the status has a warning", async || {
+            phones.upload().await.unwrap();
+            let text =
+                run_duet(directory.path(), &format!("status --config {}/duet.toml", get_party_name(party))).await;
+            text.contains("too low a value weakens privacy") && text.contains("Accepting uploads")
+        })
+        .await;
+    }
 }

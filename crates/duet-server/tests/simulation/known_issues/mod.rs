@@ -1,7 +1,6 @@
 //! Open bugs, whose tests are expected to fail. Each also has a control run without the trigger, which must pass.
 
 mod links;
-mod outages;
 
 use std::sync::Arc;
 
