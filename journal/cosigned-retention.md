@@ -48,6 +48,10 @@ A chain that starts under the new rules takes its policy from the deployment, an
 
 An eviction in an old log has no effect, so the evicted versions are copied back. If they do not fit, uploads stop until the disks grow or both lower the retention.
 
+This was run once on real processes. Release 0.4.0 had deleted versions 0 to 2, the leader retained 3 to 12, and the helper had evicted 3 to 6. Both showed the co-signed
+retention 2.3 s after the new program started. With more space the helper then stored 3 to 12 and exported the same bytes of version 3, and neither listed 0 to 2.
+On its small disks it refused uploads until both had lowered the retention.
+
 ### What earlier releases deleted without a record
 
 - Releases up to 0.2.2 deleted all but the latest `retained_lists` lists, and today's default would keep them for 30 days. That bound is computed from the

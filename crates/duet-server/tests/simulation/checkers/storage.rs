@@ -189,7 +189,9 @@ impl StorageChecker {
 
     /// Returns the version whose publication ends the retention of the list of `version`.
     fn get_list_expiry(&self, version: Version) -> Version {
-        Version(version.0 + self.topology.deployment.get_parameters().options.retained_lists.unwrap())
+        let retention =
+            duet_ledger::RetentionPolicy::default().apply_options(self.topology.deployment.get_parameters().options);
+        Version(version.0 + retention.retained_lists)
     }
 
     fn require_blob(&mut self, blob: BlobId, end_version: Version) {
