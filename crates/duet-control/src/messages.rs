@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{BlobId, Manifest};
 use duet_model::Rule;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Digest, Round, SealingKeys, SignedVersion, UpdateOrigin, Version};
+use duet_protocol::{Digest, MutableParameters, Round, SealingKeys, SignedVersion, UpdateOrigin, Version};
 use serde::Serialize;
 
 use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
@@ -182,8 +182,10 @@ pub struct RoundStatus {
     pub epoch: u64,
     /// The round that takes uploads.
     pub open_round: Round,
-    /// The rule of the open round.
-    pub rule: Rule,
+    /// The parameters of the open round, and of every version from `min_base_version` to the one that it starts from.
+    pub parameters: MutableParameters,
+    /// See [`Chain::get_min_base_version`](duet_ledger::Chain::get_min_base_version).
+    pub min_base_version: Version,
     /// Leader: the round into which new uploads are evaluated on arrival, if their round can be predicted.
     pub arrival_round: Option<Round>,
     /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.

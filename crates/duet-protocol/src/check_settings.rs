@@ -1,7 +1,7 @@
 //! The co-signed settings of the range check, with their defaults.
 
 use duet_dpf::{Catalog, CheckedRows, RangeChallenge, RangeLimits};
-use duet_model::{DeviceLimits, Rule, UploadLimits};
+use duet_model::{DeviceLimits, MAX_FULLY_CHECKED_ROWS, Rule, UploadLimits};
 
 use crate::Parameters;
 
@@ -18,7 +18,9 @@ impl Parameters {
 
     /// Returns whether the range check tests all lanes of every row, so that no version's public checked rows matter.
     pub fn is_every_row_checked(&self) -> bool {
-        duet_model::is_every_row_checked(&self.learning, self.catalog_rows, self.options.checks_every_row == Some(true))
+        // The differential-privacy mode has no activity lane, on which the guard's limits in other rows would rest.
+        self.learning.noise.is_some()
+            || self.options.checks_every_row.unwrap_or(self.catalog_rows <= MAX_FULLY_CHECKED_ROWS)
     }
 
     /// Returns the challenge of a base version in which these parameters are in force. `public_rows` are the checked rows of

@@ -148,6 +148,11 @@ impl WorkerSecrets {
         self.shared_secret.derive(Domain::VerifyKey, &(deployment.get_id(), Self::get_verify_key_index(base_version)))
     }
 
+    /// Returns the secret of the range check for uploads with `base_version`. It is the same for both operators.
+    pub fn derive_range_secret(&self, deployment: &Deployment, base_version: Version) -> Secret {
+        self.shared_secret.derive(Domain::VerifyKey, &(deployment.get_id(), base_version, "range check"))
+    }
+
     /// Returns the key of the hash that names the uploads in this operator's sums. The other operator does not know it.
     pub fn derive_multiset_key(&self) -> Secret {
         self.noise_seed.derive(Domain::OperatorKey, &"multiset")

@@ -71,6 +71,11 @@ impl Chain {
         self.deployment.get_parameters().apply_changes(self.state.summary.extension.changes.parameters)
     }
 
+    /// Returns the version that the latest change with a sealed round produces. No upload from before it enters a round.
+    pub fn get_min_base_version(&self) -> Version {
+        self.state.summary.extension_v3.min_base_version
+    }
+
     /// Returns the parameters of the round that produces the next version.
     pub fn get_published_parameters(&self) -> Parameters {
         let changed = self.get_latest_version().and_then(|version| version.record.changes.parameters);

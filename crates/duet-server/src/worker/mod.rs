@@ -140,7 +140,10 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
 /// Returns `error` once the rule in force is `app_supplied`. The deployment file has only the first rule.
 async fn fail_on_wide_rows(view: Arc<View>, error: anyhow::Error) -> Result<()> {
     wait_for_value(&view.status, |status| {
-        status.as_ref().is_some_and(|status| status.is_synchronized && status.rule == Rule::AppSupplied).then_some(())
+        status
+            .as_ref()
+            .is_some_and(|status| status.is_synchronized && status.parameters.rule == Rule::AppSupplied)
+            .then_some(())
     })
     .await;
     Err(error).context("the operators have set rule=app_supplied")
