@@ -12,6 +12,7 @@ tests:
       - {series: 'duet_open_round{job="duet"}', values: 1+1x30}
       - {series: 'duet_published_version{job="duet"}', values: 0+1x30}
       - {series: 'duet_underreplicated_blobs{job="duet"}', values: 0x25 3x4}
+      - {series: 'duet_unavailable_blobs{job="duet"}', values: 0x25 3x4}
       - {series: 'duet_has_space{job="duet"}', values: 1x30}
       - {series: 'duet_corrupt_blobs_total{job="duet"}', values: 0x30}
       - {series: 'duet_guard_failed_rows_total{job="duet"}', values: 0x30}
@@ -40,6 +41,7 @@ tests:
       - {series: 'duet_open_round{job="duet"}', values: 6x30}
       - {series: 'duet_published_version{job="duet"}', values: 5x30}
       - {series: 'duet_underreplicated_blobs{job="duet"}', values: 3x30}
+      - {series: 'duet_unavailable_blobs{job="duet"}', values: 3x30}
       - {series: 'duet_has_disagreement{job="duet"}', values: 1x30}
       - {series: 'duet_has_space{job="duet"}', values: 0x30}
       - {series: 'duet_worker_fault{job="duet", worker="a:1", reason="slow_disk", cordoned="true"}', values: 1x30}
@@ -69,6 +71,7 @@ tests:
           - {labels: '{alertname="DuetFaultyWorkerNeeded"}', value: 1}
           - {labels: '{alertname="DuetLinkBroken"}', value: 1}
           - {labels: '{alertname="DuetCopiesMissing"}', value: 1}
+          - {labels: '{alertname="DuetFilesUnavailable"}', value: 1}
           - {labels: '{alertname="DuetResultsDisagree"}', value: 1}
           - {labels: '{alertname="DuetDiskFull"}', value: 1}
           - {labels: '{alertname="DuetCorruptFiles"}', value: 1}

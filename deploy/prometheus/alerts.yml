@@ -67,6 +67,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} files lack copies."}
+      - alert: DuetFilesUnavailable
+        expr: max by (job) (duet_unavailable_blobs) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} retained files are on no running worker."}
       - alert: DuetDiskFull
         expr: duet_has_space == 0
         for: 5m
