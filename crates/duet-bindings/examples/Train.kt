@@ -18,11 +18,11 @@ fun requestToken(
 }
 
 suspend fun trainAndRecommend(phone: Phone) {
-    val ratings = listOf(Rating(3u, 5f), Rating(17u, 4f), Rating(42u, 1f))
-    val report = phone.runSession(ratings)
+    phone.setRatings(listOf(Rating(3u, 5f), Rating(17u, 4f), Rating(42u, 1f)))
+    val report = phone.runSession()
     println("upload ${report.ack.uploadId} is in round ${report.ack.round}")
 
-    for (track in phone.recommend(ratings, candidates = (0u..<300u).toList(), count = 5u)) {
+    for (track in phone.recommend(ratings = null, candidates = (0u..<300u).toList(), count = 5u)) {
         println("track ${track.row}: ${"%.2f".format(track.value)}")
     }
 }

@@ -18,11 +18,11 @@ async def main(deployment: str, issuer_key: str, state_directory: str) -> None:
     phone = Phone(Path(deployment).read_text(), state_directory)
     phone.set_token(request_token(issuer_key, phone.get_public_key()))
 
-    ratings = [Rating(row=3, value=5.0), Rating(row=17, value=4.0), Rating(row=42, value=1.0)]
-    report = await phone.run_session(ratings)
+    phone.set_ratings([Rating(row=3, value=5.0), Rating(row=17, value=4.0), Rating(row=42, value=1.0)])
+    report = await phone.run_session()
     print(f"upload {report.ack.upload_id} is in round {report.ack.round}")
 
-    for track in await phone.recommend(ratings, candidates=list(range(300)), count=5):
+    for track in await phone.recommend(ratings=None, candidates=list(range(300)), count=5):
         print(f"track {track.row}: {track.value:.2f}")
 
 

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicBoolean
 
 typealias PhoneInterface = GeneratedPhoneInterface
 
-/** One device. Concurrent calls run one after another, and any call may be cancelled. */
+/** One device. Concurrent calls run one after another, but a recommendation waits for no session. */
 open class Phone : GeneratedPhone {
     private val isClosed = AtomicBoolean(false)
 

@@ -10,25 +10,28 @@ mod calls;
 #[expect(unsafe_code, reason = "it wraps a function of the C interface")]
 mod ffi;
 mod options;
+mod ratings;
 
 use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use duet_client::{Connection, Diagnosis, Error, PacingLimits, VerifiedAck};
+use duet_client::{Connection, Diagnosis, Error, PacingLimits, Recommender, VerifiedAck};
 use real_uniffi::{deps, *};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use self::calls::Calls;
 pub use self::calls::Cancellation;
 pub use self::options::PhoneOptions;
+pub use self::ratings::Rating;
+use self::ratings::RatingStore;
 
 uniffi::setup_scaffolding!();
 
 #[cfg(panic = "abort")]
 compile_error!("the SDK needs panic = \"unwind\", or a panic would crash its app");
 
-/// One device. Concurrent calls run one after another, and any call may be cancelled.
+/// One device. Concurrent calls run one after another, but a recommendation waits for no session. Any call may be cancelled.
 #[derive(uniffi::Object)]
 pub struct Phone {
     device: Arc<Device>,
@@ -41,10 +44,17 @@ pub struct Phone {
 /// What a running call holds. It does not hold the [`Phone`], which thus ends when the app closes it.
 struct Device {
     /// `None` once the phone is shut down.
-    phone: parking_lot::Mutex<Option<Arc<Mutex<duet_client::Phone>>>>,
-    /// A token that the next call installs, so that `set_token` never waits for a running call.
-    next_token: parking_lot::Mutex<Option<String>>,
+    clients: parking_lot::Mutex<Option<Clients>>,
+    /// Each call installs it, so that `set_token` never waits for a running call.
+    token: parking_lot::Mutex<Option<String>>,
+    ratings: RatingStore,
     next_session_delay_ms: AtomicU64,
+}
+
+#[derive(Clone)]
+struct Clients {
+    phone: Arc<Mutex<duet_client::Phone>>,
+    recommender: Arc<Mutex<Recommender>>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -63,7 +73,7 @@ impl Phone {
 
     /// Unlocks the state directory, and makes running and later calls fail with `Cancelled`.
     pub fn shut_down(&self) {
-        self.device.phone.lock().take();
+        self.device.clients.lock().take();
         self.calls.abort_calls();
     }
 
@@ -79,7 +89,12 @@ impl Phone {
 
     /// Does the same as `set_tokens` with one token, of an issuer that both operators trust.
     pub fn set_token(&self, token: String) {
-        *self.device.next_token.lock() = Some(token);
+        *self.device.token.lock() = Some(token);
+    }
+
+    /// Sets or replaces the ratings of later calls that pass none. They are not stored.
+    pub fn set_ratings(&self, ratings: Vec<Rating>) {
+        self.device.ratings.set_ratings(ratings);
     }
 
     /// Returns the time from the end of the last `run_session`, also of a failed or cancelled one, to the next session.
@@ -89,10 +104,11 @@ impl Phone {
 
     /// Fetches the rated rows, trains, uploads, and returns when both operators have acked the update.
     /// If the outbox holds the upload of an interrupted session, it delivers that upload instead.
-    #[uniffi::method(default(cancellation = None))]
+    /// Without `ratings` it uses those of `set_ratings`.
+    #[uniffi::method(default(ratings = None, cancellation = None))]
     pub async fn run_session(
         self: Arc<Self>,
-        ratings: Vec<Rating>,
+        ratings: Option<Vec<Rating>>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SessionReport, DuetError> {
         let cancellation_delay_ms = self.cancellation_delay_ms;
@@ -101,7 +117,8 @@ impl Phone {
             let mut phone = device.lock_phone().await?;
             // A session that ended during the wait for the lock has stored its own delay.
             device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
-            let result = phone.run_session(&convert_ratings(ratings)).await;
+            let (ratings, _call) = device.ratings.start_call(ratings).await?;
+            let result = phone.run_session(&ratings).await;
             let next_session_delay_ms = phone.get_next_session_delay().as_millis() as u64;
             device.next_session_delay_ms.store(next_session_delay_ms, Ordering::Relaxed);
             let duet_client::SessionReport { ack, is_resumed, dropped_row_count, .. } = result?;
@@ -118,23 +135,26 @@ impl Phone {
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<Option<Ack>, DuetError> {
         self.start_call(cancellation, async |device| {
+            let _call = device.ratings.track_call();
             Ok(device.lock_phone().await?.flush_outbox().await?.map(Ack::from))
         })
         .await
     }
 
     /// Returns the best `count` of the `candidates` that are not in `ratings`, best first, with predicted ratings.
+    /// Without `ratings` it uses those of `set_ratings`.
     #[uniffi::method(default(cancellation = None))]
     pub async fn recommend(
         self: Arc<Self>,
-        ratings: Vec<Rating>,
+        ratings: Option<Vec<Rating>>,
         candidates: Vec<u32>,
         count: u32,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<Vec<Rating>, DuetError> {
         let call = self.start_call(cancellation, async move |device| {
-            let ratings = convert_ratings(ratings);
-            let ranked = device.lock_phone().await?.recommend(&ratings, &candidates, count as usize).await?;
+            let mut recommender = device.lock_recommender().await?;
+            let (ratings, _call) = device.ratings.start_call(ratings).await?;
+            let ranked = recommender.recommend(&ratings, &candidates, count as usize).await?;
             Ok(ranked.into_iter().map(|rating| Rating { row: rating.row, value: rating.value }).collect())
         });
         call.await
@@ -148,12 +168,16 @@ impl Phone {
         let connection =
             Connection::new_with_proxy(deployment, options.build_connection_options(), options.proxy_url.as_deref())?;
         let (calls, storage) = Calls::open_storage(state_directory.as_ref()).map_err(Error::Storage)?;
-        let phone = duet_client::Phone::open(connection, storage, options.build_phone_options())?;
+        let options = options.build_phone_options();
+        let ratings = RatingStore::new(*options.upload_delay.start());
+        let phone = duet_client::Phone::open(connection, storage, options)?;
+        let recommender = Arc::new(Mutex::new(phone.create_recommender()));
         let public_key = phone.get_public_key().to_string();
         let cancellation_delay_ms = PacingLimits::draw_failure_delay().as_millis() as u64;
         let device = Device {
-            phone: Some(Arc::new(Mutex::new(phone))).into(),
-            next_token: None.into(),
+            clients: Some(Clients { phone: Arc::new(Mutex::new(phone)), recommender }).into(),
+            token: None.into(),
+            ratings,
             next_session_delay_ms: AtomicU64::default(),
         };
         Ok(Arc::new(Self { device: Arc::new(device), calls, public_key, cancellation_delay_ms }))
@@ -171,26 +195,22 @@ impl Phone {
 
 impl Device {
     async fn lock_phone(&self) -> Result<OwnedMutexGuard<duet_client::Phone>, DuetError> {
-        let phone = self.phone.lock().clone().ok_or(DuetError::Cancelled)?;
+        let phone = self.get_clients()?.phone;
         let mut phone = phone.lock_owned().await;
-        if let Some(token) = self.next_token.lock().take() {
-            phone.set_token(token);
-        }
+        self.token.lock().iter().for_each(|token| phone.set_token(token));
         Ok(phone)
     }
-}
 
-/// A given or a predicted rating of one track.
-#[derive(uniffi::Record)]
-pub struct Rating {
-    /// The track's row index in the catalog.
-    pub row: u32,
-    /// The rating, on the deployment's scale.
-    pub value: f32,
-}
+    async fn lock_recommender(&self) -> Result<OwnedMutexGuard<Recommender>, DuetError> {
+        let recommender = self.get_clients()?.recommender;
+        let mut recommender = recommender.lock_owned().await;
+        self.token.lock().iter().for_each(|token| recommender.set_token(token));
+        Ok(recommender)
+    }
 
-fn convert_ratings(ratings: Vec<Rating>) -> Vec<duet_client::Rating> {
-    ratings.into_iter().map(|Rating { row, value }| duet_client::Rating { row, value }).collect()
+    fn get_clients(&self) -> Result<Clients, DuetError> {
+        self.clients.lock().clone().ok_or(DuetError::Cancelled)
+    }
 }
 
 /// The result of a training session.

@@ -26,6 +26,10 @@ pub struct PhoneOptions {
     /// An HTTP proxy, as `http://[USER:PASSWORD@]HOST[:PORT]`.
     #[uniffi(default = None)]
     pub proxy_url: Option<String>,
+    /// No retry starts once the sessions, or the recommendations, of a round have sent this many bytes, and no call starts
+    /// above 1.5 times as many.
+    #[uniffi(default = None)]
+    pub max_sent_bytes: Option<u64>,
 }
 
 impl PhoneOptions {
@@ -42,6 +46,7 @@ impl PhoneOptions {
     pub(crate) fn build_phone_options(&self) -> duet_client::PhoneOptions {
         let mut options = duet_client::PhoneOptions::default();
         options.retry.timeout = self.retry_timeout_ms.map_or(options.retry.timeout, convert_duration);
+        options.retry.max_sent_bytes = self.max_sent_bytes.unwrap_or(options.retry.max_sent_bytes);
         let upload_delay = self.upload_delay_ms.map(convert_duration);
         options.upload_delay = upload_delay.map_or(options.upload_delay, |delay| delay..=2 * delay);
         options

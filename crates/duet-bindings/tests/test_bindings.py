@@ -1,6 +1,7 @@
 """Tests of the installed wheel and of the examples against a live cluster. `.ci/checks/bindings` runs them."""
 
 import asyncio
+import contextlib
 import json
 import operator
 import os
@@ -9,6 +10,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -95,12 +97,52 @@ def test_cancelled_session_leaves_the_phone_usable(cluster: Cluster, tmp_path: P
     assert len(asyncio.run(phone.recommend(RATINGS, [1, 2], 1))) == 1
 
 
+def test_recommendation_does_not_wait_for_a_session(cluster: Cluster, tmp_path: Path) -> None:
+    async def recommend_during_session() -> None:
+        with Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=3_600_000)) as phone:
+            enroll_phone(cluster, phone)
+            phone.set_ratings(RATINGS)
+            empty_size_bytes = (tmp_path / "state").stat().st_size
+            session = asyncio.create_task(phone.run_session())
+            while (tmp_path / "state").stat().st_size == empty_size_bytes and not session.done():
+                await asyncio.sleep(0.01)
+            assert len(await phone.recommend(None, [1, 2, RATINGS[0].row], 3)) == 2
+            assert session.cancel()
+
+    asyncio.run(recommend_during_session())
+
+
+def test_the_work_before_a_fetch_does_not_depend_on_the_number_of_ratings(cluster: Cluster, tmp_path: Path) -> None:
+    """A phone without a token fails just before it draws the fetch's delay, so no delay hides the measured work."""
+    phone = open_phone(cluster, tmp_path)
+
+    async def measure_cpu_seconds(rating_count: int) -> float:
+        phone.set_ratings([Rating(row=row, value=3.0) for row in range(rating_count)])
+        start_seconds = time.thread_time()
+        with contextlib.suppress(TokenRequiredError):
+            await phone.recommend(None, candidates=[], count=0)
+        return time.thread_time() - start_seconds
+
+    samples = [[asyncio.run(measure_cpu_seconds(count)) for count in (10, 1000)] for _ in range(50)]
+    small, large = (min(column) for column in zip(*samples, strict=True))
+    assert large < 2 * small, f"1000 ratings take {large} s before the delay is drawn, and 10 take {small} s"
+
+
+def test_recommendations_of_a_round_share_max_sent_bytes(cluster: Cluster, tmp_path: Path) -> None:
+    phone = Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(max_sent_bytes=1000))
+    enroll_phone(cluster, phone)
+    with pytest.raises(InvalidArgumentError, match="expected at most 0 with max_sent_bytes=1000"):
+        asyncio.run(phone.recommend(RATINGS, [1], 1))
+
+
 def test_errors_name_their_category_and_cause(cluster: Cluster, tmp_path: Path) -> None:
     with pytest.raises(InvalidArgumentError, match="deployment_json"):
         Phone("{}", str(tmp_path))
     phone = open_phone(cluster, tmp_path)
     with pytest.raises(StorageError, match="in use by another phone"):
         open_phone(cluster, tmp_path)
+    with pytest.raises(InvalidArgumentError, match="call set_ratings"):
+        asyncio.run(phone.run_session())
     with pytest.raises(TokenRequiredError, match="no device token"):
         asyncio.run(phone.run_session(RATINGS))
     phone.set_token("not-a-token")

@@ -28,7 +28,7 @@ pub use block::{
 };
 pub use chain::{
     Chain, Checkpoint, InheritedRetention, OPEN_EPOCH_COUNT, RetainedModel, RetentionPolicy, RetentionState,
-    ScheduledChange, SealedRound, SignedModel, compute_min_round_size, compute_released_round_size,
+    ScheduledChange, SealedRound, SignedModel, UploadStatus, compute_min_round_size, compute_released_round_size,
 };
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;

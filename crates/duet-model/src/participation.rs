@@ -134,6 +134,20 @@ impl Participation {
         }
     }
 
+    /// Records that the phone has run sessions whose history it has lost, `min_session_count` in all at least. Any of
+    /// `rated_row_indices` and of the rows in the history may be in their uploads, so none is counted or sent as a rare row again.
+    pub fn record_lost_sessions(&mut self, min_session_count: u32, rated_row_indices: &[u32]) {
+        self.session_count = self.session_count.saturating_add(1).max(min_session_count);
+        let unknown = RowHistory { first_session: 0, version: RowHistory::NO_VERSION, activity: 0, role: Role::Rater };
+        for &row_index in rated_row_indices {
+            self.histories.entry(row_index).or_insert(unknown).role = Role::Rater;
+        }
+        self.histories
+            .values_mut()
+            .filter(|history| history.role != Role::Cover)
+            .for_each(|history| history.role = Role::Rater);
+    }
+
     /// Does the same as [`Self::record_update`], and records that the upload was acked for `round`.
     pub fn record_ack(&mut self, pending: &PendingUpdate, round: u64) {
         self.record_update(pending);

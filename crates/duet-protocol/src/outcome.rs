@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Deployment, Domain, Error, Party, PublicKey, RequestHeader, Signable, Signature, UploadId, Version};
+use crate::{
+    Deployment, Digest, Domain, Error, Party, PublicKey, RequestHeader, Round, Signable, Signature, SigningKey,
+    UploadId, Version, hash_bytes,
+};
 
 /// The length of an encoded [`Signature`], with its version byte.
 pub const SIGNED_EXPIRY_BYTES: usize = 1 + size_of::<Signature>();
@@ -42,5 +45,60 @@ impl Expiry {
     /// Checks that the helper has signed this very device key, upload ID and base version for `deployment`.
     pub fn verify(&self, deployment: &Deployment, signature: &Signature) -> Result<(), Error> {
         deployment.get_profile(Party::Helper).keys.receipt.verify(deployment.get_id(), self, signature)
+    }
+}
+
+/// Asks whether the subject of the bearer token has an upload that the phone's state does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListingQuery {
+    /// Every upload that the state knows can only be in an earlier round.
+    pub min_round: Round,
+}
+
+impl ListingQuery {
+    /// The length of the encoding, with its version byte.
+    pub const ENCODED_BYTES: usize = 1 + 8;
+}
+
+/// The latest listed upload of one subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LastListing {
+    /// The round that holds it.
+    pub round: Round,
+    /// A lower bound on the subject's listed uploads, with this one.
+    pub upload_count: u32,
+}
+
+/// A [`LastListing`] that the helper has signed with its receipt key, for the holder of one token.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedListing {
+    listing: LastListing,
+    signature: Signature,
+}
+
+/// It names the helper's token, so that the leader cannot pass off another subject's listing.
+#[derive(BorshSerialize)]
+struct ListingStatement(Digest, LastListing);
+
+impl Signable for ListingStatement {
+    const DOMAIN: Domain = Domain::ListingSignature;
+    const NAME: &'static str = "last listing";
+}
+
+impl SignedListing {
+    /// The greatest length of an encoded `Option` of this type, with its version byte.
+    pub const MAX_RESPONSE_BYTES: usize = 1 + 1 + 8 + 4 + size_of::<Signature>();
+
+    /// Signs that `listing` is that of the subject of `helper_token`.
+    pub fn new(receipt_key: &SigningKey, deployment: &Deployment, helper_token: &str, listing: LastListing) -> Self {
+        let statement = ListingStatement(hash_bytes(helper_token.as_bytes()), listing);
+        Self { listing, signature: receipt_key.sign(deployment.get_id(), &statement) }
+    }
+
+    /// Returns the listing if the helper has signed it for `helper_token`.
+    pub fn verify(&self, deployment: &Deployment, helper_token: &str) -> Result<LastListing, Error> {
+        let statement = ListingStatement(hash_bytes(helper_token.as_bytes()), self.listing);
+        let key = &deployment.get_profile(Party::Helper).keys.receipt;
+        key.verify(deployment.get_id(), &statement, &self.signature).map(|()| self.listing)
     }
 }

@@ -33,7 +33,7 @@ _blocked_loops: set[asyncio.AbstractEventLoop] = set()
 
 
 class Phone(generated.Phone):
-    """One device. Concurrent calls run one after another, and any call may be cancelled."""
+    """One device. Concurrent calls run one after another, but a recommendation waits for no session."""
 
     def __init__(self, deployment_json: str, state_directory: str, options: PhoneOptions | None = None) -> None:
         """Opens the device whose state is in `state_directory`, or creates it, and locks that directory."""
@@ -50,8 +50,14 @@ class Phone(generated.Phone):
         """Unlocks the state directory, and makes running and later calls raise `CancelledError`."""
         self.shut_down()
 
+    def set_ratings(self, ratings: list[Rating]) -> None:
+        """Sets or replaces the ratings of later calls that pass none. They are not stored."""
+        _check_ratings_type(ratings)
+        with _convert_range_errors():
+            super().set_ratings(ratings)
+
     async def run_session(  # type: ignore[override]
-        self, ratings: list[Rating], cancellation: Cancellation | None = None
+        self, ratings: list[Rating] | None = None, cancellation: Cancellation | None = None
     ) -> SessionReport:
         """Fetches, trains and uploads, or delivers the upload of an interrupted session, and returns the ack."""
         return await self._run_call(self._run_limited_session, ratings, cancellation)
@@ -61,13 +67,15 @@ class Phone(generated.Phone):
         return await self._run_call(super().flush_outbox, cancellation)
 
     async def recommend(  # type: ignore[override]
-        self, ratings: list[Rating], candidates: list[int], count: int, cancellation: Cancellation | None = None
+        self, ratings: list[Rating] | None, candidates: list[int], count: int, cancellation: Cancellation | None = None
     ) -> list[Rating]:
         """Returns the best `count` of the `candidates` that are not in `ratings`, best first."""
         _check_ratings_type(ratings)
         return await self._run_call(super().recommend, ratings, list(candidates), count, cancellation)
 
-    async def _run_limited_session(self, ratings: list[Rating], cancellation: Cancellation | None) -> SessionReport:
+    async def _run_limited_session(
+        self, ratings: list[Rating] | None, cancellation: Cancellation | None
+    ) -> SessionReport:
         """Lets the SDK refuse a session whose arguments UniFFI cannot convert, because only the SDK sets the delay."""
         try:
             _check_ratings_type(ratings)
@@ -97,7 +105,7 @@ class Phone(generated.Phone):
 
 def _check_ratings_type(ratings: object) -> None:
     """Refuses `ratings` that may be readable only once: UniFFI iterates twice, and a repeated call does so again."""
-    if not (hasattr(ratings, "__getitem__") or isinstance(ratings, ValuesView)):
+    if not (ratings is None or hasattr(ratings, "__getitem__") or isinstance(ratings, ValuesView)):
         raise TypeError(f"ratings must be a list, not {type(ratings).__name__}")
 
 

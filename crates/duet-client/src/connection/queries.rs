@@ -2,8 +2,11 @@
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use duet_protocol::http::{EXPIRY_PATH, OUTCOME_PATH};
-use duet_protocol::{ACK_BYTES, Expiry, OutcomeQuery, SIGNED_EXPIRY_BYTES, decode, encode};
+use duet_protocol::http::{EXPIRY_PATH, LAST_LISTING_PATH, OUTCOME_PATH};
+use duet_protocol::{
+    ACK_BYTES, Expiry, LastListing, ListingQuery, OutcomeQuery, Party, SIGNED_EXPIRY_BYTES, SignedListing, decode,
+    encode, select_token,
+};
 use futures::{StreamExt, stream};
 
 use super::exchange::Traffic;
@@ -29,6 +32,20 @@ impl Connection {
         let result =
             decode(&body).and_then(|signature| Expiry(query.clone()).verify(self.get_deployment(), &signature));
         result.map_err(|cause| worker.reject_response(cause))
+    }
+
+    /// Asks once for the last listed upload of the token's subject. Returns it only if both operators have it in
+    /// `query.min_round` or later.
+    pub async fn query_last_listing(
+        &self,
+        worker: &Worker,
+        token: &str,
+        query: ListingQuery,
+    ) -> Result<Option<LastListing>, Error> {
+        let body = self.post_query(worker, LAST_LISTING_PATH, token, &query, SignedListing::MAX_RESPONSE_BYTES).await?;
+        let verify = |signed: SignedListing| signed.verify(self.get_deployment(), select_token(token, Party::Helper));
+        let result = decode(&body).and_then(|signed: Option<_>| signed.map(verify).transpose());
+        Ok(result.map_err(|cause| worker.reject_response(cause))?.filter(|listing| listing.round >= query.min_round))
     }
 
     async fn post_query(

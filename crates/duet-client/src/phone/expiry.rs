@@ -85,10 +85,8 @@ impl Phone {
             Err(_) => return Ok(()),
         };
         let change = self.store.update(move |state| {
-            for upload in state.unacked_uploads.extract_if(.., |upload| upload.query == query) {
-                if is_expired {
-                    state.participation.undo_update(&upload.undo);
-                }
+            if let Some(index) = state.unacked_uploads.iter().position(|upload| upload.query == query) {
+                state.remove_unacked_upload(index, is_expired);
             }
             Ok(())
         });

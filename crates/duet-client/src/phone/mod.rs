@@ -4,6 +4,7 @@ mod budget;
 mod delivery;
 mod expiry;
 mod fetch;
+mod lost_history;
 mod outbox;
 mod pregenerated;
 mod recommendation;
@@ -40,8 +41,8 @@ use crate::{Connection, Error, RetryPolicy, Storage, Worker};
 pub struct PhoneOptions {
     /// How each request is repeated.
     pub retry: RetryPolicy,
-    /// The time from the start of training to the upload is drawn from this range before training. Its start must
-    /// exceed the slowest training and storage write, or the upload time shows the number of ratings.
+    /// The time from the start of training to the upload is drawn from this range before training. Its start should
+    /// exceed the slowest training and storage write, whose padding hides the number of ratings only approximately.
     ///
     /// Each fetch is delayed too, by 1 to 2 times the start of this range or 50 ms, whichever is less. That hides the
     /// time of its key generation.

@@ -187,10 +187,20 @@ impl Phone {
     ) -> Result<PreparedUpload, Error> {
         let connection = self.connection.clone();
         let TrainingInput {
-            version, changed_parameters, min_round_size, gram, ratings, rows, cover_rows, tree, ..
+            version,
+            changed_parameters,
+            min_round_size,
+            gram,
+            ratings,
+            rows,
+            cover_rows,
+            tree,
+            rated_row_indices,
+            ..
         } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         self.validate_ratings(&ratings)?;
+        self.record_lost_sessions(rated_row_indices).await?;
         let upload = self.fill_outbox(version, tree, move |participation, tree| {
             let min_version = participation.get_min_version();
             if version.0 < min_version {

@@ -33,8 +33,10 @@ pub(super) struct State {
     pub recommendation_count: Option<SentCount>,
     /// The uploads that await a signed expiry, oldest first.
     pub unacked_uploads: Vec<UnackedUpload>,
-    /// Every upload that has left the outbox without an ack can only be in a round before this one.
-    pub unacked_end_round: Round,
+    /// The history allows for uploads that have neither an ack nor a signed expiry, in the rounds before this one.
+    pub unknown_end_round: Round,
+    /// Whether the phone has lost the history of some sessions, and has not had any rating since.
+    pub awaits_ratings: bool,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -53,6 +55,8 @@ pub(super) struct Outbox {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct UnackedUpload {
     pub query: OutcomeQuery,
+    /// The round after the last one that can hold the upload.
+    pub end_round: Round,
     pub undo: UpdateUndo,
 }
 
@@ -89,16 +93,39 @@ impl State {
             sent_count: None,
             recommendation_count: None,
             unacked_uploads: Vec::new(),
-            unacked_end_round: Round::default(),
+            unknown_end_round: Round::default(),
+            awaits_ratings: false,
         }
     }
 
     /// Empties the outbox without an ack. The history keeps its upload, which only rounds before `end_round` can hold.
     pub(super) fn abandon_outbox(&mut self, query: OutcomeQuery, end_round: Round) {
         let Some(outbox) = self.outbox.take_if(|outbox| outbox.upload_id == query.upload_id) else { return };
-        self.unacked_end_round = self.unacked_end_round.max(end_round);
-        self.unacked_uploads.extend(outbox.undo.map(|undo| UnackedUpload { query, undo }));
-        self.unacked_uploads.drain(..self.unacked_uploads.len().saturating_sub(MAX_UNACKED_UPLOAD_COUNT));
+        match outbox.undo {
+            Some(undo) => self.unacked_uploads.push(UnackedUpload { query, end_round, undo }),
+            None => self.unknown_end_round = self.unknown_end_round.max(end_round),
+        }
+        if self.unacked_uploads.len() > MAX_UNACKED_UPLOAD_COUNT {
+            self.remove_unacked_upload(0, false);
+        }
+    }
+
+    /// Removes an unacked upload. It stays in the history for good unless it `has_signed_expiry`.
+    pub(super) fn remove_unacked_upload(&mut self, index: usize, has_signed_expiry: bool) {
+        let upload = self.unacked_uploads.remove(index);
+        if has_signed_expiry {
+            self.participation.undo_update(&upload.undo);
+            // A later version is published, but a worker may still serve this one, on which the next upload would expire too.
+            self.min_version = self.min_version.max(Version(upload.query.base_version.0.saturating_add(1)));
+        } else {
+            self.unknown_end_round = self.unknown_end_round.max(upload.end_round);
+        }
+    }
+
+    /// Returns the round after the last one that can hold an upload that the history allows for. The outbox must be empty.
+    pub(super) fn find_end_round(&self) -> Round {
+        let end_round = self.unknown_end_round.max(Round(self.participation.get_min_version()));
+        self.unacked_uploads.iter().map(|upload| upload.end_round).fold(end_round, Round::max)
     }
 
     pub(super) fn encode(&self) -> io::Result<Vec<u8>> {

@@ -31,11 +31,11 @@ async fn a_phone_sends_the_rows_of_an_expired_upload_again_exactly_once() {
 
 #[tokio::test]
 async fn an_expiry_that_the_helper_has_not_signed_restores_nothing() {
-    for forges_expiries in [false, true] {
+    for forges_statements in [false, true] {
         let (cluster, storage, ratings) = (MockCluster::start(1), MemoryStorage::default(), create_ratings(5));
         let mut phone = open_phone_without_retries(&cluster, &storage);
         prepare_session(&mut phone, &ratings).await;
-        cluster.lock().forges_expiries = forges_expiries;
+        cluster.lock().forges_statements = forges_statements;
         cluster.lock().faults.push_back(Fault::FalseRejection);
         assert_eq!(phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
         cluster.lock().publish_until_expiry();

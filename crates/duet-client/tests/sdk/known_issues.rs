@@ -3,30 +3,11 @@
 use std::time::Duration;
 
 use duet_client::*;
-use duet_model::{NoiseSettings, Settings};
 use duet_protocol::Party;
 
 use crate::links::send_delayed_upload;
 use crate::mock::*;
 use crate::send_limit::{interrupt_session, open_phone_with_limit_of_3_fetches};
-
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "the device contributes beyond max_session_count")]
-async fn a_restored_state_does_not_spend_the_privacy_budget_again() {
-    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 1 });
-    let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });
-    let mut storage = MemoryStorage::default();
-    drop(open_phone(cluster.connect(), storage.clone()));
-    let backup = storage.load().unwrap().unwrap();
-    for _ in 0..2 {
-        storage.store(backup.clone()).unwrap();
-        open_phone(cluster.connect(), storage.clone()).run_session(&create_ratings(1)).await.unwrap();
-        cluster.lock().publish_version();
-    }
-    let changed_count = cluster.lock().versions.windows(2).filter(|pair| pair[0].1[0] != pair[1].1[0]).count();
-    assert_eq!(changed_count, 1, "the device contributes beyond max_session_count");
-}
 
 /// A read also goes to the next worker if a handshake takes over a second, as a worker's certificates do at 12 kbit/s.
 #[tokio::test]

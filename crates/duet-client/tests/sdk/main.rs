@@ -7,6 +7,7 @@ mod discovery;
 mod expiry;
 mod known_issues;
 mod links;
+mod lost_history;
 mod mock;
 mod pacing;
 mod releases;

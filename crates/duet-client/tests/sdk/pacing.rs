@@ -94,3 +94,21 @@ async fn a_cancelled_session_has_the_delay_of_a_failure() {
     assert!(phone.run_session(&ratings).now_or_never().is_none());
     assert!((Duration::from_mins(1)..=Duration::from_mins(16)).contains(&phone.get_next_session_delay()));
 }
+
+#[tokio::test]
+async fn a_device_at_its_limit_keeps_its_outbox_and_a_range_rejection_ends_the_upload() {
+    let cluster = MockCluster::start(1);
+    let ((mut phone, log), ratings) = (cluster.create_phone(), create_ratings(5));
+    prepare_session(&mut phone, &ratings).await;
+    cluster.lock().faults.extend([ErrorCode::DeviceLimit, ErrorCode::OutOfRange].map(Fault::Error));
+    let error = phone.run_session(&ratings).await.unwrap_err();
+    assert!(error.is_transient() && error.get_code() == Some(ErrorCode::DeviceLimit), "{error}");
+    assert!((Duration::from_hours(1)..=Duration::from_hours(2)).contains(&phone.get_next_session_delay()));
+    let error = phone.flush_outbox().await.unwrap_err();
+    assert!(error.ends_upload() && error.get_code() == Some(ErrorCode::OutOfRange), "{error}");
+    assert_eq!(log.list_results(duet_protocol::RequestKind::Upload), [Outcome::Refused, Outcome::Rejected].map(Err));
+
+    cluster.lock().publish_until_expiry();
+    phone.run_session(&ratings).await.unwrap();
+    assert_eq!(cluster.publish_rater_counts(&ratings), [1; 5]);
+}

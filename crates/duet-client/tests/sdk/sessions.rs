@@ -270,8 +270,8 @@ async fn invalid_arguments_are_refused_before_any_request() {
         (phone.run_session(&[rate(CATALOG_ROWS, 3.0)]).await.err(), "not below row_count=1000"),
         (phone.run_session(&[rate(1, f32::NAN)]).await.err(), "not finite"),
         (phone.run_session(&[rate(1, 0.99)]).await.err(), "not between min_rating=1 and max_rating=5"),
-        (phone.recommend(&[rate(1, 5000.0)], &[2], 1).await.err(), "not between min_rating=1 and max_rating=5"),
-        (phone.prepare_upload(create_input(vec![rate(1, 5000.0)]), create_rng()).await.err(), "max_rating=5"),
+        (phone.recommend(&[rate(1, 7321.0)], &[2], 1).await.err(), "not between min_rating=1 and max_rating=5"),
+        (phone.prepare_upload(create_input(vec![rate(1, 7321.0)]), create_rng()).await.err(), "max_rating=5"),
         (phone.prepare_upload(create_input(vec![rate(1, 2.0); 2]), create_rng()).await.err(), "the same row index"),
         (phone.run_session(&[rate(1, 2.0), rate(1, 3.0)]).await.err(), "the same row index"),
         (phone.recommend(&[], &[CATALOG_ROWS], 1).await.err(), "not below row_count=1000"),
@@ -281,7 +281,7 @@ async fn invalid_arguments_are_refused_before_any_request() {
     for (error, expected) in errors {
         let error = error.unwrap();
         assert!(!error.is_transient() && error.to_string().contains(expected), "{error}");
-        assert!(!format!("{error} {error:?}").contains("5000"), "{error}");
+        assert!(!format!("{error} {error:?}").contains("7321"), "{error}");
     }
     let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), create_phone_options()).unwrap();
     assert!(phone.run_session(&[]).await.unwrap_err().requires_new_token());

@@ -3,6 +3,7 @@
 mod changes;
 mod checkpoint;
 mod execution;
+mod expiry;
 mod retention;
 mod round_size;
 mod summary;
@@ -17,6 +18,7 @@ use duet_protocol::{
     VersionRecord,
 };
 pub(crate) use execution::Delta;
+pub use expiry::UploadStatus;
 use retention::Retention;
 pub(crate) use retention::RetentionRecord;
 pub use retention::{InheritedRetention, RetainedModel, RetentionPolicy, RetentionState, SignedModel};

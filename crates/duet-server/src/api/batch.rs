@@ -12,6 +12,7 @@ use super::blobs::LocateBlob;
 use super::cosigning::ConfirmVersion;
 use super::ingest::Submit;
 use super::method::{PrimaryMethod, WORKER, define_methods};
+use super::outcomes::{GetLastListing, GetUploadStatus};
 use super::sessions::{GetOpeningSeed, PollCommands, Register, Report};
 
 define_methods! {
@@ -53,7 +54,18 @@ macro_rules! define_calls {
     };
 }
 
-define_calls!(Register, Report, PollCommands, Submit, GetOpeningSeed, LocateBlob, GetVersion, ConfirmVersion);
+define_calls!(
+    Register,
+    Report,
+    PollCommands,
+    Submit,
+    GetOpeningSeed,
+    LocateBlob,
+    GetVersion,
+    ConfirmVersion,
+    GetUploadStatus,
+    GetLastListing
+);
 
 /// The results of a batch of calls, in which a command that goes to several workers appears once.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -96,7 +96,7 @@ impl PrimaryState {
     }
 
     /// Fails if `version` is hidden. The leader may have committed it, so its absence cannot be claimed either.
-    async fn check_version_finality(&self, version: Option<Version>) -> Result<()> {
+    pub(super) async fn check_version_finality(&self, version: Option<Version>) -> Result<()> {
         let is_hidden = self.is_version_hidden(version).await;
         ensure!(!is_hidden, "the leader has not yet confirmed the last publication that the helper has signed");
         Ok(())

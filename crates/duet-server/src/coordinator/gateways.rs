@@ -29,6 +29,8 @@ impl PrimaryState {
             Call::GetOpeningSeed(request) => Reply::GetOpeningSeed(self.handle_get_opening_seed(request).await?),
             Call::LocateBlob(request) => Reply::LocateBlob(self.handle_locate_blob(request).await?),
             Call::GetVersion(request) => Reply::GetVersion(self.handle_get_final_version(request).await?),
+            Call::GetUploadStatus(request) => Reply::GetUploadStatus(self.handle_get_upload_status(request).await?),
+            Call::GetLastListing(request) => Reply::GetLastListing(self.handle_get_last_listing(request).await?),
             Call::ConfirmVersion(request) => Reply::ConfirmVersion(self.handle_confirm_version(request).await?),
         })
     }

@@ -10,7 +10,9 @@ mod finality;
 mod gate;
 mod gateways;
 mod leadership;
+mod listings;
 mod monitoring;
+mod outcomes;
 mod ownership;
 mod peer;
 mod proxy;
@@ -38,6 +40,7 @@ use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
 use leadership::LeadershipMonitor;
+use listings::Listings;
 pub use ownership::bind_coordinator_directory;
 use parking_lot::Mutex;
 use quorum::wait_for_term_end;
@@ -85,6 +88,7 @@ struct Coordinator {
     replica: Replica<ReplicatedLedger>,
     client: Client,
     leadership: Arc<LeadershipMonitor<ReplicatedLedger>>,
+    listings: Arc<Listings>,
     /// Reaches the other operator's primary.
     peer: PrimaryClient,
     /// Every coordinator measures, so that the result outlasts an election.
@@ -105,7 +109,8 @@ impl Coordinator {
     ) -> Result<(Arc<Self>, Router)> {
         let (deployment, address) = (Arc::new(deployment), group.address.clone());
         let ledger = Ledger::new(deployment.clone(), party, secret.derive_identity_key(), &policy);
-        let ledger = ReplicatedLedger::new(ledger, party);
+        let listings = Listings::new(group.directory.clone());
+        let ledger = ReplicatedLedger::new(ledger, party, listings.clone());
         let (replica, raft_router) =
             Replica::start_with_compaction_threshold(group, client.clone(), ledger, compaction_threshold_bytes).await?;
         let leadership = Arc::new(LeadershipMonitor::new(
@@ -127,6 +132,7 @@ impl Coordinator {
             replica,
             client,
             leadership,
+            listings,
             peer,
             epoch_meter: Mutex::default(),
             term,
@@ -139,6 +145,7 @@ impl Coordinator {
         tokio::select! {
             error = self.replica.wait_for_failure() => Err(error),
             result = self.run_terms() => result,
+            result = Box::pin(self.listings.run(&self.client, self.list_other_coordinators())) => result,
             result = self.leadership.run(stall_monitor) => result,
             never = self.run_device_count_recovery() => match never {},
             result = self.update_monitor(monitor) => result,
@@ -161,6 +168,9 @@ impl Coordinator {
             .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
             .merge(self.create_device_count_router())
             .merge(proxy::create_router(&self.client))
+            .merge(self.listings.create_router())
+            .merge(self.route_ungated(PrimaryState::handle_get_upload_status))
+            .merge(self.route_ungated(PrimaryState::handle_get_last_listing))
             .merge(self.route_ungated(PrimaryState::handle_register))
             .merge(self.route_ungated(PrimaryState::handle_report))
             .merge(self.route_ungated(PrimaryState::handle_poll_commands))
@@ -253,6 +263,11 @@ impl Coordinator {
         }
     }
 
+    fn list_other_coordinators(&self) -> Vec<String> {
+        let addresses = self.deployment.get_profile(self.party).coordinators.iter();
+        addresses.filter(|address| **address != self.leadership.address).cloned().collect()
+    }
+
     fn read_ledger<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
         self.replica.read(|ledger| read(&ledger.ledger))
     }
@@ -267,11 +282,12 @@ struct ReplicatedLedger {
     party: Party,
     /// Follows the leader's `ledger`, but is neither in a snapshot nor the same on every replica.
     device_limiter: Mutex<DeviceLimiter>,
+    listings: Arc<Listings>,
 }
 
 impl ReplicatedLedger {
-    fn new(ledger: Ledger, party: Party) -> Self {
-        Self { device_limiter: Mutex::new(DeviceLimiter::new(ledger.get_chain())), ledger, party }
+    fn new(ledger: Ledger, party: Party, listings: Arc<Listings>) -> Self {
+        Self { device_limiter: Mutex::new(DeviceLimiter::new(ledger.get_chain())), ledger, party, listings }
     }
 }
 
@@ -282,6 +298,7 @@ impl StateMachine for ReplicatedLedger {
 
     fn apply(&mut self, entry: LogEntry) -> Result<Self::Output> {
         let result = self.ledger.apply(entry);
+        self.listings.observe_chain(self.ledger.get_chain());
         if self.party == Party::Leader {
             self.device_limiter.get_mut().observe_ledger(&self.ledger);
         }
@@ -297,6 +314,7 @@ impl StateMachine for ReplicatedLedger {
 
     fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<()> {
         self.ledger.restore_snapshot(snapshot)?;
+        self.listings.observe_snapshot(self.ledger.get_chain());
         *self.device_limiter.get_mut() = DeviceLimiter::new(self.ledger.get_chain());
         Ok(())
     }

@@ -14,10 +14,13 @@ use bytes::Bytes;
 use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
-    BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, Endpoint, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, SERVICE_PATH,
-    ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
+    BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, EXPIRY_PATH, Endpoint, ErrorCode, FETCH_PATH, LAST_LISTING_PATH,
+    LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
-use duet_protocol::{OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode};
+use duet_protocol::{
+    ListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode,
+    encode,
+};
 use duet_transport::Side;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -108,6 +111,8 @@ impl PhoneApi {
         if self.identity.party == Party::Leader {
             router = router
                 .route(OUTCOME_PATH, post(post_outcome_query))
+                .route(EXPIRY_PATH, post(post_expiry_query))
+                .route(LAST_LISTING_PATH, post(post_listing_query))
                 .route(FETCH_PATH, post(|state, head, body| post_request(state, RequestKind::Fetch, head, body)))
                 .route(UPLOAD_PATH, post(|state, head, body| post_request(state, RequestKind::Upload, head, body)));
         }
@@ -269,6 +274,19 @@ fn awaits_capacity(kind: RequestKind, failure: &Failure) -> bool {
 fn check_busy_round(headers: &HeaderMap, open_round: Option<Round>) -> Result<(), Failure> {
     let busy_round = parse_header(headers, BUSY_ROUND_HEADER).map(Round);
     if busy_round.is_some() && open_round <= busy_round { Err(create_device_busy_failure()) } else { Ok(()) }
+}
+
+async fn post_expiry_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
+    let (token, permit) = api.admit_request(&head, OutcomeQuery::ENCODED_BYTES)?;
+    let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
+    let _read_permit = api.admission.admit_public_read().await?;
+    Ok(encode(&api.ingest.handle_expiry_query(query, token).await?))
+}
+
+async fn post_listing_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
+    let (token, permit) = api.admit_request(&head, ListingQuery::ENCODED_BYTES)?;
+    let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
+    Ok(encode(&api.ingest.handle_listing_query(query, token).await?))
 }
 
 async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {

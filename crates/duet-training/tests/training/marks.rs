@@ -295,21 +295,20 @@ fn a_forgery_of_any_size_removes_no_noise_from_a_rare_row() {
     }
 }
 
+#[test]
+fn raters_count_themselves_again_after_their_uploads_are_rejected() {
+    let mut deployment = Deployment::new(1, 12);
+    for index in 0..8 {
+        let update = deployment.train_phone(index);
+        let undo = deployment.phones[index].record_update(&update.pending).unwrap();
+        deployment.phones[index].undo_update(&undo);
+    }
+    deployment.run_epochs(6);
+    assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the row has lost its raters")]
-    fn raters_count_themselves_again_after_their_uploads_are_rejected() {
-        let mut deployment = Deployment::new(1, 12);
-        for index in 0..8 {
-            let update = deployment.train_phone(index);
-            deployment.phones[index].record_update(&update.pending);
-        }
-        deployment.run_epochs(6);
-        assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");
-    }
 
     /// The sums are those of a real hit that lasts for an eighth of an epoch.
     #[test]

@@ -174,11 +174,11 @@ async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> 
     // The state ends with its empty outbox, or since format 3 with that and a URL, after the URL's tag and length.
     let url_index = state.windows(8).rposition(|bytes| bytes == b"https://");
     let (state, url) = state.split_at(url_index.map_or(state.len(), |index| index - 5));
-    // It has no row and no session count.
-    let empty_update = [0_u32; 2];
-    let outbox = borsh::to_vec(&Some((upload.id, &upload.bytes, empty_update))).unwrap();
+    // The update has no row and no session count. Format 5 appends three optional fields.
+    let empty_update = vec![0; if state[0] >= 5 { 11 } else { 8 }];
+    let outbox = borsh::to_vec(&Some((upload.id, &upload.bytes))).unwrap();
     let mut storage = MemoryStorage::default();
-    storage.store([state.strip_suffix(&[0]).unwrap(), &outbox, url].concat().into()).unwrap();
+    storage.store([state.strip_suffix(&[0]).unwrap(), &outbox, &empty_update, url].concat().into()).unwrap();
     let result = phones.open_phone(storage.clone()).flush_outbox().await;
     phones.prepare_upload_in(storage).await;
     result.map(|ack| ack.unwrap().get_round())

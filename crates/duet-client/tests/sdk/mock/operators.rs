@@ -66,8 +66,10 @@ pub struct Operators {
     pub versions: Vec<(SignedVersion, Vec<Row>)>,
     /// For each future restore, the total number of fetches that precede it, and its rows.
     pub scheduled_restores: VecDeque<(usize, Vec<Row>)>,
-    /// Whether the leader signs each expiry in the helper's place.
-    pub forges_expiries: bool,
+    /// Whether all phones have one subject. Otherwise no listing query finds an upload.
+    pub has_one_subject: bool,
+    /// Whether the leader signs each expiry and last listing in the helper's place.
+    pub forges_statements: bool,
     /// The failure of every outcome query and expiry query.
     pub query_failure: Option<ErrorCode>,
     change_count: u64,
@@ -113,7 +115,8 @@ impl Operators {
             lists,
             versions,
             scheduled_restores: VecDeque::new(),
-            forges_expiries: false,
+            has_one_subject: false,
+            forges_statements: false,
             query_failure: None,
             change_count: 0,
             next_rows,
@@ -176,13 +179,21 @@ impl Operators {
 
     pub(super) fn answer_expiry_query(&self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
         self.query_failure.map_or(Ok(()), Err)?;
-        if !self.forges_expiries && self.find_round(query.upload_id).is_some() {
+        if !self.forges_statements && self.find_round(query.upload_id).is_some() {
             return Err(ErrorCode::NotFound);
         }
-        if !self.forges_expiries && !self.is_expired(query.base_version) {
+        if !self.forges_statements && !self.is_expired(query.base_version) {
             return Err(ErrorCode::UnknownVersion);
         }
-        Ok(encode(&self.derive_receipt_key(!self.forges_expiries).sign(self.deployment.get_id(), &Expiry(query))))
+        Ok(encode(&self.derive_receipt_key(!self.forges_statements).sign(self.deployment.get_id(), &Expiry(query))))
+    }
+
+    pub(super) fn answer_listing_query(&self, _: ListingQuery) -> Result<Vec<u8>, ErrorCode> {
+        let index = self.lists.iter().rposition(|list| !list.is_empty()).filter(|_| self.has_one_subject);
+        let upload_count = self.lists.concat().len() as u32;
+        let listing = index.map(|index| LastListing { round: Round(index as u64), upload_count });
+        let key = self.derive_receipt_key(!self.forges_statements);
+        Ok(encode(&listing.map(|listing| SignedListing::new(&key, &self.deployment, TOKEN, listing))))
     }
 
     fn derive_receipt_key(&self, is_helper: bool) -> SigningKey {

@@ -13,8 +13,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use duet_protocol::http::{
-    EXPIRY_PATH, ErrorCode, FETCH_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH, ServiceInfo, ServiceQuery,
-    TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
+    EXPIRY_PATH, ErrorCode, FETCH_PATH, LAST_LISTING_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH,
+    ServiceInfo, ServiceQuery, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
 };
 use duet_protocol::{RequestKind, encode_list};
 use duet_transport::{Tls, serve_https};
@@ -43,6 +43,7 @@ impl MockWorker {
             .route(UPLOAD_PATH, post(|state, headers, body| answer_post(state, RequestKind::Upload, headers, body)))
             .route(OUTCOME_PATH, post(|state, body| answer_query(state, body, Operators::answer_outcome_query)))
             .route(EXPIRY_PATH, post(|state, body| answer_query(state, body, Operators::answer_expiry_query)))
+            .route(LAST_LISTING_PATH, post(|state, body| answer_query(state, body, Operators::answer_listing_query)))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(answer_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(answer_list))
             .with_state(operators);
@@ -164,7 +165,10 @@ async fn answer_list(State(operators): SharedOperators, Path(round): Path<usize>
 }
 
 fn create_problem(code: ErrorCode) -> Response {
-    create_problem_with_window(code, None)
+    create_problem_with_window(
+        code,
+        (code == ErrorCode::DeviceLimit).then_some(duet_protocol::http::DEVICE_LIMIT_WINDOW),
+    )
 }
 
 fn create_problem_with_window(code: ErrorCode, retry_window: Option<Window>) -> Response {

@@ -3,6 +3,8 @@
 
 mod ack;
 mod delegation;
+mod expiry;
+mod last_listing;
 mod outcome;
 mod rejection;
 mod relay;
@@ -102,6 +104,8 @@ impl Ingest {
             Party::Helper => router
                 .merge(route(self, Self::handle_relay_segment))
                 .merge(route(self, Self::handle_finish_relay))
+                .merge(route(self, Self::handle_sign_expiry))
+                .merge(route(self, Self::handle_sign_last_listing))
                 .merge(route(self, Self::handle_sign_query_receipt)),
         }
     }

@@ -1,0 +1,81 @@
+//! Phones that are reinstalled, or restored from a backup.
+
+use std::time::Duration;
+
+use duet_client::*;
+use duet_model::{NoiseSettings, Rule, Settings};
+
+use crate::mock::*;
+
+fn start_cluster(settings: Settings) -> MockCluster {
+    let cluster = MockCluster::start_with_settings(1, settings);
+    cluster.lock().has_one_subject = true;
+    cluster
+}
+
+/// Runs and publishes as many sessions as `ratings` need to be sent. Returns their rater counts.
+async fn run_sessions(cluster: &MockCluster, storage: &MemoryStorage, ratings: &[Rating]) -> Vec<i32> {
+    let mut counts = Vec::new();
+    for _ in 0..=ratings.len() {
+        open_phone(cluster.connect(), storage.clone()).run_session(ratings).await.unwrap();
+        counts = cluster.publish_rater_counts(ratings);
+    }
+    counts
+}
+
+#[tokio::test]
+async fn a_restored_state_does_not_spend_the_privacy_budget_again() {
+    let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 1 });
+    let cluster = start_cluster(Settings { noise, ..Settings::default() });
+    let mut storage = MemoryStorage::default();
+    drop(open_phone(cluster.connect(), storage.clone()));
+    let backup = storage.load().unwrap().unwrap();
+    for _ in 0..2 {
+        storage.store(backup.clone()).unwrap();
+        open_phone(cluster.connect(), storage.clone()).run_session(&create_ratings(1)).await.unwrap();
+        cluster.lock().publish_version();
+    }
+    let changed_count = cluster.lock().versions.windows(2).filter(|pair| pair[0].1[0] != pair[1].1[0]).count();
+    assert_eq!(changed_count, 1, "the device contributes beyond max_session_count");
+}
+
+#[tokio::test]
+async fn a_reinstalled_or_restored_phone_sends_only_the_ratings_that_it_gets_later() {
+    for (rule, is_restored) in [Rule::BuiltIn, Rule::Ranking].into_iter().flat_map(|rule| [(rule, false), (rule, true)])
+    {
+        let (cluster, ratings) = (start_cluster(Settings { rule, ..Settings::default() }), create_ratings(4));
+        let (mut storage, mut later_storage) = (MemoryStorage::default(), MemoryStorage::default());
+        assert_eq!(run_sessions(&cluster, &storage, &ratings[..1]).await, [1]);
+        if is_restored {
+            later_storage.store(storage.load().unwrap().unwrap()).unwrap();
+        }
+        assert_eq!(run_sessions(&cluster, &storage, &ratings[..3]).await, [1; 3]);
+        // The app has not yet loaded the listener's ratings.
+        run_sessions(&cluster, &later_storage, &[]).await;
+        assert_eq!(run_sessions(&cluster, &later_storage, &ratings[..3]).await, [1; 3], "{rule:?}, {is_restored}");
+        assert_eq!(run_sessions(&cluster, &later_storage, &ratings).await, [1; 4], "{rule:?}, {is_restored}");
+    }
+}
+
+#[tokio::test]
+async fn a_listed_upload_without_an_ack_is_no_lost_session() {
+    let (cluster, storage, ratings) = (start_cluster(Settings::default()), MemoryStorage::default(), create_ratings(2));
+    cluster.lock().faults.extend([Fault::SlowResponse, Fault::FalseRejection]);
+    open_phone(cluster.connect(), storage.clone()).run_session(&ratings[..1]).await.unwrap_err();
+    cluster.lock().publish_version();
+    assert_eq!(run_sessions(&cluster, &storage, &ratings).await, [1; 2]);
+}
+
+#[tokio::test]
+async fn the_leader_alone_cannot_make_a_phone_withhold_its_rows() {
+    let (cluster, storage, ratings) = (start_cluster(Settings::default()), MemoryStorage::default(), create_ratings(2));
+    cluster.lock().lists[0].push(UploadId::default());
+    cluster.lock().forges_statements = true;
+    let mut options = create_phone_options();
+    options.retry.timeout = Duration::ZERO;
+    let error = open_phone_with(cluster.connect(), storage.clone(), options).run_session(&ratings).await.unwrap_err();
+    assert!(matches!(error, Error::InvalidResponse { .. }), "{error}");
+    cluster.lock().lists[0].clear();
+    cluster.lock().forges_statements = false;
+    assert_eq!(run_sessions(&cluster, &storage, &ratings).await, [1; 2]);
+}

@@ -1,0 +1,38 @@
+//! Decides whether an upload is in no round and can enter none, from published versions only.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{Round, UploadId, Version};
+
+use super::Chain;
+
+/// What a chain knows about one upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum UploadStatus {
+    /// The upload is in a round.
+    Listed,
+    /// A round that is not published may yet hold the upload.
+    Undecided,
+    /// The upload can never enter a round, and is in none that the chain remembers. It may be in the published list of a round
+    /// from its base version up to `end`, exclusive.
+    Closed {
+        /// The first round that need not be searched.
+        end: Round,
+    },
+}
+
+impl Chain {
+    /// Returns the status of an upload. A seal or a scheduled change does not close it, because its block may be voided.
+    pub fn get_upload_status(&self, upload_id: UploadId, base_version: Version) -> UploadStatus {
+        let (summary, max_staleness) = (&self.state.summary, self.deployment.get_parameters().max_staleness);
+        let window = Round(base_version.0)..Round(base_version.0.saturating_add(max_staleness.into()));
+        if self.index.uploads.range(window.clone()).any(|(_, ids)| ids.contains(&upload_id)) {
+            return UploadStatus::Listed;
+        }
+        let min_base_version = summary.extension_v3.min_base_version;
+        let precedes_change = base_version < min_base_version && min_base_version < self.get_next_version();
+        if summary.counters.get_oldest_unpublished_round() < window.end && !precedes_change {
+            return UploadStatus::Undecided;
+        }
+        UploadStatus::Closed { end: window.end.min(summary.counters.get_oldest_listed_round(max_staleness)) }
+    }
+}

@@ -1,0 +1,33 @@
+//! Tells the workers what became of a device's earlier uploads.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use duet_ledger::UploadStatus;
+use duet_protocol::LastListing;
+
+use super::term::PrimaryState;
+use crate::api::{GetLastListing, GetUploadStatus};
+
+impl PrimaryState {
+    /// A phone sends its rows again after [`UploadStatus::Closed`], so that needs a current ledger and a final version.
+    pub(super) async fn handle_get_upload_status(self: Arc<Self>, request: GetUploadStatus) -> Result<UploadStatus> {
+        self.confirm_synchronized().await?;
+        let (status, version) = self.coordinator.read_chain(|chain| {
+            let version = chain.get_latest_version().map(|latest| latest.record.version);
+            (chain.get_upload_status(request.upload_id, request.base_version), version)
+        });
+        self.check_version_finality(version).await.map(|()| status)
+    }
+
+    /// Every session asks this, so it needs no confirmation by a quorum.
+    pub(super) async fn handle_get_last_listing(
+        self: Arc<Self>,
+        request: GetLastListing,
+    ) -> Result<Option<LastListing>> {
+        if !self.is_synchronized() {
+            self.wait_until_synchronized().await?;
+        }
+        self.coordinator.listings.get_listing(request.device)
+    }
+}

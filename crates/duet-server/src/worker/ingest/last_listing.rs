@@ -1,0 +1,49 @@
+//! Tells a phone that its subject has a later upload than its state knows, as after a reinstall or a restore.
+//!
+//! The phone then withholds its rows. Both operators must agree on that, or one of them could empty every upload of a round
+//! but one.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use duet_control::TIMING;
+use duet_protocol::{LastListing, ListingQuery, SignedListing};
+use duet_transport::Side;
+
+use super::Ingest;
+use crate::Failure;
+use crate::api::{GetLastListing, SignLastListing};
+use crate::worker::keyring::Token;
+
+impl Ingest {
+    /// Leader: returns the helper's last listing if the leader's own is in `query.min_round` or later.
+    pub(crate) async fn handle_listing_query(
+        &self,
+        query: ListingQuery,
+        token: Token,
+    ) -> Result<Option<SignedListing>, Failure> {
+        if self.get_last_listing(&token).await?.is_none_or(|listing| listing.round < query.min_round) {
+            return Ok(None);
+        }
+        let helpers = self.network.list_neighbors(Side::Peer, |_| true);
+        Ok(self.network.call_hedged(Side::Peer, &helpers, SignLastListing { token: token.get_helper_token() }).await?.1)
+    }
+
+    pub(super) async fn handle_sign_last_listing(
+        self: Arc<Self>,
+        SignLastListing { token }: SignLastListing,
+    ) -> Result<Result<Option<SignedListing>, Failure>> {
+        let sign = async {
+            let listing = self.get_last_listing(&self.keyring.verify_token(token.clone())?).await?;
+            let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
+            Ok(listing.map(|listing| SignedListing::new(&receipt_key, &self.identity.deployment, &token, listing)))
+        };
+        Ok(sign.await)
+    }
+
+    async fn get_last_listing(&self, token: &Token) -> Result<Option<LastListing>, Failure> {
+        let request = GetLastListing { device: token.claims.get_subject() };
+        let result = self.uplink.call_with_retry(request, TIMING.query_timeout).await;
+        result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))
+    }
+}

@@ -1,0 +1,156 @@
+//! A listener counts once in each rated row, whether the phone's upload expires or the phone loses its state.
+
+use duet_client::{Error, ErrorCode, MemoryStorage, Phone, Rating, Storage, Version};
+use duet_config::PARTIES;
+use duet_local::NodeRole;
+use duet_model::{COUNT_LANE, Rule};
+use duet_protocol::{OutcomeQuery, Party};
+use rand::SeedableRng;
+
+use crate::support::{TestCluster, wait_until_ok};
+
+const MAX_STALENESS: u32 = 2;
+const RATINGS: [Rating; 3] =
+    [Rating { row: 3, value: 5.0 }, Rating { row: 17, value: 4.0 }, Rating { row: 42, value: 1.0 }];
+
+/// Each upload is a round of its own.
+async fn start_cluster(coordinator_count: usize) -> TestCluster {
+    TestCluster::start(1, |options| {
+        (options.parameters.max_staleness, options.parameters.learning.rule) = (MAX_STALENESS, Rule::BuiltIn);
+        options.parameters.options.max_device_listings = Some(0);
+        options.coordinators_per_operator = coordinator_count;
+    })
+    .await
+}
+
+fn open_phone(cluster: &TestCluster, storage: &MemoryStorage) -> Phone {
+    let mut phone = cluster.open_phone_with_limit(cluster.connection.clone(), storage.clone(), u64::MAX).unwrap();
+    phone.set_token(cluster.nodes.issue_token("listener", &phone.get_public_key()));
+    phone
+}
+
+async fn prepare_session(phone: &mut Phone) -> OutcomeQuery {
+    let mut rng = SeedableRng::seed_from_u64(1);
+    let input = phone.fetch_training_input(&RATINGS, &mut rng).await.unwrap();
+    let base_version = input.version;
+    let upload_id = phone.prepare_upload(input, rng).await.unwrap().upload_id;
+    OutcomeQuery { device_key: phone.get_public_key(), upload_id, base_version }
+}
+
+/// Runs `session_count` sessions, and returns the rater counts of [`RATINGS`] after the last.
+async fn run_sessions(cluster: &TestCluster, phone: &mut Phone, ratings: &[Rating], session_count: usize) -> Vec<i32> {
+    for _ in 0..session_count {
+        phone.run_session(ratings).await.unwrap();
+    }
+    phone.wait_for_publication().await.unwrap();
+    let model = cluster.download_model(Party::Helper, phone.get_min_version().await.unwrap()).await;
+    RATINGS.iter().map(|rating| model[rating.row as usize][COUNT_LANE]).collect()
+}
+
+async fn publish_other_rounds(cluster: &TestCluster, round_count: u32) {
+    for _ in 0..round_count {
+        let mut phone = cluster.open_phone(cluster.connection.clone(), MemoryStorage::default()).unwrap();
+        phone.run_session(&[]).await.unwrap();
+        phone.wait_for_publication().await.unwrap();
+    }
+}
+
+/// Returns `None` for a verified signature.
+async fn query_expiry(phone: &Phone, query: &OutcomeQuery) -> Option<ErrorCode> {
+    let connection = phone.get_connection();
+    let send =
+        async || match connection.query_expiry(&connection.choose_worker(None).await?, phone.get_token()?, query).await
+        {
+            Err(error) if matches!(error.get_code(), None | Some(ErrorCode::Unavailable)) => Err(error),
+            result => Ok::<_, Error>(result.err().and_then(|error| error.get_code())),
+        };
+    wait_until_ok(send).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rater_counts_once_after_a_retry_beyond_max_staleness() {
+    let (cluster, storage) = (start_cluster(1).await, MemoryStorage::default());
+    prepare_session(&mut open_phone(&cluster, &storage)).await;
+    publish_other_rounds(&cluster, 3 * MAX_STALENESS).await;
+    let mut phone = open_phone(&cluster, &storage);
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [1; 3]);
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 2).await, [1; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rater_counts_once_after_a_change_expires_its_upload() {
+    let cluster = start_cluster(1).await;
+    let mut phone = open_phone(&cluster, &MemoryStorage::default());
+    prepare_session(&mut phone).await;
+    for party in PARTIES {
+        let admin = cluster.nodes.get_admin(party).unwrap();
+        let restore = admin.prepare_restore(|index| (index == 7).then_some([0; _])).unwrap();
+        wait_until_ok(async || admin.approve_restore(0, &restore).await).await;
+    }
+    cluster.wait_until_loaded(Version(1)).await;
+    assert_eq!(phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [1; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_helper_signs_no_expiry_of_an_upload_that_is_listed_or_can_be() {
+    let cluster = start_cluster(1).await;
+    let [mut listed_phone, mut unlisted_phone] = [(); 2].map(|()| open_phone(&cluster, &MemoryStorage::default()));
+    let (listed, unlisted) = (prepare_session(&mut listed_phone).await, prepare_session(&mut unlisted_phone).await);
+    listed_phone.flush_outbox().await.unwrap();
+    listed_phone.wait_for_publication().await.unwrap();
+    // From version 3 on, the list of round 0 is only on the workers' disks.
+    for version in 1..=2 * MAX_STALENESS {
+        assert_eq!(query_expiry(&listed_phone, &listed).await, Some(ErrorCode::NotFound), "version {version}");
+        let expected = (version < MAX_STALENESS).then_some(ErrorCode::UnknownVersion);
+        assert_eq!(query_expiry(&unlisted_phone, &unlisted).await, expected, "version {version}");
+        publish_other_rounds(&cluster, 1).await;
+    }
+    assert_eq!(query_expiry(&listed_phone, &unlisted).await, Some(ErrorCode::Unauthorized));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rater_counts_once_after_a_restored_backup_and_a_reinstall() {
+    let (cluster, mut storage) = (start_cluster(1).await, MemoryStorage::default());
+    let mut phone = open_phone(&cluster, &storage);
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS[..1], 1).await, [1, 0, 0]);
+    let backup = storage.load().unwrap().unwrap();
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS[..2], 1).await, [1, 1, 0]);
+    storage.store(backup).unwrap();
+    assert_eq!(run_sessions(&cluster, &mut open_phone(&cluster, &storage), &RATINGS[..2], 2).await, [1, 1, 0]);
+
+    publish_other_rounds(&cluster, 2 * MAX_STALENESS).await;
+    cluster.nodes.stop_all().unwrap();
+    cluster.start_nodes().await;
+    let mut phone = open_phone(&cluster, &MemoryStorage::default());
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS[..2], 2).await, [1, 1, 0]);
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [1, 1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_copies_the_listings_that_its_log_lacks() {
+    let cluster = start_cluster(1).await;
+    let coordinator = cluster.nodes.list_nodes().iter().find(|node| node.id.role == NodeRole::Coordinator).unwrap();
+    let read_listings = |directory: &std::path::Path| {
+        let bytes = std::fs::read(directory.join("listings-v1"))?;
+        anyhow::ensure!(!bytes.is_empty(), "the file is empty");
+        Ok(bytes)
+    };
+    run_sessions(&cluster, &mut open_phone(&cluster, &MemoryStorage::default()), &RATINGS, 1).await;
+    let listings = wait_until_ok(async || read_listings(&coordinator.data_directory)).await;
+
+    // No log of this second cluster has the listing, and one coordinator of each operator gets it in its file.
+    let other_cluster = start_cluster(3).await;
+    other_cluster.nodes.stop_all().unwrap();
+    let coordinators = || other_cluster.nodes.list_nodes().iter().filter(|node| node.id.role == NodeRole::Coordinator);
+    for party in PARTIES {
+        let node = coordinators().find(|node| node.id.party == party).unwrap();
+        std::fs::write(node.data_directory.join("listings-v1"), &listings).unwrap();
+    }
+    other_cluster.start_nodes().await;
+    for node in coordinators() {
+        assert_eq!(wait_until_ok(async || read_listings(&node.data_directory)).await, listings, "{}", node.id);
+    }
+    let mut phone = open_phone(&other_cluster, &MemoryStorage::default());
+    assert_eq!(run_sessions(&other_cluster, &mut phone, &RATINGS, 1).await, [0; 3]);
+}
