@@ -163,6 +163,7 @@ pub(crate) struct WorkerMetrics {
     batch_size: Family<Labels<1>, Histogram>,
     pub(crate) evaluated_uploads: Counter,
     evaluated_rows: Family<Labels<2>, Counter>,
+    failed_checks: Family<Labels<1>, Counter>,
     pub(crate) guard_failed_rows: Counter,
     pub(crate) guard_suspect_rows: Counter,
     pub(crate) undecided_votes: Counter,
@@ -211,6 +212,11 @@ impl WorkerMetrics {
             evaluated_rows: monitor.register_metric(
                 "evaluated_rows",
                 "The rows of the totals that this worker has opened, by pass and width",
+                Family::default(),
+            ),
+            failed_checks: monitor.register_metric(
+                "failed_checks",
+                "The uploads whose failure of the sparsity or the range check a second worker has confirmed",
                 Family::default(),
             ),
             guard_failed_rows: monitor.register_metric(
@@ -278,6 +284,10 @@ impl WorkerMetrics {
     pub(crate) fn record_batch(&self, kind: &str, key_count: usize) {
         tracing::trace!(pass_kind = %kind, key_count, "ran a pass");
         self.batch_size.get_or_create(&[("kind", kind.to_owned())]).observe(key_count as f64);
+    }
+
+    pub(crate) fn record_failed_check(&self, check: &str) {
+        self.failed_checks.get_or_create(&[("check", check.to_owned())]).inc();
     }
 
     pub(crate) fn record_request(&self, kind: &str, result: Result<Duration, ErrorCode>) {

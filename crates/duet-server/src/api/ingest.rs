@@ -1,8 +1,9 @@
 //! The calls that take an upload from its arrival to the ledger.
 
-use duet_dpf::CheckState;
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_dpf::{CheckState, RangeAnswer, RangeChoices};
 use duet_ledger::{CheckShare, Receipt, SegmentId, Submission, SubmissionResult};
-use duet_protocol::{Payload, Round, Signed, Version};
+use duet_protocol::{Digest, Payload, Round, Signed, Version};
 
 use super::method::{PEER_WORKER, WORKER, define_methods};
 use crate::Failure;
@@ -11,20 +12,67 @@ define_methods! {
     /// Leader: durably stores a segment for a serving worker, evaluates it into `round` and starts each upload's check.
     Worker EvaluateSegment { id: SegmentId, bytes: Payload, base_versions: Vec<Version>, round: Option<Round> }
         -> Result<Vec<CheckState>, Failure>, callers: [WORKER], bulk: true;
-    /// Helper: durably stores a segment, evaluates it into `round` and returns its opening of each upload's sparsity check.
+    /// Helper: durably stores a segment, evaluates it into `round` and returns the first message of each upload's check.
     Worker RelaySegment { segment: Payload, tokens: Vec<String>, round: Option<Round> }
-        -> Result<Vec<Result<CheckOpening, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
-    /// Helper: finishes the checks of a relayed segment with the leader's opening and output for each upload.
-    Worker FinishRelay { segment: SegmentId, leader_messages: Vec<(CheckOpening, CheckShare)> }
-        -> Result<Signed<Receipt>, Failure>, callers: [PEER_WORKER];
-    /// Repeats this operator's half of the check of an upload that another of its workers is about to reject.
-    Worker RepeatCheck { upload: Payload, peer_opening: CheckOpening } -> CheckResult, callers: [WORKER], bulk: true;
+        -> Result<Vec<Result<HelperMessage, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
+    /// Helper: finishes the checks of a relayed segment, given the leader's answer to each message of [`RelaySegment`].
+    Worker FinishRelay { segment: SegmentId, leader_messages: Vec<Option<LeaderMessage>> }
+        -> Result<RelayResult, Failure>, callers: [PEER_WORKER];
+    /// Repeats this operator's part in the check of an upload that another of its workers is about to reject. Returns the
+    /// hash of `transcript` with that part computed again. Without a transcript, it only opens the upload.
+    Worker RepeatCheck { upload: Payload, transcript: Option<Box<CheckTranscript>> }
+        -> Result<Option<Digest>, Failure>, callers: [WORKER], bulk: true;
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
 }
 
-/// One operator's masked inputs to the multiplication of the sparsity check.
-pub type CheckOpening = [u8; 16];
+/// The first message in the check of one upload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HelperMessage {
+    /// The helper's masked inputs to the multiplication of the sparsity check.
+    pub opening: [u8; 16],
+    /// The helper's masked choices in the range check.
+    pub choices: RangeChoices,
+}
 
-/// One operator's opening and output in the sparsity check of an upload, or why the upload's share does not open.
-pub type CheckResult = Result<(CheckOpening, CheckShare), Failure>;
+/// The second message in the check of one upload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LeaderMessage {
+    /// The leader's masked inputs to the multiplication of the sparsity check.
+    pub opening: [u8; 16],
+    /// The leader's output of the sparsity check.
+    pub share: CheckShare,
+    /// What lets the helper decide the range check.
+    pub answer: RangeAnswer,
+}
+
+/// The helper's last message in the checks of one segment.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RelayResult {
+    /// Holds the helper's output of the sparsity check for each upload.
+    pub receipt: Signed<Receipt>,
+    /// One element for each upload: if it has failed either check, what two workers of the helper agree on.
+    pub rejections: Vec<Option<Rejection>>,
+}
+
+/// The helper's confirmed view of a failed check.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Rejection {
+    /// The result of the range check.
+    pub is_in_range: bool,
+    /// The hash of the [`CheckTranscript`].
+    pub transcript_hash: Digest,
+}
+
+/// All that the operators tell each other about one upload. A repeated check has the same transcript.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CheckTranscript {
+    /// The first message.
+    pub helper_message: HelperMessage,
+    /// The second message.
+    pub leader_message: LeaderMessage,
+    /// The helper's output of the sparsity check.
+    pub helper_share: CheckShare,
+    /// The result of the range check.
+    pub is_in_range: bool,
+}

@@ -216,7 +216,8 @@ impl Keyring {
     }
 }
 
-fn authenticate_request(request: Request, token: &Token) -> Result<(Request, DeviceId), Failure> {
+/// Checks that `request` is signed with the key in `token`.
+pub(super) fn authenticate_request(request: Request, token: &Token) -> Result<(Request, DeviceId), Failure> {
     let device = token.claims.authorize_key(&request.get_header().device_key)?;
     request.verify_signature()?;
     Ok((request, device))

@@ -292,7 +292,7 @@ impl Worker {
         let tables = Arc::new(ServingTables::new(shared));
         let loader = Arc::new(TableLoader::new(shared, network.clone(), storage.clone(), tables.clone()));
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
-        let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), aggregator.first_pass.clone()));
+        let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), &aggregator));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
         let resolver = Arc::new(VersionResolver::new(shared, tables.clone()));
         let pacer = Arc::new(PhonePacer::new(shared));

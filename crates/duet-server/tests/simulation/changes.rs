@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use duet_dpf::Row;
-use duet_protocol::{MutableParameters, Parameters};
+use duet_protocol::{MutableParameters, ParameterOptions, Parameters};
 
 use crate::topology::{choose, draw_duration};
 use crate::updates::draw_row_indices;
@@ -38,6 +38,7 @@ pub fn draw_changes(parameters: &Parameters) -> Vec<PlannedChange> {
                 min_round_size,
                 max_round_size,
                 rounds_per_epoch,
+                options: ParameterOptions { checks_every_row: Some(rand::random()), ..parameters.options },
                 ..parameters.into()
             })
         }

@@ -68,6 +68,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("fetch", 1),
     ("Expired answer", 24),
     ("InvalidProof answer", 24),
+    ("OutOfRange answer", 100),
+    ("DeviceLimit answer", 100),
     ("Malformed answer", 24),
     ("DeviceBusy answer", 24),
     ("ListsDeleted answer", 400),

@@ -152,7 +152,11 @@ impl Phone {
 
     async fn send_upload(&self, device: &Device, keys: &SealingKeys, base_version: Version) {
         let (deployment, rng) = (&self.topology.deployment, &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
-        let rows = choose(&self.update_kinds).draw_rows(deployment.get_parameters().catalog_rows);
+        let (kind, limits) = (choose(&self.update_kinds), deployment.get_parameters().get_range_limits());
+        let rows = kind.draw_rows(deployment.get_parameters().catalog_rows, limits);
+        let is_in_range = limits.is_none_or(|limits| {
+            kind != UpdateKind::FalseChecksum && rows.iter().all(|(_, total)| limits.contains_row(&total.lanes))
+        });
         let (mut shares, _) = generate_update_from_totals(deployment.get_catalog(), &rows, rng).unwrap();
         let one_sided = Defect::OneSided(choose(&[Party::Leader, Party::Helper, Party::Helper]));
         let defects =
@@ -178,9 +182,15 @@ impl Phone {
             seal(&shares).as_bytes().clone()
         });
         let (rows, bytes) = (rows.into_iter().map(|(index, total)| (index, total.lanes)).collect(), Bytes::from(bytes));
-        let is_valid = defect.is_none() || twin.is_some();
-        print_line(format_args!("phone {} uploads {id} on version {base_version}, with defect {defect:?}", self.index));
-        self.checkers.lock().uploads.insert(id, Upload { device: device.id, base_version, rows, is_valid });
+        let is_valid = (defect.is_none() || twin.is_some()) && (is_in_range || kind != UpdateKind::ForgedActivity);
+        print_line(format_args!(
+            "phone {} uploads {id} on version {base_version}, {kind:?} with defect {defect:?}",
+            self.index
+        ));
+        self.checkers
+            .lock()
+            .uploads
+            .insert(id, Upload { device: device.id, base_version, rows, is_valid, is_in_range });
 
         let attempt = async |address| {
             let attempt = self.checkers.lock().answers.start_attempt(id);
@@ -192,7 +202,7 @@ impl Phone {
             match answer {
                 Answer::Acked(_) | Answer::Failed(ErrorCode::ListsDeleted | ErrorCode::KeyExpired) => Some(true),
                 Answer::Failed(ErrorCode::Unauthenticated) if defect == Some(Defect::WrongSignature) => Some(true),
-                Answer::Failed(ErrorCode::DeviceBusy) => Some(false),
+                Answer::Failed(ErrorCode::DeviceBusy | ErrorCode::DeviceLimit) => Some(false),
                 Answer::Failed(code) => (code.get_outcome() == Outcome::Rejected).then_some(true),
             }
         };

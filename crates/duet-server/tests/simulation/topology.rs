@@ -71,8 +71,11 @@ impl Topology {
     pub fn draw() -> Self {
         // The last of two or three shards is full or partial.
         let mut parameters = Parameters::new(choose(&[1100, 2048, 2300]), rand::random_range(1..=2), 100);
-        // The phones upload random values, so a guard reverses nearly every round.
         parameters.learning.rule = choose(&[Rule::BuiltIn, Rule::AppSupplied, Rule::AppSupplied]);
+        // The guard reverses unusual values in the rows that the range check leaves out.
+        parameters.options.checks_every_row = choose(&[None, Some(false), Some(false)]);
+        parameters.options.max_device_listings = choose(&[None, Some(0), Some(2)]);
+        parameters.options.max_device_failures = choose(&[None, Some(0), Some(0)]);
         parameters.seed = rand::random();
         parameters.max_staleness = rand::random_range(1..=3);
         if rand::random_bool(0.12) {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use duet_dpf::{LANE_COUNT, Row, RowTotal};
+use duet_dpf::{LANE_COUNT, RangeLimits, Row, RowTotal};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE};
 
 use crate::system::get_time;
 use crate::topology::choose;
@@ -21,6 +22,10 @@ pub enum UpdateKind {
     /// All phones make the same large change to one row for a few seconds.
     SuddenHit,
     FalseChecksum,
+    /// The activity lane of one row is near the most that the range check admits, so the challenge decides the verdict.
+    BorderlineActivity,
+    /// The activity lane of one row counts 100 phones.
+    ForgedActivity,
     /// All phones make the same change to one row in every round, and it exceeds 8 bits.
     PopularRow,
 }
@@ -28,14 +33,29 @@ pub enum UpdateKind {
 impl UpdateKind {
     /// Returns the kinds that one run draws from. A third of the runs have only small updates.
     pub fn draw_mix() -> Vec<Self> {
-        let unusual = [Self::Boundary, Self::ModulusMultiple, Self::Huge, Self::SuddenHit, Self::FalseChecksum];
+        let unusual = [
+            Self::Boundary,
+            Self::ModulusMultiple,
+            Self::Huge,
+            Self::SuddenHit,
+            Self::FalseChecksum,
+            Self::BorderlineActivity,
+            Self::ForgedActivity,
+        ];
         let probability = choose(&[0.0, 0.3, 0.8]);
         unusual.into_iter().filter(|_| rand::random_bool(probability)).chain([Self::Small; 3]).collect()
     }
 
-    pub fn draw_rows(self, catalog_rows: u32) -> Vec<(u32, RowTotal)> {
+    /// With `limits`, only the lanes that make an update of this kind unusual can exceed them.
+    pub fn draw_rows(self, catalog_rows: u32, limits: Option<RangeLimits>) -> Vec<(u32, RowTotal)> {
         count_occurrence(format!("{self:?} update"));
-        let draw_small_row = || -> Row { std::array::from_fn(|_| rand::random_range(-3..=3)) };
+        let set_counts = |mut row: Row| {
+            if let Some(limits) = limits {
+                row[COUNT_LANE..].copy_from_slice(&[1, limits.activity as i32, 0]);
+            }
+            row
+        };
+        let draw_small_row = || set_counts(std::array::from_fn(|_| rand::random_range(-3..=3)));
         let mut rows: BTreeMap<u32, Row> =
             draw_row_indices(catalog_rows).into_iter().map(|index| (index, draw_small_row())).collect();
         let (index, lane) = (choose(&list_frequent_rows(catalog_rows)), rand::random_range(0..LANE_COUNT));
@@ -49,9 +69,11 @@ impl UpdateKind {
                 row[lane] = sign * (1 << rand::random_range(bit_count..31));
             }
             Self::Huge => row[choose(&[0, LANE_COUNT - 1])] = choose(&[i32::MAX, i32::MIN]),
+            Self::BorderlineActivity => row[ACTIVITY_LANE] = rand::random_range(23..45),
+            Self::ForgedActivity => row[ACTIVITY_LANE] = 100,
             Self::PopularRow => _ = rows.insert(0, [200; LANE_COUNT]),
             Self::SuddenHit => {
-                _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, [100; LANE_COUNT])
+                _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, set_counts([100; LANE_COUNT]))
             }
         }
         let create_total = |(row_index, lanes)| {

@@ -4,12 +4,16 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
+use borsh::BorshDeserialize;
 use duet_client::{Error, ErrorCode};
 use duet_ledger::{CheckedUpload, Receipt};
 use duet_local::{Node, NodeId, NodeRole};
 use duet_protocol::{DeviceId, Digest, Party, Signed, SigningKey};
 use duet_server::Failure;
-use duet_server::api::{BulkPing, FinishRelay, GetBacklog, GetTotal, Ping, ReadBlob, RelaySegment, SignQueryReceipt};
+use duet_server::api::{
+    BulkPing, FinishRelay, GetBacklog, GetTotal, LeaderMessage, Ping, ReadBlob, RelayResult, RelaySegment,
+    SignQueryReceipt,
+};
 use duet_transport::{Client, Method, Role, Router, Side, bind_listener, serve_rpc};
 use parking_lot::Mutex;
 use tokio::io::copy_bidirectional;
@@ -27,6 +31,8 @@ enum Deviation {
     ListingQueryReceipt,
     /// The helper rejects an upload, and its receipt lists it.
     FalseRejection,
+    /// The leader's answer is damaged in the memory of the helper's worker, so that two of its workers fail the range check.
+    DamagedAnswer,
 }
 
 /// Passes the calls of the leader's worker to the helper's worker.
@@ -106,15 +112,26 @@ impl DeviatingHelper {
         Ok(response.map(|_| vec![Err(Failure { code, detail: "a false failure".into() })]))
     }
 
-    async fn handle_finish_relay(self: Arc<Self>, request: FinishRelay) -> Result<ReceiptResult> {
+    async fn handle_finish_relay(self: Arc<Self>, mut request: FinishRelay) -> Result<Result<RelayResult, Failure>> {
         *self.epoch.lock() = request.segment.epoch;
-        let (_, leader_share) = request.leader_messages[0];
+        // The leader has no message for an upload that it believes to be rejected.
+        let zero_message: LeaderMessage = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0))?;
+        let message = request.leader_messages[0].get_or_insert(zero_message);
+        if *self.deviation.lock() == Some(Deviation::DamagedAnswer) {
+            let mut bytes = borsh::to_vec(&message.answer)?;
+            *bytes.last_mut().unwrap() ^= 1;
+            message.answer = borsh::from_slice(&bytes)?;
+        }
+        let leader_share = message.share;
         let response = self.clone().forward_call(request).await?;
-        Ok(self.alter_receipt(response, |_, upload| match *self.deviation.lock() {
-            Some(Deviation::OtherDevice) => Some(CheckedUpload { device: DeviceId(rand::random()), ..upload }),
-            Some(Deviation::ListingQueryReceipt) => None,
-            Some(Deviation::FalseRejection) => Some(CheckedUpload { helper_share: leader_share, ..upload }),
-            None => Some(upload),
+        Ok(response.and_then(|RelayResult { receipt, rejections }| {
+            let receipt = self.alter_receipt(Ok(receipt), |_, upload| match *self.deviation.lock() {
+                Some(Deviation::OtherDevice) => Some(CheckedUpload { device: DeviceId(rand::random()), ..upload }),
+                Some(Deviation::ListingQueryReceipt) => None,
+                Some(Deviation::FalseRejection) => Some(CheckedUpload { helper_share: leader_share, ..upload }),
+                Some(Deviation::DamagedAnswer) | None => Some(upload),
+            })?;
+            Ok(RelayResult { receipt, rejections })
         }))
     }
 
@@ -152,7 +169,9 @@ async fn assert_receipt_is_refused(deviation: Deviation) {
     let (cluster, helper) = DeviatingHelper::start().await;
     let upload = cluster.create_upload(&cluster.create_device(), 0).await;
     *helper.deviation.lock() = Some(deviation);
-    let is_expected = |error: &Error| error.to_string().contains("the helper's receipt");
+    let expected =
+        if deviation == Deviation::DamagedAnswer { "the operators disagree" } else { "the helper's receipt" };
+    let is_expected = |error: &Error| error.to_string().contains(expected);
     let result = wait_until_ok(async || {
         let worker = cluster.connection.choose_worker(None).await?;
         match cluster.connection.send_upload(&worker, &upload.token, &upload.request).await {
@@ -182,4 +201,9 @@ async fn the_receipt_of_an_outcome_query_lists_no_upload() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_leader_submits_no_receipt_for_an_upload_that_the_helper_has_rejected() {
     assert_receipt_is_refused(Deviation::FalseRejection).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_is_damaged_after_its_transfer_rejects_nobody() {
+    assert_receipt_is_refused(Deviation::DamagedAnswer).await;
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use duet_control::aggregation::{PassKind, RowWidths, Source, TotalQuery};
 use duet_control::{Cosigner, PeerStatus, Scheduler, WorkerInfo};
 use duet_dpf::{RowTotal, Width};
@@ -75,15 +76,16 @@ impl DeviatingLeader {
         (leader, stored)
     }
 
-    /// Skips the leader's half of the sparsity check, and copies the helper's output instead.
+    /// Skips the leader's half of the checks, and copies the helper's output instead.
     async fn relay_upload(&self, request: Request, token: String) -> StoredUpload {
         let call_helper = async || {
             let Segment { id, bytes } = Segment::new(self.ledger.get_chain().get_epoch(), [&request]);
             let (address, round) = (&self.helper_workers[0], Some(self.ledger.get_chain().get_open_round()));
             let relay = RelaySegment { segment: bytes, tokens: vec![token.clone()], round };
             self.worker_client.call(Side::Peer, address, relay, TIMEOUT).await??[0].clone()?;
-            let finish = FinishRelay { segment: id, leader_messages: vec![Default::default()] };
-            anyhow::Ok(self.worker_client.call(Side::Peer, address, finish, TIMEOUT).await??)
+            let zero_message = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0))?;
+            let finish = FinishRelay { segment: id, leader_messages: vec![Some(zero_message)] };
+            anyhow::Ok(self.worker_client.call(Side::Peer, address, finish, TIMEOUT).await??.receipt)
         };
         let receipt = wait_until_ok(call_helper).await;
         let leader_shares = vec![receipt.value.uploads[0].as_ref().unwrap().helper_share];

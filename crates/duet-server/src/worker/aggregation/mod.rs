@@ -36,14 +36,14 @@ use duet_transport::Router;
 
 use self::build::Builder;
 use self::exchange::Exchange;
-pub(crate) use self::first_pass::FirstPass;
+pub(crate) use self::first_pass::{Challenges, FirstPass};
 use self::further_passes::FurtherPasses;
 use self::plans::Plans;
 use self::reduce::Reducer;
 use self::segment_keys::KeyLoader;
 pub(crate) use self::segment_keys::SegmentKeys;
 use self::totals::Totals;
-use self::widths::WidthLoader;
+pub(crate) use self::widths::WidthLoader;
 use crate::worker::fetch::ServingTables;
 use crate::worker::network::Network;
 use crate::worker::storage::Storage;

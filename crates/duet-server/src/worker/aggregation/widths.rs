@@ -1,7 +1,9 @@
-//! Gives the first pass the widths of each version: from this worker's serving table, or from a worker that has one.
+//! Gives the first pass the widths of each version, and the range check its checked rows: from this worker's serving table,
+//! or from a worker that has one.
 //!
 //! That worker has verified the table's shards against the version's manifest. The owner of each shard reads the widths from
-//! the verified shard again, and every accumulator must match them, so an error on the way costs only a further pass.
+//! the verified shard again, and every accumulator must match them, so an error on the way costs only a further pass. The
+//! operators compare a hash of the checked rows in each check.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +12,10 @@ use anyhow::{Context, Result, ensure};
 use duet_control::TIMING;
 use duet_control::aggregation::VersionWidths;
 use duet_io::Backoff;
+use duet_model::CheckPeriod;
 use duet_protocol::Version;
 use duet_transport::Side;
-use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::FirstPass;
@@ -31,17 +34,29 @@ pub(crate) struct WidthLoader {
     network: Arc<Network>,
     tables: Arc<ServingTables>,
     first_pass: Arc<FirstPass>,
-    loaded_version: Mutex<Option<Version>>,
+    /// Those of the newest version.
+    loaded: watch::Sender<Option<VersionWidths>>,
 }
 
 impl WidthLoader {
     pub(super) fn new(shared: &Shared, tables: Arc<ServingTables>, first_pass: Arc<FirstPass>) -> Self {
         let (identity, view, network) = (shared.identity.clone(), shared.view.clone(), shared.network.clone());
-        Self { identity, view, network, tables, first_pass, loaded_version: Mutex::default() }
+        Self { identity, view, network, tables, first_pass, loaded: watch::Sender::default() }
     }
 
     pub(crate) fn get_loaded_version(&self) -> Option<Version> {
-        *self.loaded_version.lock()
+        self.loaded.borrow().as_ref().map(|widths| widths.version)
+    }
+
+    /// Returns the public checked rows of `base_version`, once a version of its period or a later one is loaded. Returns
+    /// `None` if the loaded version no longer keeps them, because an upload with that base can enter no round.
+    pub(crate) async fn wait_for_checked_rows(&self, base_version: Version) -> Option<Vec<u32>> {
+        let period = CheckPeriod::from_version(base_version.0);
+        let has_period = |widths: &VersionWidths| widths.version.0 >= period.get_first_version();
+        let widths = wait_for_value(&self.loaded, |loaded| loaded.clone().filter(has_period)).await;
+        let max_staleness = self.identity.deployment.get_parameters().max_staleness;
+        let is_kept = base_version.0 >= widths.version.0.saturating_sub(max_staleness.into());
+        is_kept.then(|| widths.checked_rows.get(&period).cloned().unwrap_or_default())
     }
 
     /// Follows the published versions in every role, because a worker can be assigned batches after its role has changed.
@@ -53,7 +68,7 @@ impl WidthLoader {
                 widths = self.tables.wait_for_widths(min_version) => widths,
                 widths = self.request_widths(min_version) => widths,
             };
-            *self.loaded_version.lock() = Some(widths.version);
+            self.loaded.send_replace(Some(widths.clone()));
             min_version = Version(widths.version.0 + 1);
             self.first_pass.prepare_layouts(widths).await;
         }

@@ -17,7 +17,7 @@ use crate::worker::compute::Priority;
 use crate::worker::storage::check_hash;
 use crate::{Failure, Segment};
 
-/// The start of each upload's sparsity check, and the worker that has computed it.
+/// The start of each upload's checks, and the worker that has computed it.
 pub(super) type StartedChecks = (WorkerId, Vec<CheckState>);
 
 impl Ingest {

@@ -1,14 +1,15 @@
-//! The path of an upload: `upload`, `delegation` and `ack` on the leader, `relay` on the helper, and `sparsity` and
-//! `rejection` on both.
+//! The path of an upload: `upload`, `delegation` and `ack` on the leader, `relay` on the helper, and `challenges`,
+//! `transcript` and `rejection` on both.
 
 mod ack;
+mod challenges;
 mod delegation;
 mod expiry;
 mod last_listing;
 mod outcome;
 mod rejection;
 mod relay;
-mod sparsity;
+mod transcript;
 mod upload;
 
 use std::sync::Arc;
@@ -20,12 +21,13 @@ use duet_transport::Router;
 use tokio::sync::Mutex;
 
 pub(super) use self::ack::create_device_busy_failure;
+use self::challenges::ChallengeCaches;
 use self::relay::PendingRelays;
-use self::sparsity::ChallengeCache;
 use crate::api::GetBacklog;
 use crate::gateway::Uplink;
+use crate::monitor::WorkerMetrics;
 use crate::worker::admission::AdmissionControl;
-use crate::worker::aggregation::FirstPass;
+use crate::worker::aggregation::{Aggregator, FirstPass, WidthLoader};
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
 use crate::worker::keyring::Keyring;
@@ -53,21 +55,18 @@ pub(crate) struct Ingest {
     network: Arc<Network>,
     storage: Arc<Storage>,
     first_pass: Arc<FirstPass>,
+    widths: Arc<WidthLoader>,
+    metrics: Arc<WorkerMetrics>,
     voting: Voting,
     pending_relays: PendingRelays,
-    challenges: ChallengeCache,
+    challenges: ChallengeCaches,
     queue: Queue,
     /// Locked by the loop that takes them.
     batches: Mutex<Batches>,
 }
 
 impl Ingest {
-    pub(crate) fn new(
-        shared: &Shared,
-        network: Arc<Network>,
-        storage: Arc<Storage>,
-        first_pass: Arc<FirstPass>,
-    ) -> Self {
+    pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>, aggregator: &Aggregator) -> Self {
         let (queue, batches) = create_queue();
         Self {
             identity: shared.identity.clone(),
@@ -82,10 +81,12 @@ impl Ingest {
             faults: shared.faults.clone(),
             network,
             storage,
-            first_pass,
+            first_pass: aggregator.first_pass.clone(),
+            widths: aggregator.widths.clone(),
+            metrics: shared.metrics.clone(),
             voting: Voting::new(shared),
             pending_relays: PendingRelays::default(),
-            challenges: ChallengeCache::default(),
+            challenges: ChallengeCaches::default(),
             queue,
             batches: Mutex::new(batches),
         }

@@ -1,26 +1,29 @@
 //! Has a second worker confirm this operator's part in each rejection.
 //!
 //! A rejection tells the phone that its upload is never applied. A memory error in one worker could otherwise reject an
-//! upload of which another copy is in a round, or soon will be.
+//! upload of which another copy is in a round, or soon will be. Each operator confirms the hash of the whole transcript, and
+//! the leader compares the two, so a message that is damaged after its transfer rejects nobody either.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Event, WorkerId, WorkerInfo};
-use duet_dpf::CheckState;
+use duet_control::{CheckOutcome, Event, WorkerId, WorkerInfo};
 use duet_protocol::http::{ErrorCode, Outcome};
-use duet_protocol::{Payload, Request, RequestKind};
+use duet_protocol::{Digest, Payload, Request, RequestKind};
 use duet_transport::Side;
 use futures::future::join_all;
 
 use super::Ingest;
 use crate::Failure;
-use crate::api::{CheckOpening, CheckResult, RepeatCheck};
+use crate::api::{CheckTranscript, RepeatCheck};
 use crate::worker::compute::Priority;
 use crate::worker::keyring::{Keyring, OpenedUpload, Token};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The hash of a transcript if there is one, or why the upload does not open.
+type CheckResult = Result<Option<Digest>, Failure>;
 
 impl Ingest {
     /// Authenticates and opens `requests`. A failure that would reject an upload is confirmed first.
@@ -35,28 +38,31 @@ impl Ingest {
             if let (Err(failure), Some(request)) = (&result, request)
                 && failure.code.get_outcome() == Outcome::Rejected
             {
-                self.confirm_result(self.identity.id, &request, CheckOpening::default(), Err(failure.clone())).await?;
+                self.confirm_result(self.identity.id, &request, None, Err(failure.clone())).await?;
             }
             result
         };
         join_all(opened.into_iter().zip(copies).map(confirm).collect::<Vec<_>>()).await
     }
 
-    /// Confirms the messages of `checker` in each of the `failed` sparsity checks, given with the other operator's opening.
+    /// Confirms the messages of `checker` in each of the `failed` checks.
     pub(super) async fn confirm_checks(
         &self,
         checker: WorkerId,
-        failed: Vec<(&Request, &CheckState, CheckOpening)>,
+        failed: Vec<(&Request, CheckTranscript)>,
     ) -> Result<(), Failure> {
-        let confirm = |(request, check, peer_opening): (_, &CheckState, _)| {
-            self.confirm_result(checker, request, peer_opening, Ok((check.opening(), check.finish(&peer_opening))))
+        let confirm = async |(request, transcript): (&Request, CheckTranscript)| {
+            let (outcome, hash) = (transcript.get_outcome(), transcript.compute_hash());
+            self.confirm_result(checker, request, Some(Box::new(transcript)), Ok(Some(hash))).await?;
+            self.metrics.record_failed_check(if outcome == CheckOutcome::OutOfRange { "range" } else { "sparsity" });
+            Ok(())
         };
         join_all(failed.into_iter().map(confirm).collect::<Vec<_>>()).await.into_iter().collect()
     }
 
     pub(super) async fn handle_repeat_check(
         self: Arc<Self>,
-        RepeatCheck { upload, peer_opening }: RepeatCheck,
+        RepeatCheck { upload, transcript }: RepeatCheck,
     ) -> Result<CheckResult> {
         let request = Request::decode(&self.identity.deployment, RequestKind::Upload, upload.0)?;
         // If the caller has damaged the bytes since it authenticated them, this result outvotes its own.
@@ -64,14 +70,18 @@ impl Ingest {
             return Ok(Err(error.into()));
         }
         let opening_key = self.keyring.get_opening_key(request.get_key_id(self.identity.party)).await?;
-        let challenge = self.get_challenge(request.get_header().version).await?;
-        let check = move |ingest: &Self| {
-            let key =
-                request.open_update(ingest.identity.deployment.get_catalog(), ingest.identity.party, &opening_key)?;
-            let check = ingest.evaluator.start_checks(&challenge, &[&key]).remove(0);
-            Ok((check.opening(), check.finish(&peer_opening)))
+        let (party, version) = (self.identity.party, request.get_header().version);
+        let open = move |ingest: &Self| request.open_update(ingest.evaluator.catalog(), party, &opening_key);
+        let (key, transcript) = match (self.compute.run_with(&self, Priority::Check, open).await, transcript) {
+            (Ok(key), Some(transcript)) => (key, transcript),
+            (result, _) => return Ok(result.map(|_| None).map_err(Failure::from)),
         };
-        Ok(self.compute.run_with(&self, Priority::Check, check).await)
+        let (sparsity, range) = (self.get_sparsity_challenge(version).await?, self.get_range_challenge(version).await?);
+        let check = move |ingest: &Self| {
+            let check = ingest.evaluator.check_keys(&sparsity, &[(&key, &range)], None).remove(0);
+            transcript.recompute(party, &check)
+        };
+        Ok(Ok(Some(self.compute.run_with(&self, Priority::Check, check).await?.compute_hash())))
     }
 
     /// Returns a refusal unless a worker other than `checker` also computes `result` for `request`.
@@ -79,7 +89,7 @@ impl Ingest {
         &self,
         checker: WorkerId,
         request: &Request,
-        peer_opening: CheckOpening,
+        transcript: Option<Box<CheckTranscript>>,
         result: CheckResult,
     ) -> Result<(), Failure> {
         let own_id = self.identity.id;
@@ -88,7 +98,7 @@ impl Ingest {
             neighbors.iter().map(WorkerInfo::get_id).take(3).chain([own_id, checker]).collect();
         candidates.dedup();
         let repeat_check = async |worker: WorkerId| {
-            let call = RepeatCheck { upload: Payload(request.as_bytes().clone()), peer_opening };
+            let call = RepeatCheck { upload: Payload(request.as_bytes().clone()), transcript: transcript.clone() };
             Ok(self.network.call_worker(Side::Own, worker, call, CALL_TIMEOUT).await?)
         };
         let known = Some((checker, result.clone()));

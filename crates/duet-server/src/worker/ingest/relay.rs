@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::MAX_EPOCH_LEAD;
 use duet_control::aggregation::CLAIM_LIFETIME;
+use duet_control::{CheckOutcome, MAX_EPOCH_LEAD};
 use duet_dpf::CheckState;
 use duet_ledger::{BlobId, CheckedUpload, Receipt, SegmentId};
 use duet_protocol::http::ErrorCode;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Ingest;
-use crate::api::{CheckOpening, FinishRelay, RelaySegment};
+use crate::api::{CheckTranscript, FinishRelay, HelperMessage, Rejection, RelayResult, RelaySegment};
 use crate::worker::aggregation::SegmentKeys;
 use crate::worker::compute::Priority;
 use crate::worker::keyring::OpenedUpload;
@@ -37,7 +37,7 @@ impl Ingest {
     pub(super) async fn handle_relay_segment(
         self: Arc<Self>,
         RelaySegment { segment, tokens, round }: RelaySegment,
-    ) -> Result<Result<Vec<Result<CheckOpening, Failure>>, Failure>> {
+    ) -> Result<Result<Vec<Result<HelperMessage, Failure>>, Failure>> {
         let _slot = match self.admission.admit_relay(tokens.len()) {
             Ok(slot) => slot,
             Err(failure) => return Ok(Err(failure)),
@@ -68,22 +68,22 @@ impl Ingest {
             let split = |(upload, check): (Result<(Request, DeviceId), Failure>, Option<CheckState>)| match upload {
                 Ok((request, device)) => {
                     let check = check.expect("each open key has a check");
-                    (Ok(check.opening()), Some((request, device, check)))
+                    (Ok(HelperMessage::new(&check)), Some((request, device, check)))
                 }
                 Err(failure) => (Err(failure), None),
             };
-            let (openings, uploads) = uploads.map(split).unzip();
+            let (messages, uploads) = uploads.map(split).unzip();
             let (now, mut relays) = (Instant::now(), self.pending_relays.0.lock());
             relays.retain(|_, relay| now < relay.expiry_time);
             relays.insert(segment.id, PendingRelay { expiry_time: now + CLAIM_LIFETIME, keys, uploads });
-            openings
+            messages
         }))
     }
 
     pub(super) async fn handle_finish_relay(
         self: Arc<Self>,
         FinishRelay { segment, leader_messages }: FinishRelay,
-    ) -> Result<Result<Signed<Receipt>, Failure>> {
+    ) -> Result<Result<RelayResult, Failure>> {
         let relay = self.pending_relays.0.lock().remove(&segment);
         let PendingRelay { keys, uploads, .. } =
             relay.with_context(|| format!("no relay of {segment:?} is pending"))?;
@@ -93,24 +93,29 @@ impl Ingest {
             uploads.len(),
             leader_messages.len()
         );
-        let mut failed_checks = Vec::new();
-        let mut checked_uploads = Vec::new();
-        for (upload, (leader_opening, leader_share)) in uploads.iter().zip(leader_messages) {
-            checked_uploads.push(upload.as_ref().map(|(request, device, check)| {
-                let helper_share = check.finish(&leader_opening);
-                failed_checks.extend((helper_share != leader_share).then_some((request, check, leader_opening)));
+        let (mut failed_checks, mut checked_uploads, mut rejections) = (Vec::new(), Vec::new(), Vec::new());
+        for (upload, leader_message) in uploads.iter().zip(leader_messages) {
+            let mut rejection = None;
+            checked_uploads.push(upload.as_ref().zip(leader_message).map(|((request, device, check), message)| {
+                let transcript = CheckTranscript::new(check, message);
+                let CheckTranscript { helper_share, is_in_range, .. } = transcript;
+                if transcript.get_outcome() != CheckOutcome::Valid {
+                    rejection = Some(Rejection { is_in_range, transcript_hash: transcript.compute_hash() });
+                    failed_checks.push((request, transcript));
+                }
                 let base_version = request.get_header().version;
                 CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share }
             }));
+            rejections.push(rejection);
         }
         Ok(self.confirm_checks(self.identity.id, failed_checks).await.and_then(|()| {
             let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
             self.first_pass.claim_segment(segment, keys);
-            Ok(Signed::new(
-                &receipt_key,
-                self.identity.deployment.get_id(),
-                Receipt { segment, uploads: checked_uploads },
-            ))
+            let receipt = Receipt { segment, uploads: checked_uploads };
+            Ok(RelayResult {
+                receipt: Signed::new(&receipt_key, self.identity.deployment.get_id(), receipt),
+                rejections,
+            })
         }))
     }
 }

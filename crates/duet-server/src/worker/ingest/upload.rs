@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::TIMING;
-use duet_control::{WorkerId, WorkerShortage};
+use duet_control::{CheckOutcome, TIMING, WorkerId, WorkerShortage};
 use duet_dpf::{CheckState, UpdateKey};
-use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult};
-use duet_protocol::Request;
+use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
+use duet_protocol::{OutcomeQuery, Request, Version};
 use duet_transport::{RpcError, Side};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -17,11 +16,11 @@ use tokio::time::Instant;
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
 use super::delegation::StartedChecks;
-use crate::api::{CheckOpening, FinishRelay, RelaySegment, Submit};
+use crate::api::{CheckTranscript, FinishRelay, HelperMessage, LeaderMessage, RelayResult, RelaySegment, Submit};
 use crate::primary::create_backoff;
 use crate::worker::batching::{Job, respond_to_failures};
 use crate::worker::compute::Priority;
-use crate::worker::keyring::Token;
+use crate::worker::keyring::{Token, authenticate_request};
 use crate::worker::storage::create_disk_full_failure;
 use crate::{Failure, Segment};
 
@@ -37,8 +36,8 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A segment that both operators have stored.
 struct StoredSegment {
     submission: Submission,
-    /// Why the helper did not check each upload, where it did not.
-    helper_failures: Vec<Option<Failure>>,
+    /// The result of each upload's checks, or why the helper did not check it.
+    outcomes: Vec<Result<CheckOutcome, Failure>>,
 }
 
 impl Ingest {
@@ -59,17 +58,43 @@ impl Ingest {
     }
 
     /// Returns the encoded ack of `request`.
-    pub(crate) async fn handle_upload(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+    pub(crate) async fn handle_upload(self: &Arc<Self>, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+        let base_version = request.get_header().version;
+        if !self.has_expired(base_version)? {
+            match self.check_and_submit(&request, &token).await {
+                Err(failure) if failure.code == ErrorCode::KeyExpired => {
+                    return self.answer_by_id(&request, token, failure).await;
+                }
+                Err(failure) if failure.code == ErrorCode::Unavailable && self.has_expired(base_version)? => {}
+                result => return result,
+            }
+        }
+        // The checked rows and the limits of so old a version are no longer known, and the upload needs no check.
+        let (request, _) = authenticate_request(request, &token)?;
+        let query = OutcomeQuery::from_request(request.get_upload_id(), request.as_bytes())?;
+        match self.handle_outcome_query(query, token).await {
+            Err(failure) if failure.code == ErrorCode::Expired => Err(self.create_expiry_failure(base_version)),
+            result => result.map(|ack| ack.encode()),
+        }
+    }
+
+    /// Returns whether an upload that was trained on `base_version` can no longer enter a round.
+    fn has_expired(&self, base_version: Version) -> Result<bool, Failure> {
+        let (status, parameters) = (self.view.get_status()?, self.identity.deployment.get_parameters());
+        Ok(base_version < status.min_base_version
+            || base_version.0.saturating_add(parameters.max_staleness.into()) <= status.open_round.0)
+    }
+
+    async fn check_and_submit(self: &Arc<Self>, request: &Request, token: &Token) -> Result<Vec<u8>, Failure> {
         // The ledger would decline it too, but only after both operators had built the check table of that version. The
         // status may be one publication behind.
         let base_version = request.get_header().version;
         if base_version > self.view.get_status()?.next_version {
             return Err(create_unknown_version_failure(base_version));
         }
-        match self.queue.process_request(request.clone(), token.clone()).await {
-            Err(failure) if failure.code == ErrorCode::KeyExpired => self.answer_by_id(&request, token, failure).await,
-            result => result,
-        }
+        // An upload that must wait for its base version does so here, where it delays no segment.
+        self.get_range_challenge(base_version).await?;
+        self.queue.process_request(request.clone(), token.clone()).await
     }
 
     pub(crate) async fn run_uploads(self: Arc<Self>) -> Result<()> {
@@ -99,26 +124,28 @@ impl Ingest {
             refusal = self.view.wait_for_outage() => Err(refusal),
         };
         drop((slot, window_guard));
-        let (result, helper_failures) = match stored {
-            Ok(stored) => (self.submit_segment(stored.submission).await, stored.helper_failures),
+        let (result, outcomes) = match stored {
+            Ok(stored) => (self.submit_segment(stored.submission).await, stored.outcomes),
             Err(failure) => (Err(failure), Vec::new()),
         };
         let result = match result {
             Ok(result) => result,
             Err(failure) => return jobs.into_iter().for_each(|job| job.respond(Err(failure.clone()))),
         };
-        let responses = jobs.into_iter().zip(&result.verdicts).zip(helper_failures).map(
-            async |((job, verdict), helper_failure)| {
-                let response = match helper_failure {
-                    Some(failure) => Err(failure),
-                    None => self
-                        .create_ack(job.request.get_upload_id(), job.request.get_header().version, *verdict, &result)
-                        .await
-                        .map(|ack| ack.encode()),
-                };
-                job.respond(response);
-            },
-        );
+        let responses = jobs.into_iter().zip(&result.verdicts).zip(outcomes).map(async |((job, verdict), outcome)| {
+            let response = match (outcome, *verdict) {
+                (Err(failure), _) => Err(failure),
+                (Ok(CheckOutcome::OutOfRange), Verdict::Invalid) => Err(Failure::new(
+                    ErrorCode::OutOfRange,
+                    "the update failed the range check: it has values that the deployment's training rule cannot produce",
+                )),
+                (Ok(_), verdict) => self
+                    .create_ack(job.request.get_upload_id(), job.request.get_header().version, verdict, &result)
+                    .await
+                    .map(|ack| ack.encode()),
+            };
+            job.respond(response);
+        });
         futures::future::join_all(responses.collect::<Vec<_>>()).await;
     }
 
@@ -144,30 +171,32 @@ impl Ingest {
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let tokens = jobs.iter().map(|job| job.token.get_helper_token()).collect();
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };
-        let (checks, openings) = tokio::try_join!(
+        let (checks, messages) = tokio::try_join!(
             self.store_and_evaluate(&segment, (keys, base_versions), round),
             self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len())
         )?;
-        self.finish_checks(segment.id, jobs, checks, openings).await
+        self.finish_checks(segment.id, jobs, checks, messages).await
     }
 
-    /// Exchanges the second half of each check with `helper`, which has sent its `openings`.
+    /// Exchanges the other two messages of each check with `helper`, which has sent `helper_messages`.
     async fn finish_checks(
         &self,
         segment: SegmentId,
         jobs: &[Job],
         (checker, checks): StartedChecks,
-        (helper, openings): (WorkerId, Vec<Result<CheckOpening, Failure>>),
+        (helper, helper_messages): (WorkerId, Vec<Result<HelperMessage, Failure>>),
     ) -> Result<StoredSegment, Failure> {
-        let finish = |(check, opening): (&CheckState, &Result<_, _>)| {
-            opening.as_ref().map(|opening| (check.opening(), check.finish(opening))).unwrap_or_default()
+        let answer = |(check, message): (&CheckState, &Result<_, _>)| {
+            message.as_ref().ok().map(|message| LeaderMessage::new(check, message)).transpose()
         };
-        let leader_messages: Vec<_> = checks.iter().zip(&openings).map(finish).collect();
-        let leader_shares: Vec<_> = leader_messages.iter().map(|(_, share)| *share).collect();
-        let receipt =
-            self.network.call_worker(Side::Peer, helper, FinishRelay { segment, leader_messages }, FINISH_TIMEOUT);
-        let receipt = receipt.await.map_err(|error| Failure::from_outage("a worker is unreachable", error))??;
-        if receipt.value.segment != segment || [openings.len(), receipt.value.uploads.len()] != [jobs.len(); 2] {
+        let leader_messages = checks.iter().zip(&helper_messages).map(answer).collect::<Result<Vec<_>, _>>()?;
+        let request = FinishRelay { segment, leader_messages: leader_messages.clone() };
+        let result = self.network.call_worker(Side::Peer, helper, request, FINISH_TIMEOUT).await;
+        let RelayResult { receipt, rejections } =
+            result.map_err(|error| Failure::from_outage("a worker is unreachable", error))??;
+        if receipt.value.segment != segment
+            || [helper_messages.len(), rejections.len(), receipt.value.uploads.len()] != [jobs.len(); 3]
+        {
             return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt is for another segment"));
         }
         let is_truthful = |(job, upload): (&Job, &Option<CheckedUpload>)| {
@@ -176,19 +205,38 @@ impl Ingest {
         if !jobs.iter().zip(&receipt.value.uploads).all(is_truthful) {
             return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt names another upload or device"));
         }
-        if openings.iter().zip(&receipt.value.uploads).any(|(opening, upload)| opening.is_err() && upload.is_some()) {
-            return Err(Failure::new(
-                ErrorCode::Unavailable,
-                "the helper's receipt names an upload that it has not checked",
-            ));
+        let (mut failed_checks, mut outcomes, mut leader_shares) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, messages) in helper_messages.into_iter().zip(leader_messages).enumerate() {
+            let (helper_message, leader_message, upload) = match (messages, &receipt.value.uploads[index]) {
+                ((Ok(helper_message), Some(leader_message)), Some(upload)) => (helper_message, leader_message, upload),
+                ((Err(failure), _), None) => {
+                    outcomes.push(Err(failure));
+                    leader_shares.push(Default::default());
+                    continue;
+                }
+                _ => {
+                    let detail = "the helper's receipt does not name exactly the uploads that it has checked";
+                    return Err(Failure::new(ErrorCode::Unavailable, detail));
+                }
+            };
+            let is_in_range = rejections[index].is_none_or(|rejection| rejection.is_in_range);
+            let transcript =
+                CheckTranscript { helper_message, leader_message, helper_share: upload.helper_share, is_in_range };
+            let outcome = transcript.get_outcome();
+            if outcome != CheckOutcome::Valid {
+                if rejections[index].is_none_or(|rejection| rejection.transcript_hash != transcript.compute_hash()) {
+                    return Err(Failure::new(
+                        ErrorCode::Unavailable,
+                        "the operators disagree on the messages of a check",
+                    ));
+                }
+                failed_checks.push((&jobs[index].request, transcript));
+            }
+            outcomes.push(Ok(outcome));
+            leader_shares.push(outcome.create_leader_share(upload));
         }
-        let get_failed_check = |index: usize| {
-            let has_failed = receipt.value.uploads[index].as_ref()?.helper_share != leader_shares[index];
-            has_failed.then_some((&jobs[index].request, &checks[index], *openings[index].as_ref().ok()?))
-        };
-        self.confirm_checks(checker, (0..jobs.len()).filter_map(get_failed_check).collect()).await?;
-        let helper_failures = openings.into_iter().map(Result::err).collect();
-        Ok(StoredSegment { submission: Submission { receipt, leader_shares }, helper_failures })
+        self.confirm_checks(checker, failed_checks).await?;
+        Ok(StoredSegment { submission: Submission { receipt, leader_shares }, outcomes })
     }
 
     /// Returns the ledger's verdicts. A failure is a refusal only if no call can have reached the ledger.

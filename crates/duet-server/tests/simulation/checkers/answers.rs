@@ -78,15 +78,32 @@ impl AnswerChecker {
                     let end_round = Round(uploads[&id].base_version.0 + u64::from(max_staleness));
                     let precedes_change = changes.has_change_between(uploads[&id].base_version, chain.open_round);
                     let has_expired = *code == ErrorCode::Expired && (end_round <= chain.open_round || precedes_change);
+                    let is_out_of_range = *code == ErrorCode::OutOfRange && !uploads[&id].is_in_range;
                     assert!(
-                        has_expired || !uploads[&id].is_valid,
+                        has_expired || is_out_of_range || !uploads[&id].is_valid,
                         "P1: the valid upload {id} was rejected as {code:?}"
                     );
                     self.rejections.insert(id);
                 }
+                if *code == ErrorCode::DeviceLimit {
+                    self.check_deferral(id, uploads);
+                }
                 self.check_upload(id);
             }
         }
+    }
+
+    /// The counts are lost with the last coordinator that has them, so this is only a lower bound.
+    fn check_deferral(&self, id: UploadId, uploads: &BTreeMap<UploadId, Upload>) {
+        let limits = self.topology.deployment.get_parameters().get_device_limits().expect("the rule limits devices");
+        let own_uploads = uploads.iter().filter(|(_, upload)| upload.device == uploads[&id].device);
+        let listing_count = own_uploads.clone().filter(|(id, _)| self.inclusions.contains_key(id)).count();
+        let failure_count = own_uploads.filter(|(_, upload)| !upload.is_in_range).count();
+        let has_reached = |limit: u8, count: usize| limit > 0 && count >= limit.into();
+        assert!(
+            has_reached(limits.max_listings, listing_count) || has_reached(limits.max_failures, failure_count),
+            "{id} was deferred with listing_count={listing_count} and failure_count={failure_count}"
+        );
     }
 
     fn check_upload(&self, id: UploadId) {

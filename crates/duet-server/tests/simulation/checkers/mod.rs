@@ -36,7 +36,10 @@ pub struct Upload {
     pub device: DeviceId,
     pub base_version: Version,
     pub rows: Vec<(u32, Row)>,
+    /// Whether it may enter a round.
     pub is_valid: bool,
+    /// Whether it keeps the rule's limits. The range check may admit or reject any other upload, but never both.
+    pub is_in_range: bool,
 }
 
 pub struct Checkers {

@@ -21,7 +21,7 @@ use crate::world::World;
 
 /// The kinds of passes and the methods at which a fault can be aimed. It then hits the node that runs one next,
 /// or that node's primary.
-const TRIGGERS: [&str; 12] = [
+const TRIGGERS: [&str; 13] = [
     "subtraction",
     "subtraction",
     "further",
@@ -31,6 +31,7 @@ const TRIGGERS: [&str; 12] = [
     "Submit",
     "Register",
     "FinishRelay",
+    "RepeatCheck",
     "GetTotal",
     "SumAccumulators",
     "StoreBlob",

@@ -1,6 +1,6 @@
 //! One in-memory accumulator for each round, with every row at its predicted width.
 //!
-//! An upload is evaluated when it arrives, in the same tree expansion as its sparsity check, unless its round cannot be
+//! An upload is evaluated when it arrives, in the same tree expansion as its checks, unless its round cannot be
 //! predicted. It is then only checked, and its key is kept for a later pass. Accumulators are never stored. If one is lost,
 //! the primary assigns its batches again.
 
@@ -15,7 +15,7 @@ use duet_control::aggregation::{
     AccumulatorReport, AccumulatorState, AggregationEvent, Assignment, CLAIM_LIFETIME, MultisetHash, UploadSet,
     VersionWidths,
 };
-use duet_dpf::{Challenge, CheckState, Evaluator, Layout, Sign};
+use duet_dpf::{Challenge, CheckState, Evaluator, Layout, RangeChallenge, Sign};
 use duet_ledger::SegmentId;
 use duet_protocol::{Round, Version};
 use parking_lot::{Mutex, RwLock};
@@ -71,11 +71,18 @@ struct RoundAccumulator {
     is_in_pass: bool,
 }
 
-/// Uploads that wait for their sparsity check.
+/// What some uploads of one segment are checked against.
+pub(crate) struct Challenges {
+    pub(crate) sparsity: Arc<Challenge>,
+    /// One for each upload, in order.
+    pub(crate) range: Vec<Arc<RangeChallenge>>,
+}
+
+/// Uploads that wait for their checks.
 struct Arrival {
     /// The round that is expected to list them.
     round: Option<Round>,
-    challenge: Arc<Challenge>,
+    challenges: Challenges,
     uploads: UploadSet,
     keys: SegmentKeys,
     response: oneshot::Sender<Vec<CheckState>>,
@@ -99,16 +106,16 @@ impl FirstPass {
         }
     }
 
-    /// Starts the sparsity check of each of `uploads`, and adds them to the accumulator of `round` if that is still open.
+    /// Starts the checks of each of `uploads`, and adds them to the accumulator of `round` if that is still open.
     pub(crate) async fn check_uploads(
         &self,
         round: Option<Round>,
-        challenge: Arc<Challenge>,
+        challenges: Challenges,
         uploads: UploadSet,
         keys: SegmentKeys,
     ) -> Result<Vec<CheckState>> {
         let (response, receiver) = oneshot::channel();
-        self.state.lock().arrivals.push_back(Arrival { round, challenge, uploads, keys, response });
+        self.state.lock().arrivals.push_back(Arrival { round, challenges, uploads, keys, response });
         self.work_signal.notify_one();
         receiver.await.context("the worker is stopping")
     }

@@ -52,18 +52,22 @@ impl FirstPass {
         };
         let pass_target = target.clone();
         let check = move |first_pass: &Self| {
-            let (evaluator, challenge) = (&first_pass.evaluator, &arrivals[0].challenge);
+            let check_keys = |keys: &[&UpdateKey], accumulator: Option<&mut Accumulator>| {
+                let range = arrivals.iter().flat_map(|arrival| &arrival.challenges.range).map(Arc::as_ref);
+                let keys = Vec::from_iter(keys.iter().copied().zip(range));
+                first_pass.evaluator.check_keys(&arrivals[0].challenges.sparsity, &keys, accumulator)
+            };
             let batches = arrivals.iter().map(|arrival| (arrival.uploads, &arrival.keys));
             let checks = match pass_target {
                 Some(target) => {
                     first_pass.evaluate_batches(&target, "arrival", Sign::Plus, batches, |keys, accumulator| {
-                        evaluator.accumulate_and_check(challenge, keys, accumulator)
+                        check_keys(keys, Some(accumulator))
                     })?
                 }
                 None => {
                     let keys = Vec::from_iter(batches.flat_map(|(uploads, keys)| keys.select_keys(uploads)));
                     first_pass.metrics.record_batch("check", keys.len());
-                    evaluator.start_checks(challenge, &keys)
+                    check_keys(&keys, None)
                 }
             };
             anyhow::Ok((arrivals, checks))
@@ -164,7 +168,7 @@ impl State {
             let key_count: usize = arrivals.iter().chain([next]).map(|arrival| arrival.uploads.count_uploads()).sum();
             key_count <= MAX_ARRIVAL_KEYS
                 && next.round == arrivals[0].round
-                && Arc::ptr_eq(&next.challenge, &arrivals[0].challenge)
+                && Arc::ptr_eq(&next.challenges.sparsity, &arrivals[0].challenges.sparsity)
         };
         while let Some(next) = self.arrivals.pop_front_if(|next| can_join(&arrivals, next)) {
             arrivals.push(next);
