@@ -197,6 +197,11 @@ impl<S: StateMachine> Replica<S> {
         find_primary_address(&self.node, &self.node.get_member()?.get_metrics())
     }
 
+    /// Returns the current address of the member at `index` of [`Options::addresses`], or `None` if that is this replica.
+    pub fn find_peer_address(&self, index: usize) -> Option<String> {
+        (index != self.node.slot.index).then(|| self.node.addresses.get_address(index))
+    }
+
     /// Returns this replica's view of the group, without any I/O.
     pub fn get_status(&self) -> ReplicaStatus {
         build_status(&self.node)

@@ -78,7 +78,6 @@ fn measure_scans(chain: &Chain, policy: &Policy) {
             session,
             info,
             incarnation: 0,
-            disk_id: Default::default(),
             cordon: None,
             cordon_period: None,
             role: Default::default(),

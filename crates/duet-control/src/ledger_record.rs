@@ -3,19 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{AckedBlocks, Settings};
 
-use crate::WorkerId;
-
-/// A random number that a worker stores with its [`LedgerRecord`], and loses with it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DiskId(pub u64);
-
-impl DiskId {
-    /// Returns the ID that `worker` has as a witness of approvals. Clones of one disk at two addresses are two witnesses.
-    pub fn derive_witness_id(self, worker: WorkerId) -> u64 {
-        self.0 ^ worker.0
-    }
-}
-
 /// The facts that a restored or recovered ledger must not contradict. Each only ever advances.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerRecord {

@@ -28,8 +28,7 @@ mod timing;
 pub use clock::ClockEstimate;
 pub use cosigning::{
     ApprovalSummary, ChangeStatus, Cosigner, Decision, Objection, PeerStatus, Resolution, ResolutionError,
-    UnresolvedBlock, WithdrawalError, WorkerShortage, check_agreement, check_pause, check_withdrawal, list_block_blobs,
-    may_be_acked, needs_witnesses,
+    UnresolvedBlock, WithdrawalError, WorkerShortage, check_pause, list_block_blobs, may_be_acked,
 };
 pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
@@ -37,7 +36,7 @@ pub use epoch_meter::EpochMeter;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition};
-pub use ledger_record::{DiskId, LedgerRecord};
+pub use ledger_record::LedgerRecord;
 pub use messages::{
     Admission, BaseShard, EndpointState, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task,
     WorkerCommand, WorkerLoad, may_use_reserve,

@@ -25,8 +25,6 @@ pub struct Registration {
     pub info: WorkerInfo,
     /// Distinguishes the worker's process from others with the same address.
     pub incarnation: u64,
-    /// Distinguishes the worker's disk from others that it has had.
-    pub disk_id: crate::DiskId,
     /// Why an earlier primary has cordoned the worker, if it has.
     pub cordon: Option<Fault>,
     /// The period of its latest cordon, which may have ended.
@@ -87,11 +85,6 @@ pub struct WorkerLoad {
     pub has_peer_answer: bool,
     /// Whether the worker has less memory than [`Rule::AppSupplied`] requires.
     pub lacks_memory_for_wide_rows: bool,
-    /// Whether the worker has not been able to store its [`DiskId`](crate::DiskId), so that a restart would change it.
-    pub is_disk_id_volatile: bool,
-    /// The receipt of the last approving command that has named the worker as a witness and reached it.
-    #[serde(skip)]
-    pub witness_receipt: Option<duet_ledger::WitnessSetId>,
     /// Leader: when uploads were last acked, and since when they fail.
     #[serde(skip)]
     pub upload_report: crate::OutcomeReport,

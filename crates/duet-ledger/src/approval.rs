@@ -1,6 +1,6 @@
 //! Co-signed changes, which take effect only when the administrators of both operators have approved them.
 //!
-//! 1. Each administrator commits an [`Approval`] to the own operator's [`Settings`](crate::Settings).
+//! 1. Each administrator gives the own operator's coordinators an [`Approval`], which they keep only in memory.
 //! 2. Once its workers store the change's blobs, the helper's primary signs an [`Endorsement`] of its approval.
 //! 3. If the leader has the same approval, and stores the blobs too, it puts both in a block as an [`Agreement`].
 //! 4. The chain gives the change the next round that has no upload yet, and seals that round at once.

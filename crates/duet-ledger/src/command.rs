@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, Signature, Signed, SignedVersion};
 
-use crate::{Approval, BlockBody, Checkpoint, RoundAge, Settings, SignedModel, TermId};
+use crate::{BlockBody, Checkpoint, RoundAge, Settings, SignedModel, TermId};
 
 /// A change to a ledger. The Raft log holds it as a [`LogEntry`](crate::LogEntry).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -29,8 +29,6 @@ pub enum Command {
     SetRoundAge(RoundAge),
     /// Adds models from the other operator's ledger. An earlier release held none that only the other operator retained.
     BackfillModels(Vec<SignedModel>),
-    /// Records that a member of every quorum of witnesses stores these settings, which hold a withdrawal.
-    ConfirmWithdrawal(Box<Settings>),
     /// Helper: records that the leader has committed this block, whose publication can therefore not be voided.
     ConfirmBlock(crate::AckedBlock),
 }
@@ -69,8 +67,6 @@ pub enum Change {
         /// Whether the worker is drained.
         is_draining: bool,
     },
-    /// Approves a co-signed change, or withdraws the approval.
-    SetApproval(Option<Arc<Approval>>),
     /// Refuses the HPKE keys that expire before this day for ever, so that they can be deleted.
     DeleteSealingKeys(Day),
 }

@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 
 use crate::format::{Format1State, Snapshot, Stored};
 use crate::{
-    AckedBlock, Approval, Block, BlockBody, Chain, Change, Checkpoint, Command, CosignReply, LedgerError,
-    LedgerSnapshot, LogEntry, Policy, Proposal, RoundAge, Rules, Settings,
+    AckedBlock, Block, BlockBody, Chain, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
+    Policy, Proposal, RoundAge, Rules, Settings,
 };
 
 /// One replica of one operator's ledger.
@@ -80,11 +80,6 @@ impl Ledger {
         self.confirmed_block
     }
 
-    /// Returns this operator's approval of the next change, if it has one.
-    pub fn get_approval(&self) -> Option<&Arc<Approval>> {
-        self.settings.approval.as_ref().filter(|approval| approval.sequence_number == self.chain.get_change_count())
-    }
-
     /// Helper: returns the answer to a proposal with `header`, or `None` if it must first be appended.
     pub fn get_cosign_reply(&self, header: &BlockHeader) -> Option<CosignReply> {
         match self.chain.get_head() {
@@ -115,8 +110,7 @@ impl Ledger {
             }
             Command::Commit(head) => self.match_pending(head).map(drop),
             Command::Adopt(checkpoint) => self.check_checkpoint(checkpoint),
-            Command::ChangeSetting(Change::SetApproval(Some(approval)), _) => self.check_approval(approval),
-            Command::ChangeSetting(..) | Command::MergeSettings(_) | Command::ConfirmWithdrawal(_) => Ok(()),
+            Command::ChangeSetting(..) | Command::MergeSettings(_) => Ok(()),
             Command::Backfill(versions) => self.chain.check_records(versions),
             Command::BackfillModels(models) => self.chain.check_models(models),
             Command::ConfirmBlock(_) | Command::SetRoundAge(_) => Ok(()),
@@ -205,7 +199,6 @@ impl Ledger {
             Command::ConfirmBlock(block) => self.confirmed_block = Some(block),
             Command::ChangeSetting(change, term_id) => self.settings.apply_change(change, term_id),
             Command::MergeSettings(settings) => self.settings.merge(&settings),
-            Command::ConfirmWithdrawal(stored) => self.settings.confirm_withdrawal(&stored),
             Command::Backfill(versions) => {
                 self.chain.check_records(&versions)?;
                 self.chain.add_records(versions);
@@ -251,15 +244,6 @@ impl Ledger {
             self.check_height(checkpoint.get_height())?;
         }
         checkpoint.verify(self.chain.get_deployment())
-    }
-
-    /// A repeated approval succeeds, also if it has been used meanwhile.
-    fn check_approval(&self, approval: &Arc<Approval>) -> Result<(), LedgerError> {
-        match self.get_approval() {
-            _ if self.settings.approval.as_ref() == Some(approval) => Ok(()),
-            Some(pending) => Err(LedgerError::ApprovalPending(pending.change.clone())),
-            None => self.chain.check_approval(approval),
-        }
     }
 
     fn check_no_pending(&self) -> Result<(), LedgerError> {

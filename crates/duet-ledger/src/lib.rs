@@ -32,10 +32,10 @@ pub use chain::{
 };
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;
-pub use format::{LedgerSnapshot, LogEntry};
+pub use format::{Format3Settings, LedgerSnapshot, LogEntry};
 pub use ledger::Ledger;
 pub use policy::Policy;
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
-pub use settings::{PauseId, Settings, TermId, WitnessSetId};
+pub use settings::{PauseId, Settings, TermId};
 pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard, RoundAge};

@@ -4,17 +4,12 @@
 //! Those arrive in any order, and may be older or newer than the ledger in each setting. Every change therefore has a
 //! unique [`Revision`], and every copy has a version vector of the changes that it includes. No clock is involved.
 
-mod witnesses;
-
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Day, SealingKeyId, hash_bytes};
 
-use self::witnesses::WitnessSet;
-pub use self::witnesses::WitnessSetId;
-use crate::{Approval, Change};
+use crate::Change;
 
 /// Bounds the revisions of ended drains, because every status carries the settings. Without its revision, the version
 /// vector still shows that a drain has ended.
@@ -29,7 +24,7 @@ impl TermId {
     pub(crate) const LEGACY: Self = Self(0);
 
     /// Returns an ID that no term has, and that depends only on `value`.
-    fn derive_from(value: &impl BorshSerialize) -> Self {
+    pub(crate) fn derive_from(value: &impl BorshSerialize) -> Self {
         // These IDs are stored, so their input keeps the version byte with which they were first derived.
         let input = borsh::to_vec(&(2u8, value)).expect("settings have a Borsh encoding");
         Self(u64::from_le_bytes(hash_bytes(&input).truncate()))
@@ -45,16 +40,11 @@ pub struct Settings {
     pub sealing_key_id: SealingKeyId,
     /// The addresses of the workers that are being drained.
     pub draining_addresses: BTreeSet<String>,
-    /// The latest approval, which may have been used. See [`Ledger::get_approval`](crate::Ledger::get_approval).
-    pub approval: Option<Arc<Approval>>,
-    /// The witnesses of each approval without a confirmed withdrawal. A backup can hold any prefix of the list.
-    pub(crate) witness_sets: Vec<WitnessSet>,
     /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
     pub first_key_expiry: Day,
     /// The change that gave each setting its value. A drain that has ended may have no entry.
     pub(crate) revisions: BTreeMap<SettingKey, Revision>,
-    /// The number of the last change of each term that this copy includes, and 1 for each confirmed [`WitnessSetId`]
-    /// and each superseded [`PauseId`].
+    /// The number of the last change of each term that this copy includes, and 1 for each superseded [`PauseId`].
     pub(crate) version_vector: BTreeMap<TermId, u64>,
 }
 
@@ -63,7 +53,6 @@ pub struct Settings {
 pub(crate) enum SettingKey {
     Pause,
     SealingKey,
-    Approval,
     Drain(String),
 }
 
@@ -140,9 +129,6 @@ impl Settings {
             };
             if is_superseded {
                 self.set_value(other.get_value(&key));
-                if key == SettingKey::Approval {
-                    self.witness_sets.clone_from(&other.witness_sets);
-                }
                 match other_revision {
                     Some(revision) => self.revisions.insert(key, revision),
                     None => self.revisions.remove(&key),
@@ -154,25 +140,18 @@ impl Settings {
             let own_number = self.version_vector.entry(term_id).or_default();
             *own_number = number.max(*own_number);
         }
-        self.remove_confirmed_witnesses();
     }
 
     /// Merges a worker's copy `other` for the primary of `term_id`. A change of that term is later than any concurrent one.
-    /// Other concurrent changes have no known order, and resolve to the safe value. The witnesses of both copies stay.
+    /// Other concurrent changes have no known order, and resolve to the safe value.
     pub fn reconcile_copy(&mut self, other: &Self, term_id: TermId) {
         let conflicts = Vec::from_iter(self.revisions.clone().into_iter().filter(|(key, own)| {
             !other.has_revision(*own) && other.revisions.get(key).is_some_and(|revision| !self.has_revision(*revision))
         }));
         self.merge(other);
         for (key, own) in conflicts {
-            let (own_sets, is_later) = (self.witness_sets.clone(), own.command_term_id == term_id);
-            if key == SettingKey::Approval {
-                let other_sets = other.witness_sets.iter().filter(|set| !own_sets.contains(set));
-                self.witness_sets = other_sets.chain(&own_sets).cloned().collect();
-                self.remove_confirmed_witnesses();
-            }
-            self.set_value(if is_later { self.get_value(&key) } else { self.select_safe_value(other, &key) });
-            if !is_later || self.witness_sets != own_sets {
+            if own.command_term_id != term_id {
+                self.set_value(self.select_safe_value(other, &key));
                 self.derive_revision(key);
             }
         }
@@ -180,7 +159,14 @@ impl Settings {
 
     /// Applies `change` as the next one of the term `term_id`.
     pub(crate) fn apply_change(&mut self, change: Change, term_id: TermId) {
-        let Some(key) = self.set_value(change) else { return };
+        if let Some(key) = self.set_value(change) {
+            let revision = self.create_revision(term_id);
+            self.revisions.insert(key, revision);
+        }
+    }
+
+    /// Returns the revision of the next change of the term `term_id`, which this copy then includes.
+    pub(crate) fn create_revision(&mut self, term_id: TermId) -> Revision {
         let is_ended_drain =
             |key: &SettingKey| matches!(key, SettingKey::Drain(address) if !self.draining_addresses.contains(address));
         if self.revisions.keys().filter(|key| is_ended_drain(key)).count() >= MAX_ENDED_DRAIN_COUNT {
@@ -188,8 +174,7 @@ impl Settings {
         }
         let number = self.version_vector.entry(term_id).or_default();
         *number += 1;
-        let revision = Revision::new(term_id, *number);
-        self.set_revision(key, revision);
+        Revision::new(term_id, *number)
     }
 
     /// Applies a `change` that a release without revisions has logged.
@@ -202,7 +187,7 @@ impl Settings {
     /// result depends on nothing else, so replicas agree wherever their snapshots were taken.
     pub(crate) fn set_legacy_revisions(&mut self, height: u64) {
         let drains = self.draining_addresses.iter().cloned().map(SettingKey::Drain);
-        let keys = [SettingKey::Pause, SettingKey::SealingKey, SettingKey::Approval].into_iter().chain(drains);
+        let keys = [SettingKey::Pause, SettingKey::SealingKey].into_iter().chain(drains);
         let revision = Revision::new(TermId::LEGACY, height + 1);
         self.revisions = keys.map(|key| (key, revision)).collect();
         self.version_vector = [(revision.term_id, revision.number)].into();
@@ -218,24 +203,15 @@ impl Settings {
         let command_term_id = self.revisions.get(&key).map_or(TermId::LEGACY, |revision| revision.command_term_id);
         let revision = Revision { term_id: TermId::derive_from(self), number: 1, command_term_id };
         self.version_vector.insert(revision.term_id, revision.number);
-        self.set_revision(key, revision);
-    }
-
-    fn set_revision(&mut self, key: SettingKey, revision: Revision) {
-        if key == SettingKey::Approval {
-            self.renew_witnesses(revision);
-        }
         self.revisions.insert(key, revision);
     }
 
-    /// Returns a value of `key` that undoes no pause, drain or withdrawal of this copy or of `other`.
+    /// Returns a value of `key` that undoes no pause or drain of this copy or of `other`.
     fn select_safe_value(&self, other: &Self, key: &SettingKey) -> Change {
         match key {
             SettingKey::Pause if other.is_paused => other.get_value(key),
             SettingKey::Drain(address) if other.draining_addresses.contains(address) => other.get_value(key),
             SettingKey::SealingKey if self.sealing_key_id == SealingKeyId::default() => other.get_value(key),
-            // Either of two different approvals can have followed the withdrawal of the other.
-            SettingKey::Approval if self.approval != other.approval => Change::SetApproval(None),
             _ => self.get_value(key),
         }
     }
@@ -249,7 +225,6 @@ impl Settings {
         match key {
             SettingKey::Pause => Change::SetPaused(self.is_paused),
             SettingKey::SealingKey => Change::RotateSealingKey(self.sealing_key_id),
-            SettingKey::Approval => Change::SetApproval(self.approval.clone()),
             SettingKey::Drain(address) => {
                 Change::SetDraining { address: address.clone(), is_draining: self.draining_addresses.contains(address) }
             }
@@ -266,13 +241,6 @@ impl Settings {
             Change::RotateSealingKey(id) => {
                 self.sealing_key_id = id;
                 Some(SettingKey::SealingKey)
-            }
-            Change::SetApproval(approval) => {
-                if let Some(approval) = &approval {
-                    self.witness_sets.retain(|set| set.sequence_number >= approval.sequence_number);
-                }
-                self.approval = approval;
-                Some(SettingKey::Approval)
             }
             Change::SetDraining { address, is_draining } => {
                 if is_draining {

@@ -16,6 +16,7 @@ mod failure;
 #[cfg(test)]
 mod fixture;
 mod gateway;
+mod legacy;
 mod monitor;
 mod options;
 mod ownership;

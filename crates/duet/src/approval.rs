@@ -42,7 +42,7 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
         // An operator signs only the change that it approves, so an approval that is still the latest is the agreed one.
         ensure!(
             is_agreed || changes.latest_approval_hash == Some(hash),
-            "another command has withdrawn or replaced the approval ({}); see `duet status`",
+            "another command has withdrawn or replaced the approval ({}), or most coordinators have restarted; see `duet status`",
             approval.change
         );
         is_agreed = changes.agreed_count > approval.sequence_number;

@@ -1,10 +1,9 @@
 //! What the primaries tell each other and their administrators about co-signed changes.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Agreement, Approval, Endorsement, Ledger, RetentionPolicy, TermId};
+use duet_ledger::{Agreement, Chain, Endorsement, Ledger, RetentionPolicy};
 use duet_protocol::{Digest, MutableParameters, Round, Signed};
 use serde::Serialize;
 
@@ -12,9 +11,6 @@ use super::Cosigner;
 use super::pending::find_proposed_change;
 use super::resolution::UnresolvedBlock;
 use crate::Scheduler;
-
-const MISSING_WITNESSES: &str = "too few of the workers that stored this operator's approval are running to show that it \
-    was not withdrawn; repeat the command that gave the approval";
 
 /// One operator's pending approval.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -73,46 +69,26 @@ impl ChangeStatus {
 }
 
 impl Cosigner {
-    /// Describes the pending approval in `ledger`, if there is one.
-    pub(super) fn summarize_approval(
-        &self,
-        now: Duration,
-        ledger: &Ledger,
-        scheduler: &Scheduler,
-    ) -> Option<ApprovalSummary> {
-        let approval: &Approval = ledger.get_approval()?;
+    /// Describes the approval of the next change of `chain`, if there is one.
+    pub(super) fn summarize_approval(&self, chain: &Chain, scheduler: &Scheduler) -> Option<ApprovalSummary> {
+        let approval = self.get_approval(chain)?;
         Some(ApprovalSummary {
             hash: approval.compute_hash(),
             description: approval.change.to_string(),
             is_stored: scheduler.stores_blobs(&approval.list_blobs()),
-            is_deferred: self.find_deferral_reason(now, ledger, scheduler).is_some(),
+            is_deferred: self.find_deferral_reason(chain).is_some(),
         })
     }
 
-    fn find_deferral_reason(&self, now: Duration, ledger: &Ledger, scheduler: &Scheduler) -> Option<String> {
-        let error = ledger.get_chain().check_max_round_size(&ledger.get_approval()?.change).err();
-        let lacks_witnesses =
-            now >= scheduler.get_registration_deadline() && !self.is_approval_current(ledger, scheduler, None);
-        error.map(|error| error.to_string()).or(lacks_witnesses.then(|| MISSING_WITNESSES.into()))
+    fn find_deferral_reason(&self, chain: &Chain) -> Option<String> {
+        chain.check_max_round_size(&self.get_approval(chain)?.change).err().map(|error| error.to_string())
     }
 
     /// Returns what this operator can state about its pending approval, once it has stored the change's rows.
-    pub fn find_endorsement(&self, ledger: &Ledger, scheduler: &Scheduler) -> Option<Endorsement> {
+    pub fn find_endorsement(&self, chain: &Chain, scheduler: &Scheduler) -> Option<Endorsement> {
         let approval =
-            ledger.get_approval().filter(|own| self.is_synchronized && scheduler.stores_blobs(&own.list_blobs()))?;
-        Some(Endorsement { approval_hash: approval.compute_hash(), epoch: ledger.get_chain().get_epoch() })
-    }
-
-    /// Returns whether the primary of `term_id` knows that the pending approval in `ledger` has no confirmed withdrawal.
-    pub fn is_approval_current(&self, ledger: &Ledger, scheduler: &Scheduler, term_id: Option<TermId>) -> bool {
-        let Some(approval) = ledger.get_approval() else { return false };
-        let list_receipts = || {
-            let (workers, witness_ids) = (scheduler.list_workers(), BTreeMap::from_iter(scheduler.list_witnesses()));
-            workers.iter().map(|worker| (witness_ids[&worker.info.get_id()], worker.load.witness_receipt)).collect()
-        };
-        // An endorsement shows that the quorum had registered earlier in this term.
-        self.get_endorsement().is_some_and(|endorsement| endorsement.approval_hash == approval.compute_hash())
-            || ledger.get_settings().is_approval_witnessed(term_id, &list_receipts())
+            self.get_approval(chain).filter(|own| self.is_synchronized && scheduler.stores_blobs(&own.list_blobs()))?;
+        Some(Endorsement { approval_hash: approval.compute_hash(), epoch: chain.get_epoch() })
     }
 
     /// Records the result of [`Self::find_endorsement`], with this operator's signature.
@@ -127,7 +103,8 @@ impl Cosigner {
 
     /// Leader: returns the change that both operators endorse.
     pub fn find_agreement(&self, now: Duration, ledger: &Ledger) -> Option<Agreement> {
-        let (approval, endorsement) = (ledger.get_approval()?.clone(), self.get_peer_status(now)?.endorsement.clone()?);
+        let (approval, endorsement) =
+            (self.get_approval(ledger.get_chain())?.clone(), self.get_peer_status(now)?.endorsement.clone()?);
         let hashes = [self.get_endorsement()?, &endorsement.value].map(|endorsement| endorsement.approval_hash);
         (hashes == [approval.compute_hash(); 2]).then_some(Agreement { approval, endorsement })
     }
@@ -140,11 +117,11 @@ impl Cosigner {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
             retention: chain.get_retention_policy(),
-            own_approval: self.summarize_approval(now, ledger, scheduler),
-            deferral_reason: self.find_deferral_reason(now, ledger, scheduler),
+            own_approval: self.summarize_approval(chain, scheduler),
+            deferral_reason: self.find_deferral_reason(chain),
             is_proposed: find_proposed_change(ledger).is_some(),
             unresolved_block: self.resolution.unresolved_block.clone(),
-            latest_approval_hash: ledger.get_settings().approval.as_ref().map(|approval| approval.compute_hash()),
+            latest_approval_hash: self.get_latest_approval().map(|approval| approval.compute_hash()),
             peer_approval: peer
                 .filter(|peer| peer.change_count == chain.get_change_count())
                 .and_then(|peer| peer.approval.clone()),

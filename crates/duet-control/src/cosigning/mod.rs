@@ -4,6 +4,7 @@
 //! The leader's primary sends its [`PeerStatus`] several times a second, and the helper's answers with its own. Time
 //! counts from the start of the term.
 
+mod approval;
 mod changes;
 mod mismatch;
 mod pauses;
@@ -15,17 +16,15 @@ mod status;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use approval::WithdrawalError;
 pub use changes::{ApprovalSummary, ChangeStatus};
-use duet_ledger::{Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
+use duet_ledger::{Approval, Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
 use duet_protocol::{Day, Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
 use mismatch::MismatchDetector;
 use pauses::KnownPauses;
-pub use pending::{
-    Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal, list_block_blobs, may_be_acked,
-    needs_witnesses,
-};
+pub use pending::{Objection, check_pause, list_block_blobs};
 use resolution::ResolutionState;
-pub use resolution::{Resolution, ResolutionError, UnresolvedBlock};
+pub use resolution::{Resolution, ResolutionError, UnresolvedBlock, may_be_acked};
 pub use review::Decision;
 use review::ReviewState;
 pub use status::{PeerStatus, WorkerShortage};
@@ -43,6 +42,8 @@ pub struct Cosigner {
     peer_directory: Option<(Digest, Arc<WorkerDirectory>)>,
     /// The next version once this operator has stored it, with this operator's own attestation.
     stored_version: Option<Publication>,
+    /// The administrator's latest approval, which may have been used.
+    approval: Option<Arc<Approval>>,
     /// This operator's statement of its pending approval.
     endorsement: Option<Signed<Endorsement>>,
     /// Since when the leader's pending block has awaited its signature.
@@ -64,6 +65,7 @@ impl Cosigner {
             peer_status: None,
             peer_directory: None,
             stored_version: None,
+            approval: None,
             endorsement: None,
             pending_since: None,
             is_synchronized: false,
@@ -210,7 +212,9 @@ impl Cosigner {
             peer_shortage: last_status.and_then(|status| status.worker_shortage),
             peer_loaded_version: last_status.and_then(|status| status.loaded_version),
             peer_builds: last_status.map(|status| status.next_builds.clone()).unwrap_or_default(),
-            proposed_blobs: pending::list_proposed_blobs(ledger).chain(self.review.blobs.iter().copied()).collect(),
+            proposed_blobs: pending::list_proposed_blobs(ledger, self.get_approval(ledger.get_chain()))
+                .chain(self.review.blobs.iter().copied())
+                .collect(),
             draining_addresses: settings.draining_addresses.clone(),
         }
     }
@@ -228,7 +232,7 @@ impl Cosigner {
             self.get_peer_status(now).is_some_and(|status| status.known_directory_hash == hash_directory(directory));
         let is_disputed =
             scheduler.is_version_disputed() || self.get_attestations(now).is_some_and(|[own, peer]| own != peer);
-        let approval = self.summarize_approval(now, ledger, scheduler);
+        let approval = self.summarize_approval(ledger.get_chain(), scheduler);
         let approval_hash = approval.as_ref().map(|approval| approval.hash);
         let workers = scheduler.list_workers();
         PeerStatus {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{Approval, BlobId, Block, BlockBody, Chain, CosignedChange, Ledger, Rules, Verdict};
+use duet_ledger::{Approval, BlobId, Block, BlockBody, Chain, Ledger, Verdict};
+
+use super::may_be_acked;
 
 /// Why an operator does not sign a valid block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -17,19 +19,6 @@ pub enum Objection {
     Paused,
     #[error("a new primary does not know when the epoch began")]
     UnknownEpochAge,
-}
-
-/// Why an approval cannot be withdrawn.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message documents it")]
-pub enum WithdrawalError {
-    #[error("both operators have agreed on the change ({0}), so it can no longer be withdrawn")]
-    Agreed(CosignedChange),
-    #[error(
-        "the change ({0}) is in a block that the helper may already have signed, so the approval cannot be withdrawn; \
-         the change takes effect unless the helper's administrator withdraws it first"
-    )]
-    Proposed(CosignedChange),
 }
 
 /// Returns the blobs that `chain` may require after its next `block`, which has `body`, and that no coordinator can compute.
@@ -52,9 +41,9 @@ pub fn list_block_blobs(chain: &Chain, body: &BlockBody, block: &Block) -> Vec<B
     blobs
 }
 
-/// Returns the blobs that the approval and the pending block of `ledger` need. Its chain does not require them yet.
-pub(super) fn list_proposed_blobs(ledger: &Ledger) -> impl Iterator<Item = BlobId> {
-    let approved = ledger.get_approval().map(|approval| approval.list_blobs());
+/// Returns the blobs that `approval` and the pending block of `ledger` need. Its chain does not require them yet.
+pub(super) fn list_proposed_blobs(ledger: &Ledger, approval: Option<&Arc<Approval>>) -> impl Iterator<Item = BlobId> {
+    let approved = approval.map(|approval| approval.list_blobs());
     let pending = ledger.get_pending().map(|pending| list_block_blobs(ledger.get_chain(), &pending.0.body, &pending.1));
     approved.into_iter().chain(pending).flatten()
 }
@@ -62,25 +51,6 @@ pub(super) fn list_proposed_blobs(ledger: &Ledger) -> impl Iterator<Item = BlobI
 /// Returns the change in the pending block of `ledger`, if there is one.
 pub(super) fn find_proposed_change(ledger: &Ledger) -> Option<&Arc<Approval>> {
     find_change(ledger.get_chain(), &ledger.get_pending()?.0.body)
-}
-
-/// Fails if `body` holds a change that this operator does not approve now, whatever it has endorsed before.
-pub fn check_agreement(ledger: &Ledger, body: &BlockBody) -> Result<(), Objection> {
-    let is_approved = find_change(ledger.get_chain(), body).is_none_or(|change| ledger.get_approval() == Some(change));
-    if is_approved { Ok(()) } else { Err(Objection::Unapproved) }
-}
-
-/// Returns whether phones can hold acks of `body`, the next block of `chain`, or rows of the version that it publishes. Before
-/// [`Rules::V3`] both preceded the leader's commit, as did the deletion of that version's uploads.
-/// Only an administrator may void such a block, and neither a pause nor an early epoch is an objection to it.
-pub fn may_be_acked(chain: &Chain, body: &BlockBody) -> bool {
-    chain.get_rules().max(body.rules) < Rules::V3 && (!body.submissions.is_empty() || body.publication.is_some())
-}
-
-/// Returns whether `body` uses this operator's approval, and may be voided unless workers confirm that approval.
-pub fn needs_witnesses(ledger: &Ledger, body: &BlockBody) -> bool {
-    body.agreement.as_ref().is_some_and(|agreement| Some(&agreement.approval) == ledger.get_approval())
-        && !may_be_acked(ledger.get_chain(), body)
 }
 
 /// Fails if this operator `is_paused`, and `body` has an entry that a pause holds back. Agreed changes and reversals proceed.
@@ -92,18 +62,7 @@ pub fn check_pause(ledger: &Ledger, body: &BlockBody, is_paused: bool) -> Result
     if is_paused && is_held_back && !may_be_acked(chain, body) { Err(Objection::Paused) } else { Ok(()) }
 }
 
-/// Fails unless withdrawing this operator's approval keeps its change from being applied. A repeated withdrawal succeeds.
-pub fn check_withdrawal(ledger: &Ledger) -> Result<(), WithdrawalError> {
-    match &ledger.get_settings().approval {
-        Some(approval) if ledger.get_approval().is_none() => Err(WithdrawalError::Agreed(approval.change.clone())),
-        Some(approval) if find_proposed_change(ledger) == Some(approval) => {
-            Err(WithdrawalError::Proposed(approval.change.clone()))
-        }
-        _ => Ok(()),
-    }
-}
-
 /// Returns the change that `body` can schedule as the next block of `chain`.
-fn find_change<'a>(chain: &Chain, body: &'a BlockBody) -> Option<&'a Arc<Approval>> {
+pub(super) fn find_change<'a>(chain: &Chain, body: &'a BlockBody) -> Option<&'a Arc<Approval>> {
     Some(&body.agreement.as_ref()?.approval).filter(|approval| approval.sequence_number == chain.get_change_count())
 }

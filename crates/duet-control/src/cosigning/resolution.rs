@@ -4,11 +4,11 @@
 //! therefore neither signs nor voids it, until the objection ends or its administrator resolves it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{BlockBody, Chain};
+use duet_ledger::{BlockBody, Chain, Rules};
 use duet_protocol::{Digest, encode, hash_bytes};
 use serde::Serialize;
 
-use super::{Cosigner, Decision, Objection, may_be_acked};
+use super::{Cosigner, Decision, Objection};
 
 /// It lasts for one term. A later primary reports the block again.
 #[derive(Default)]
@@ -67,6 +67,13 @@ pub enum ResolutionError {
     /// The block of this height has another objection.
     #[error("block {0} lacks files and not an approval; start the workers that store them")]
     NoApprovalMissing(u64),
+}
+
+/// Returns whether phones can hold acks of `body`, the next block of `chain`, or rows of the version that it publishes. Before
+/// [`Rules::V3`] both preceded the leader's commit, as did the deletion of that version's uploads.
+/// Only an administrator may void such a block, and neither a pause nor an early epoch is an objection to it.
+pub fn may_be_acked(chain: &Chain, body: &BlockBody) -> bool {
+    chain.get_rules().max(body.rules) < Rules::V3 && (!body.submissions.is_empty() || body.publication.is_some())
 }
 
 impl Cosigner {

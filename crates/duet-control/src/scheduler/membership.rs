@@ -24,7 +24,6 @@ const MAX_DELETIONS_PER_DELIVERY: usize = 1024;
 pub(super) struct Worker {
     pub(super) nonce: u64,
     pub(super) incarnation: u64,
-    pub(super) disk_id: crate::DiskId,
     pub(super) info: WorkerInfo,
     pub(super) load: WorkerLoad,
     /// Whether an administrator has asked for a drain. `state` follows at the next refresh of the directory.
@@ -62,7 +61,6 @@ impl Worker {
         Self {
             nonce: registration.session.nonce,
             incarnation: registration.incarnation,
-            disk_id: registration.disk_id,
             info: registration.info.clone(),
             load: registration.load,
             is_draining: false,

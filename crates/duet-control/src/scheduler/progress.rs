@@ -76,9 +76,9 @@ impl Scheduler {
         self.membership.workers.iter().map(get_status).collect()
     }
 
-    /// Returns each registered worker with its ID as a witness of approvals.
-    pub fn list_witnesses(&self) -> impl Iterator<Item = (WorkerId, u64)> {
-        self.membership.workers.iter().map(|(&id, worker)| (id, worker.disk_id.derive_witness_id(id)))
+    /// Returns the number that each registered worker drew at its start, and its address.
+    pub fn list_incarnations(&self) -> impl Iterator<Item = (u64, String)> {
+        self.membership.workers.values().map(|worker| (worker.incarnation, worker.info.address.clone()))
     }
 
     /// Returns the outstanding work.

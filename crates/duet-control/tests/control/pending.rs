@@ -3,14 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{
-    Cosigner, Decision, Event, Objection, WithdrawalError, check_agreement, check_pause, check_withdrawal,
-};
+use duet_control::{Cosigner, Decision, Event, Objection, WithdrawalError, check_pause};
 use duet_ledger::{
     Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCH_DURATION, Endorsement, Ledger,
-    Policy, Rules,
+    LedgerError, LogEntry, Policy, Rules,
 };
-use duet_protocol::{OperatorSecret, Party, Round, Secret, Signed};
+use duet_protocol::{MutableParameters, OperatorSecret, Party, Round, Secret, Signed, decode, encode};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_restores};
@@ -79,15 +77,10 @@ fn the_helper_copies_the_files_of_a_late_block_or_refuses_it() {
     assert_eq!([1, 2].map(|count| helper.needs_review(harness.now + count * EPOCH_DURATION)), [false, true]);
 }
 
-/// Has both operators approve a restore, and returns the body that holds their agreement.
-fn approve_restore(pair: &mut LedgerPair) -> BlockBody {
+/// Returns a body in which both operators agree on a restore.
+fn create_agreement_body(pair: &LedgerPair) -> BlockBody {
     let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(5))].into() };
     let approval = Arc::new(Approval { sequence_number: 0, change });
-    for ledger in [&mut pair.leader, &mut pair.helper] {
-        ledger
-            .apply(Command::ChangeSetting(Change::SetApproval(Some(approval.clone())), duet_ledger::TermId(1)))
-            .unwrap();
-    }
     let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch: 0 };
     let endorsement =
         Signed::new(pair.keys.get_identity_key(Party::Helper), pair.keys.deployment.get_id(), endorsement);
@@ -97,22 +90,46 @@ fn approve_restore(pair: &mut LedgerPair) -> BlockBody {
 #[test]
 fn a_withdrawal_succeeds_only_if_it_keeps_the_change_from_being_signed() {
     let mut pair = LedgerPair::with_initial_version(2);
-    let body = approve_restore(&mut pair);
-    assert_eq!((check_withdrawal(&pair.leader), check_agreement(&pair.helper, &body)), (Ok(()), Ok(())));
+    let body = create_agreement_body(&pair);
+    let create_cosigner = |pair: &LedgerPair, party| {
+        let mut cosigner = Cosigner::new(party, &pair.policy);
+        cosigner.approve_change(pair.get_chain(), body.agreement.clone().unwrap().approval).unwrap();
+        cosigner
+    };
+    assert_eq!(create_cosigner(&pair, Party::Leader).withdraw_approval(&pair.leader), Ok(()));
+    let [mut leader, mut helper, mut withdrawing_helper] =
+        [Party::Leader, Party::Helper, Party::Helper].map(|party| create_cosigner(&pair, party));
     pair.leader.apply(Command::Propose(body.clone())).unwrap();
-    assert!(matches!(check_withdrawal(&pair.leader), Err(WithdrawalError::Proposed(_))));
+    assert!(matches!(leader.withdraw_approval(&pair.leader), Err(WithdrawalError::Proposed(_))));
 
-    let mut helper = pair.helper.clone();
-    check_withdrawal(&helper).unwrap();
-    helper.apply(Command::ChangeSetting(Change::SetApproval(None), duet_ledger::TermId(1))).unwrap();
-    assert_eq!((check_withdrawal(&helper), check_agreement(&helper, &body)), (Ok(()), Err(Objection::Unapproved)));
+    (0..2).for_each(|_| withdrawing_helper.withdraw_approval(&pair.helper).unwrap());
+    let results =
+        [&helper, &withdrawing_helper].map(|cosigner| cosigner.check_agreement(pair.helper.get_chain(), &body));
+    assert_eq!(results, [Ok(()), Err(Objection::Unapproved)]);
 
     pair.cosign_pending_block();
-    assert!(
-        [&pair.leader, &pair.helper]
-            .iter()
-            .all(|ledger| matches!(check_withdrawal(ledger), Err(WithdrawalError::Agreed(_))))
-    );
+    for (cosigner, ledger) in [(&mut leader, &pair.leader), (&mut helper, &pair.helper)] {
+        assert!(matches!(cosigner.withdraw_approval(ledger), Err(WithdrawalError::Agreed(_))));
+    }
+}
+
+#[test]
+fn an_operator_has_one_valid_approval_at_a_time() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let (mut helper, body) = (Cosigner::new(Party::Helper, &pair.policy), create_agreement_body(&pair));
+    let restore = body.agreement.clone().unwrap().approval;
+    let parameters = MutableParameters::from(&pair.get_chain().get_parameters());
+    let mut approve = |sequence_number, change| {
+        helper.approve_change(pair.get_chain(), Arc::new(Approval { sequence_number, change }))
+    };
+    let error = approve(0, CosignedChange::SetParameters(MutableParameters { min_round_size: 0, ..parameters }));
+    assert!(error.unwrap_err().to_string().contains("min_round_size=0"));
+    assert!(matches!(approve(1, restore.change.clone()), Err(LedgerError::StaleApproval { .. })));
+    approve(0, restore.change.clone()).unwrap();
+    assert!(matches!(approve(0, CosignedChange::SetParameters(parameters)), Err(LedgerError::ApprovalPending(_))));
+    pair.commit_block(body);
+    assert_eq!(helper.get_approval(pair.get_chain()), None);
+    helper.approve_change(pair.get_chain(), restore).expect("a retry succeeds");
 }
 
 #[test]
@@ -120,7 +137,7 @@ fn a_pause_forbids_uploads_and_seals_unless_a_change_waits() {
     let mut pair = LedgerPair::with_initial_version(4);
     pair.submit_uploads(&[create_upload(0, 0)]);
     let upload = BlockBody { submissions: vec![pair.create_submission(&[create_upload(1, 0)])], ..pair.create_body() };
-    let bodies = [upload, BlockBody { seal: Some(Round(0)), ..pair.create_body() }, approve_restore(&mut pair)];
+    let bodies = [upload, BlockBody { seal: Some(Round(0)), ..pair.create_body() }, create_agreement_body(&pair)];
     let check_bodies = |pair: &LedgerPair| {
         bodies.each_ref().map(|body| check_pause(&pair.helper, body, pair.helper.get_settings().is_paused).is_ok())
     };
@@ -146,16 +163,6 @@ fn a_pause_voids_no_block_that_an_earlier_release_may_have_acked() {
         let (pair, body) = create_upload_block(rules);
         assert_eq!(check_pause(&pair.helper, &body, true), expected, "{rules:?}");
         assert_eq!(check_pause(&pair.helper, &BlockBody { rules: Rules::V1, ..body }, true), expected, "{rules:?}");
-    }
-}
-
-#[test]
-fn a_block_that_an_earlier_release_may_have_acked_needs_no_witnesses() {
-    for (rules, expected) in [(Rules::V2, false), (Rules::V3, true)] {
-        let (mut pair, body) = create_upload_block(rules);
-        let body = BlockBody { agreement: approve_restore(&mut pair).agreement, ..body };
-        assert_eq!(duet_control::needs_witnesses(&pair.helper, &body), expected, "{rules:?}");
-        assert!(duet_control::needs_witnesses(&pair.helper, &BlockBody { submissions: Vec::new(), ..body }));
     }
 }
 
@@ -204,11 +211,11 @@ fn a_publication_of_an_earlier_release_is_not_voided_for_missing_files() {
 fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
     let refusal = Decision::Refuse(Objection::Unapproved);
     for (rules, expected) in [(Rules::V2, Decision::Wait), (Rules::V3, refusal)] {
-        let (mut pair, body) = create_upload_block(rules);
+        let (pair, body) = create_upload_block(rules);
         let backup = pair.helper.clone();
-        let body = BlockBody { agreement: approve_restore(&mut pair).agreement, ..body };
-        let objection = check_agreement(&backup, &body).unwrap_err();
+        let body = BlockBody { agreement: create_agreement_body(&pair).agreement, ..body };
         let mut helper = Cosigner::new(Party::Helper, &pair.policy);
+        let objection = helper.check_agreement(backup.get_chain(), &body).unwrap_err();
         assert_eq!(helper.review_objection(backup.get_chain(), &body, objection), expected, "{rules:?}");
         assert!(!helper.is_block_approved(&body));
         let body = BlockBody { submissions: Vec::new(), ..body };
@@ -216,21 +223,15 @@ fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// `duet resolve --approve` has the helper sign a change while its ledger holds the approval of another one.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a change that was never agreed counts as agreed")]
-    fn an_approval_that_a_resolved_block_supersedes_is_not_reported_as_agreed() {
-        let (mut pair, body) = create_upload_block(Rules::V2);
-        let body = BlockBody { rules: body.rules, ..approve_restore(&mut pair) };
-        let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(6))].into() };
-        let approval = Arc::new(Approval { sequence_number: 0, change: change.clone() });
-        pair.helper.apply(Command::ChangeSetting(Change::SetApproval(Some(approval)), duet_ledger::TermId(1))).unwrap();
-        pair.commit_block(body);
-        let agreed = Err(WithdrawalError::Agreed(change));
-        assert_ne!(check_withdrawal(&pair.helper), agreed, "a change that was never agreed counts as agreed");
-    }
+/// The helper of an earlier release had approved another change than the one that `duet resolve --approve` applies.
+#[test]
+fn an_approval_that_a_resolved_block_supersedes_is_not_reported_as_agreed() {
+    const SET_APPROVAL_PREFIX: [u8; 4] = [0xff, 2, 4, 3];
+    let (mut pair, body) = create_upload_block(Rules::V2);
+    let body = BlockBody { rules: body.rules, ..create_agreement_body(&pair) };
+    let change = CosignedChange::Restore { row_count: 1, parts: [(1, create_digest(6))].into() };
+    let entry = encode(&(SET_APPROVAL_PREFIX, Some(Approval { sequence_number: 0, change })));
+    pair.helper.apply(decode::<LogEntry>(&entry).unwrap()).unwrap();
+    pair.commit_block(body);
+    assert_eq!(Cosigner::new(Party::Helper, &pair.policy).withdraw_approval(&pair.helper), Ok(()));
 }

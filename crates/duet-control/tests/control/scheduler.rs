@@ -27,7 +27,6 @@ pub fn create_registration(number: u64) -> Registration {
         session: Session { worker: info.get_id(), nonce: 0 },
         info,
         incarnation: 0,
-        disk_id: Default::default(),
         cordon: None,
         cordon_period: None,
         role: Default::default(),

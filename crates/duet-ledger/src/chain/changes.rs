@@ -150,7 +150,7 @@ impl Chain {
     }
 
     /// Returns the error that an administrator gets for `approval`.
-    pub(crate) fn check_approval(&self, approval: &Approval) -> Result<(), LedgerError> {
+    pub fn check_approval(&self, approval: &Approval) -> Result<(), LedgerError> {
         let (expected, actual) = (self.get_change_count(), approval.sequence_number);
         if actual != expected {
             return Err(LedgerError::StaleApproval { expected, actual });
@@ -158,7 +158,7 @@ impl Chain {
         if let CosignedChange::SetParameters(parameters) = approval.change {
             self.deployment.get_parameters().validate_changes(parameters)?;
         }
-        Ok(())
+        self.check_max_round_size(&approval.change)
     }
 
     /// Returns what the record of the next version says about the operators' changes, if it has `manifest`.

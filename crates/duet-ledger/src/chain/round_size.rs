@@ -5,15 +5,13 @@
 //! many small rounds does not lower it. An agreed change of the parameters can release a round that stays below its minimum.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_model::Rule;
+use duet_model::{Rule, SAFE_RANKING_ROUND_SIZE};
 use duet_protocol::Parameters;
 
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 
 /// A deployment with a lower `min_round_size` needs `allow_unsafe_settings`, and is for development.
 const SAFE_MIN_ROUND_SIZE: u32 = 1000;
-/// From this `min_round_size` on, phones under [`Rule::Ranking`] double their signal share.
-const HIGH_SIGNAL_MIN_ROUND_SIZE: u32 = 4000;
 /// The epochs from a round's first upload until [`compute_released_round_size`] applies to it.
 pub(super) const RELEASE_EPOCH_COUNT: u64 = HOURS_PER_DAY * EPOCHS_PER_HOUR;
 /// A round has at least the recent size divided by this.
@@ -31,7 +29,7 @@ pub fn compute_min_round_size(parameters: &Parameters, recent_size: u32) -> u32 
 pub fn compute_released_round_size(parameters: &Parameters, min_round_size: u32) -> u32 {
     min_round_size.max(match parameters.learning.rule {
         _ if is_development(parameters) => 1,
-        Rule::Ranking if parameters.min_round_size >= HIGH_SIGNAL_MIN_ROUND_SIZE => HIGH_SIGNAL_MIN_ROUND_SIZE,
+        Rule::Ranking if parameters.min_round_size >= SAFE_RANKING_ROUND_SIZE => SAFE_RANKING_ROUND_SIZE,
         _ => SAFE_MIN_ROUND_SIZE,
     })
 }

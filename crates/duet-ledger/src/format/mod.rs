@@ -9,12 +9,14 @@ pub(crate) mod v1;
 mod v2;
 mod v3;
 mod v3_retention;
+mod v3_settings;
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, Party, decode, encode};
 pub(crate) use replay::Format1State;
+pub use v3_settings::Format3Settings;
 
 use crate::chain::RetentionRecord;
 use crate::{AckedBlock, BlockBody, Checkpoint, Command, RoundAge, Settings};

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use duet_protocol::Signature;
 
+use super::v3_settings::Change;
 use super::{transcode, v1, v3};
 use crate::{Command, Ledger, LedgerError, Proposal};
 
@@ -20,8 +21,13 @@ pub(crate) struct Format1State {
 impl Ledger {
     /// Applies a `command` of format 2 or 3.
     pub(crate) fn apply_format_3(&mut self, command: v3::Command) -> Result<(), LedgerError> {
-        if let v3::Command::Configure(change) = &command {
-            self.settings.apply_legacy_change(transcode(change));
+        match &command {
+            v3::Command::Configure(change) if let Some(change) = change.clone().into_current() => {
+                self.settings.apply_legacy_change(change)
+            }
+            // The term's later changes keep the numbers that the workers have recorded.
+            v3::Command::ChangeSetting(Change::SetApproval(_), term_id) => _ = self.settings.create_revision(*term_id),
+            _ => {}
         }
         self.replay_retention(&command);
         command.into_current().map_or(Ok(()), |command| self.apply_command(command))

@@ -8,7 +8,7 @@ use duet_protocol::{
     BlockHeader, CosignedHeader, Digest, Round, SealingKeyId, Signature, Signed, SignedVersion, UploadId, Version,
 };
 
-use super::v3::Change;
+use super::v3_settings::Change;
 use crate::chain::Counters;
 use crate::{Attestation, Batch, Manifest, Publication, Rules, Submission};
 

@@ -25,9 +25,8 @@ struct Settings {
 
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings }: Snapshot) -> Self {
-        let Settings { is_paused, sealing_key_id, draining_addresses, approval } = settings;
-        let mut settings =
-            crate::Settings { is_paused, sealing_key_id, draining_addresses, approval, ..Default::default() };
+        let Settings { is_paused, sealing_key_id, draining_addresses, .. } = settings;
+        let mut settings = crate::Settings { is_paused, sealing_key_id, draining_addresses, ..Default::default() };
         settings.set_legacy_revisions(checkpoint.get_height());
         Self {
             checkpoint,

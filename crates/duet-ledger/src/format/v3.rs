@@ -1,15 +1,13 @@
 //! Format 3, which releases 0.3.0 and 0.4.0 wrote. The commands of format 2 are a prefix of its commands.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{BlockHeader, CosignedHeader, Day, SealingKeyId, SignedVersion, Version};
+use duet_protocol::{BlockHeader, CosignedHeader, SignedVersion, Version};
 
-use super::transcode;
 use super::v3_retention::{Eviction, KeptVersions, MissingVersions, RetentionPolicy, RetentionRecord};
-use crate::settings::Revision;
-use crate::{AckedBlock, Approval, BlockBody, Checkpoint, Proposal, RoundAge, SignedModel, TermId};
+use super::v3_settings::{Change, Format3Settings};
+use crate::{AckedBlock, BlockBody, Checkpoint, Proposal, RoundAge, SignedModel, TermId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "most commands carry a block")]
@@ -24,61 +22,24 @@ pub(crate) enum Command {
     SetRetention(RetentionPolicy),
     SetMissing(MissingVersions),
     ChangeSetting(Change, TermId),
-    MergeSettings(Box<Settings>),
+    MergeSettings(Box<Format3Settings>),
     SetRoundAge(RoundAge),
     ConfirmLists(Version),
     SetPeerKeptVersions(KeptVersions),
     BackfillModels(Vec<SignedModel>),
     SetEviction(Eviction),
-    ConfirmWithdrawal(Box<Settings>),
+    ConfirmWithdrawal(Box<Format3Settings>),
     ConfirmBlock(AckedBlock),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Change {
-    SetPaused(bool),
-    RotateSealingKey(SealingKeyId),
-    SetDraining { address: String, is_draining: bool },
-    SetApproval(Option<Arc<Approval>>),
-    DeleteSealingKeys(Day),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Snapshot {
     checkpoint: Checkpoint,
     pending: Option<(BlockBody, Option<BlockHeader>)>,
-    settings: Settings,
+    settings: Format3Settings,
     round_age: RoundAge,
     retention: RetentionRecord,
     confirmed_block: Option<AckedBlock>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Settings {
-    is_paused: bool,
-    sealing_key_id: SealingKeyId,
-    draining_addresses: BTreeSet<String>,
-    approval: Option<Arc<Approval>>,
-    witness_sets: Vec<WitnessSet>,
-    first_key_expiry: Day,
-    revisions: BTreeMap<SettingKey, Revision>,
-    version_vector: BTreeMap<TermId, u64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-enum SettingKey {
-    Pause,
-    SealingKey,
-    Approval,
-    Drain(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-struct WitnessSet {
-    revision: Option<Revision>,
-    sequence_number: u64,
-    worker_ids: BTreeSet<u64>,
-    quorum_size: u32,
 }
 
 impl Command {
@@ -103,22 +64,15 @@ impl Command {
             | Self::SetEviction(_) => return None,
 
             Self::Configure(_) => return None,
-            Self::ChangeSetting(change, term_id) => Current::ChangeSetting(transcode(&change), term_id),
-            Self::MergeSettings(settings) => Current::MergeSettings(transcode(&settings)),
-            Self::ConfirmWithdrawal(settings) => Current::ConfirmWithdrawal(transcode(&settings)),
+            Self::ChangeSetting(change, term_id) => Current::ChangeSetting(change.into_current()?, term_id),
+            Self::MergeSettings(settings) => Current::MergeSettings(Box::new((*settings).into())),
+            Self::ConfirmWithdrawal(settings) => Current::MergeSettings(Box::new(settings.create_confirmation())),
         })
     }
 }
 
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings, round_age, retention, confirmed_block }: Snapshot) -> Self {
-        Self {
-            checkpoint,
-            pending,
-            settings: transcode(&settings),
-            round_age,
-            retention: retention.into(),
-            confirmed_block,
-        }
+        Self { checkpoint, pending, settings: settings.into(), round_age, retention: retention.into(), confirmed_block }
     }
 }

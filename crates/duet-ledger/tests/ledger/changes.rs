@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{
-    Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCHS_PER_HOUR, Endorsement, LedgerError,
-    Manifest, Policy, Proposer, RetentionPolicy, Rules, TermId, Verdict,
+    Agreement, Approval, BlobId, BlockBody, Command, CosignedChange, EPOCHS_PER_HOUR, Endorsement, Manifest, Policy,
+    Proposer, RetentionPolicy, Rules, Verdict,
 };
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
@@ -219,24 +219,6 @@ fn a_pause_holds_back_neither_a_change_nor_a_reversal() {
     assert_eq!(poll_seal(&pair, deadline), None);
     commit_change(&mut pair, create_restore());
     assert_eq!(poll_seal(&pair, deadline), Some(Round(1)));
-}
-
-#[test]
-fn an_operator_has_one_valid_approval_at_a_time() {
-    let mut pair = LedgerPair::with_initial_version(4);
-    let approve = |sequence_number, change| {
-        Command::ChangeSetting(Change::SetApproval(Some(Arc::new(Approval { sequence_number, change }))), TermId(1))
-    };
-    let error = pair.helper.validate(&approve(0, create_size_change(&pair, 0, 5))).unwrap_err();
-    assert!(error.to_string().contains("min_round_size=0"), "{error}");
-    assert!(matches!(pair.helper.validate(&approve(1, create_restore())), Err(LedgerError::StaleApproval { .. })));
-    pair.helper.apply(approve(0, create_restore())).unwrap();
-    let result = pair.helper.validate(&approve(0, create_size_change(&pair, 3, 5)));
-    assert!(matches!(result, Err(LedgerError::ApprovalPending(_))));
-    assert!(pair.keys.restore_ledger(Party::Helper, &pair.policy, &pair.helper).get_approval().is_some());
-    commit_change(&mut pair, create_restore());
-    assert_eq!(pair.helper.get_approval(), None);
-    pair.helper.validate(&approve(0, create_restore())).expect("a retry succeeds");
 }
 
 #[test]

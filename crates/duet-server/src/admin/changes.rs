@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_dpf::Row;
-use duet_ledger::{Approval, BlobId, Change, CosignedChange};
+use duet_ledger::{Approval, BlobId, CosignedChange};
 use duet_model::Rescaling;
 use duet_protocol::{Digest, OperatorUpdate, Payload, UpdatePart, Version, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
-use crate::api::GetOperatorUpdates;
+use crate::api::{GetOperatorUpdates, SetApproval};
 
 /// New values for some rows, encoded for the workers.
 #[derive(Clone)]
@@ -64,7 +64,12 @@ impl Admin {
 
     /// Records this operator's `approval`. It fails if another one is pending.
     pub async fn approve_change(&self, approval: Approval) -> Result<()> {
-        self.configure(Change::SetApproval(Some(Arc::new(approval)))).await
+        Ok(self.primary.call_with_retry(SetApproval { approval: Some(Arc::new(approval)) }, CALL_TIMEOUT).await?)
+    }
+
+    /// Withdraws this operator's approval, if it has one. It fails if the change may be applied all the same.
+    pub async fn withdraw_approval(&self) -> Result<()> {
+        Ok(self.primary.call_with_retry(SetApproval { approval: None }, CALL_TIMEOUT).await?)
     }
 
     /// Returns the operator updates that produced `version`, each with its parts, verified against the version's record.

@@ -3,6 +3,7 @@
 //! Only a primary executes a [`PrimaryMethod`]. Other coordinators answer `None`.
 
 mod admin;
+mod approvals;
 mod archive;
 mod batch;
 mod blobs;
@@ -18,6 +19,7 @@ mod status;
 mod sums;
 
 pub use admin::*;
+pub use approvals::*;
 pub use archive::*;
 pub use batch::*;
 pub use blobs::*;

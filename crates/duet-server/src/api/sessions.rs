@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use duet_control::{
-    AddressInUse, Admission, DiskId, Event, LedgerRecord, Registration, Session, WorkerCommand, WorkerLoad,
-};
-use duet_ledger::WitnessSetId;
+use duet_control::{AddressInUse, Admission, Event, LedgerRecord, Registration, Session, WorkerCommand, WorkerLoad};
 use duet_protocol::{SealingKeyId, Secret, WorkerSecrets};
 
 use super::method::{COORDINATOR, WORKER, define_methods};
@@ -21,7 +18,6 @@ define_methods! {
     Primary PollCommands { session: Session } -> Vec<WorkerCommand>, callers: [WORKER];
     /// Returns the seed of an HPKE private key.
     Primary GetOpeningSeed { id: SealingKeyId } -> Secret, callers: [WORKER];
-    /// Stores the later facts of `record`, and any `witness_receipt`, durably on this worker. Returns the ID of the disk.
-    Worker StoreLedgerRecord { record: Arc<LedgerRecord>, witness_receipt: Option<WitnessSetId> }
-        -> Result<DiskId, Failure>, callers: [COORDINATOR, WORKER];
+    /// Stores the later facts of `record` durably on this worker.
+    Worker StoreLedgerRecord { record: Arc<LedgerRecord> } -> Result<(), Failure>, callers: [COORDINATOR, WORKER];
 }

@@ -140,7 +140,7 @@ impl PrimaryState {
 
     /// Leader: has blocks co-signed for as long as the ledger holds every acked one.
     pub(super) async fn run_guarded_cosigning(&self) {
-        while !(self.are_settings_known() && self.has_witness()) {
+        while !(self.are_settings_known() && self.can_detect_old_ledger()) {
             wait_for_signal(&self.proposer_signal, TIMING.retry_delay).await;
         }
         loop {
@@ -165,7 +165,7 @@ impl PrimaryState {
 
     /// Returns whether a node would reveal an old ledger: the helper's primary, if it has co-signed a block in its term, or
     /// else the workers, once they have had the time to register.
-    fn has_witness(&self) -> bool {
+    fn can_detect_old_ledger(&self) -> bool {
         let (scheduler, cosigner, now) = (self.scheduler.lock(), self.cosigner.lock(), self.get_time());
         cosigner.get_peer_status(now).is_some_and(|status| status.is_synchronized)
             || self.has_worker_records(&scheduler)

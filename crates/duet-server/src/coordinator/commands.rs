@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use duet_control::{Objection, check_agreement, check_pause, check_withdrawal, needs_witnesses};
+use duet_control::{Objection, check_pause};
 use duet_ledger::{BlockBody, Change, Command};
 
 use super::term::PrimaryState;
@@ -13,11 +13,12 @@ use crate::api::{Configure, RemoveWorker, ResolveBlock};
 
 impl PrimaryState {
     pub(super) fn check_command(&self, command: &Command) -> Result<()> {
-        let coordinator = &self.coordinator;
         match command {
-            Command::Propose(body) => coordinator.read_ledger(|ledger| check_agreement(ledger, body))?,
+            Command::Propose(body) => {
+                let cosigner = self.cosigner.lock();
+                self.coordinator.read_chain(|chain| cosigner.check_agreement(chain, body))?
+            }
             Command::Append(proposal) => self.check_consent(&proposal.body)?,
-            Command::ChangeSetting(Change::SetApproval(None), _) => coordinator.read_ledger(check_withdrawal)?,
             Command::ChangeSetting(Change::SetDraining { address, is_draining: true }, _) => {
                 self.check_drain(address)?
             }
@@ -35,16 +36,11 @@ impl PrimaryState {
         self.check_settings(body)
     }
 
-    /// Fails if this operator's pause forbids `body`, or if `body` has a change whose approval is absent or may be withdrawn.
+    /// Fails if this operator's pause forbids `body`, or if `body` has a change that it does not approve.
     pub(super) fn check_settings(&self, body: &BlockBody) -> Result<(), Objection> {
-        let (scheduler, cosigner) = (self.scheduler.lock(), self.cosigner.lock());
+        let cosigner = self.cosigner.lock();
         self.coordinator.read_ledger(|ledger| {
-            if !cosigner.is_block_approved(body) {
-                check_agreement(ledger, body)?;
-            }
-            if needs_witnesses(ledger, body) && !cosigner.is_approval_current(ledger, &scheduler, Some(self.term_id)) {
-                return Err(Objection::Unapproved);
-            }
+            cosigner.check_agreement(ledger.get_chain(), body)?;
             check_pause(ledger, body, cosigner.has_own_pause(ledger.get_settings()))
         })
     }

@@ -111,7 +111,7 @@ impl PrimaryState {
     async fn request_signature(&self, proposal: &Proposal) -> Result<CosignReply> {
         let coordinator = &self.coordinator;
         self.wait_for_settings(&proposal.body).await?;
-        // Earlier releases accepted the withdrawal of a change that was in the pending block.
+        // A restored ledger can hold a block that was voided, and whose change was then withdrawn.
         // A pause can begin while the helper is unreachable, so the search for it precedes the test.
         let search = timeout(TIMING.cosign_timeout, coordinator.peer.find_primary());
         search.await.context("the helper has no reachable primary")?;
@@ -190,7 +190,7 @@ impl PrimaryState {
             height = checkpoint.get_height(),
             "this ledger is behind; adopting the other operator's checkpoint"
         );
-        self.wait_for_releases().await;
+        self.wait_for_registrations().await;
         self.check_adoption(&checkpoint)?;
         let adoption = Command::Adopt(Box::new(checkpoint));
         let append = pending.map(|proposal| Command::Append(Box::new(proposal)));

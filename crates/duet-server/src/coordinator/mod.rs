@@ -1,6 +1,7 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
 mod acks;
+mod approvals;
 mod backfill;
 mod commands;
 mod cosigning;
@@ -34,6 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use approvals::ApprovalCopy;
 use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine};
 use duet_control::{DeviceLimiter, EpochMeter};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
@@ -93,6 +95,7 @@ struct Coordinator {
     peer: PrimaryClient,
     /// Every coordinator measures, so that the result outlasts an election.
     epoch_meter: Mutex<EpochMeter>,
+    approval_copy: ApprovalCopy,
     /// Set while this coordinator is the primary.
     term: watch::Sender<Option<Arc<PrimaryState>>>,
 }
@@ -135,6 +138,7 @@ impl Coordinator {
             listings,
             peer,
             epoch_meter: Mutex::default(),
+            approval_copy: ApprovalCopy::new(),
             term,
         });
         let router = coordinator.create_router().merge(raft_router);
@@ -167,6 +171,7 @@ impl Coordinator {
             })
             .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
             .merge(self.create_device_count_router())
+            .merge(self.approval_copy.create_router())
             .merge(proxy::create_router(&self.client))
             .merge(self.listings.create_router())
             .merge(self.route_ungated(PrimaryState::handle_get_upload_status))
@@ -190,6 +195,7 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_get_operator_updates))
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
+            .merge(self.route_ungated(PrimaryState::handle_set_approval))
             .merge(self.route_ungated(PrimaryState::handle_remove_worker))
             .merge(self.route_ungated(PrimaryState::handle_resolve_block))
             .merge(self.route(PrimaryState::handle_list_record_pages))
@@ -247,7 +253,7 @@ impl Coordinator {
         loop {
             let number = *raft_term.wait_for(Option::is_some).await?;
             tracing::info!(term = number, "became the primary");
-            let term = Arc::new(PrimaryState::new(self.clone()));
+            let term = Arc::new(PrimaryState::new(self.clone(), number));
             self.term.send_replace(Some(term.clone()));
             let get_primary_address = || self.replica.get_primary_address();
             let get_batch_interval = || term.scheduler.lock().get_batch_interval();
@@ -256,6 +262,7 @@ impl Coordinator {
                 () = self.leadership.handover_signal.notified() => {}
                 // Without the box, the layout of this future exceeds the compiler's recursion limit.
                 () = Box::pin(term.run()) => {}
+                () = Box::pin(term.run_approval_replication()) => {}
                 () = term.run_backfill() => {}
             }
             self.term.send_replace(None);

@@ -113,7 +113,7 @@ impl PrimaryState {
         if self.is_synchronized() || self.wait_until_synchronized().await.is_ok() {
             return models;
         }
-        self.wait_for_releases().await;
+        self.wait_for_registrations().await;
         let (client, deployment) = (&self.coordinator.client, &self.coordinator.deployment);
         let min_version = self.coordinator.read_chain(|chain| chain.get_next_version());
         let workers = self.scheduler.lock().list_workers();
@@ -142,18 +142,10 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_configure(self: Arc<Self>, Configure { change }: Configure) -> Result<()> {
-        match &change {
-            Change::SetApproval(Some(approval)) => {
-                tracing::info!(change = %approval.change, hash = %approval.compute_hash(), "an administrator approves a change");
-            }
-            change => tracing::info!(?change, "an administrator changed a setting"),
-        }
+        tracing::info!(?change, "an administrator changed a setting");
         // These mean the same in any state of the chain.
         if !matches!(change, Change::SetPaused(_) | Change::SetDraining { .. } | Change::RotateSealingKey(_)) {
             self.wait_until_synchronized().await?;
-        }
-        if let Change::SetApproval(Some(approval)) = &change {
-            self.coordinator.read_chain(|chain| chain.check_max_round_size(&approval.change))?;
         }
         self.change_recorded_settings(change).await
     }
@@ -167,7 +159,8 @@ impl PrimaryState {
 
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
         let (sealing_key, key_window) = self.update_sealing_keys();
-        let (is_synchronized, missing_acks) = (self.is_synchronized(), self.find_missing_acks());
+        let (is_synchronized, missing_acks) =
+            (self.is_synchronized() && self.is_approval_known(), self.find_missing_acks());
         let scheduler = self.scheduler.lock();
         let (cosigner, now) = (self.cosigner.lock(), self.get_time());
         let peer = cosigner.get_peer_status(now).map(

@@ -20,7 +20,7 @@ use crate::record_page::RecordPage;
 pub(super) struct PageSearch {
     /// The end of each run of missing records.
     gap_ends: Vec<Version>,
-    /// The witness IDs of the workers that have no record for those gaps.
+    /// The incarnations of the workers that have no record for those gaps.
     searched_ids: BTreeSet<u64>,
 }
 
@@ -58,8 +58,7 @@ impl PrimaryState {
         if gap_ends != search.gap_ends {
             *search = PageSearch { gap_ends, searched_ids: BTreeSet::new() };
         }
-        let mut addresses =
-            BTreeMap::from_iter(self.list_witnesses().into_iter().map(|(worker, id)| (id, worker.info.address)));
+        let mut addresses = BTreeMap::from_iter(self.scheduler.lock().list_incarnations());
         addresses.retain(|id, _| !search.searched_ids.contains(id));
         let client = &self.coordinator.client;
         let calls = addresses

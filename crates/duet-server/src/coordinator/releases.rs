@@ -20,8 +20,8 @@ impl PrimaryState {
         self.coordinator.read_chain(|chain| scheduler.get_releases().iter().all(|release| release.is_in_chain(chain)))
     }
 
-    /// Waits until the running workers have reported their releases.
-    pub(super) async fn wait_for_releases(&self) {
+    /// Waits until the running workers have registered, and so reported their releases and their settings.
+    pub(super) async fn wait_for_registrations(&self) {
         let deadline = self.scheduler.lock().get_registration_deadline();
         tokio::time::sleep(deadline.saturating_sub(self.get_time())).await;
     }

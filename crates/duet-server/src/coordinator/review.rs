@@ -16,13 +16,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl PrimaryState {
-    /// Returns once the settings that could forbid `body` are known. A restored ledger can lack a withdrawal or a pause.
+    /// Returns once the settings that could forbid `body` are known. A restored ledger can lack a pause.
     /// Submissions need no case here, because they come from the leader's workers, and
     /// [`Self::wait_for_blobs`] waits for one of the helper's.
     pub(super) async fn wait_for_settings(&self, body: &BlockBody) -> Result<()> {
-        if body.agreement.is_some() {
-            self.wait_for_worker_records().await?;
-        }
+        let is_approval_known = wait_for_condition(|| body.agreement.is_none() || self.is_approval_known()).await;
+        ensure!(is_approval_known, "a change awaits the approval's copies at a majority of the coordinators");
         let has_copy_count_records = || {
             let scheduler = self.scheduler.lock();
             scheduler.count_workers() >= self.coordinator.policy.copy_count || self.has_worker_records(&scheduler)
@@ -82,10 +81,19 @@ impl PrimaryState {
 
 /// Fails unless `have_registered` returns true within `DECISION_TIMEOUT`.
 async fn wait_for_workers(have_registered: impl Fn() -> bool) -> Result<()> {
+    let have_registered = wait_for_condition(have_registered).await;
+    ensure!(have_registered, "an operator decides on this block once its workers have registered");
+    Ok(())
+}
+
+/// Returns whether `condition` holds within `DECISION_TIMEOUT`.
+async fn wait_for_condition(condition: impl Fn() -> bool) -> bool {
     let deadline = Instant::now() + DECISION_TIMEOUT;
-    while !have_registered() {
-        ensure!(Instant::now() < deadline, "an operator decides on this block once its workers have registered");
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
         sleep(POLL_INTERVAL).await;
     }
-    Ok(())
+    true
 }

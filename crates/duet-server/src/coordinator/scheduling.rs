@@ -140,12 +140,7 @@ impl PrimaryState {
     /// Endorses the administrator's pending approval while the workers hold all copies of its blobs.
     fn update_endorsement(&self, scheduler: &Scheduler) {
         let mut cosigner = self.cosigner.lock();
-        let endorsement = self.coordinator.read_ledger(|ledger| {
-            // A restored ledger can hold an approval whose withdrawal only the workers know.
-            let is_current = cosigner.is_approval_current(ledger, scheduler, Some(self.term_id));
-            cosigner.find_endorsement(ledger, scheduler).filter(|_| is_current)
-        });
-        let endorsement = endorsement.filter(|_| self.has_worker_records(scheduler));
+        let endorsement = self.coordinator.read_chain(|chain| cosigner.find_endorsement(chain, scheduler));
         if endorsement.as_ref() != cosigner.get_endorsement() {
             cosigner.set_endorsement(endorsement.map(|endorsement| self.sign_statement(endorsement)));
         }

@@ -10,7 +10,7 @@ use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
 use duet_ledger::{Change, Command, Ledger, ProposalGuard, Proposer, SubmissionResult, TermId};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedMutexGuard, oneshot};
 use tokio::time::Instant;
 
 use super::Coordinator;
@@ -25,6 +25,7 @@ pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
 pub(super) struct PrimaryState {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
+    pub(super) raft_term: Option<u64>,
     pub(super) term_id: TermId,
     /// Held while a worker's settings are merged, so that equal copies cost one commit.
     pub(super) settings_lock: tokio::sync::Mutex<()>,
@@ -47,10 +48,12 @@ pub(super) struct PrimaryState {
     pub(super) record_signal: Notify,
     /// Whether the record of any worker has been taken.
     pub(super) has_registration: AtomicBool,
+    /// Whether the coordinators' copies of the approval have been read.
+    pub(super) is_approval_known: AtomicBool,
 }
 
 impl PrimaryState {
-    pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
+    pub(super) fn new(coordinator: Arc<Coordinator>, raft_term: Option<u64>) -> Self {
         let multiset_key =
             coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party).derive_multiset_key();
         let round_age = coordinator.read_ledger(Ledger::get_round_age);
@@ -67,6 +70,7 @@ impl PrimaryState {
             proposal_guard: Mutex::default(),
             cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             settings_lock: tokio::sync::Mutex::default(),
+            raft_term,
             term_id: TermId(rand::random()),
             ack_records: Mutex::new(coordinator.read_ledger(AckRecords::new)),
             throughput: Mutex::default(),
@@ -78,6 +82,7 @@ impl PrimaryState {
             exchange_signal: Notify::new(),
             record_signal: Notify::new(),
             has_registration: AtomicBool::new(false),
+            is_approval_known: AtomicBool::new(false),
             coordinator,
         }
     }
@@ -102,9 +107,14 @@ impl PrimaryState {
         self.start_time.elapsed()
     }
 
+    /// Waits for the command in progress, and excludes all others until the guard is dropped.
+    pub(super) async fn lock_commands(&self) -> OwnedMutexGuard<()> {
+        self.command_lock.clone().lock_owned().await
+    }
+
     /// Validates, commits and applies `command`, one at a time. A replica stops at a logged command that is invalid.
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
-        let guard = self.command_lock.clone().lock_owned().await;
+        let guard = self.lock_commands().await;
         if let Command::ChangeSetting(Change::DeleteSealingKeys(first_expiry), _) = command {
             self.start_key_deletion(first_expiry)?;
         }

@@ -1,18 +1,15 @@
 //! Keeps this worker's [`LedgerRecord`] on its disk.
 //!
-//! The file holds the encoded record, the [`DiskId`], the receipt of a witness and their hash. A damaged one is ignored,
-//! as if the disk were new.
+//! The file holds the encoded record and its hash. A damaged one is ignored, as if the disk were new.
 //! One that cannot be read may be intact, so the worker neither registers nor writes the file until a read succeeds.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{DiskId, LedgerRecord, TIMING};
-use duet_ledger::{AckedBlock, WitnessSetId};
+use duet_control::{LedgerRecord, TIMING};
+use duet_ledger::AckedBlock;
 use duet_protocol::hash_bytes;
-use futures::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -21,44 +18,27 @@ use super::storage::store::BlobStore;
 use super::view::{View, wait_for_value};
 use crate::Failure;
 use crate::api::StoreLedgerRecord;
+use crate::legacy::{LEDGER_RECORD_V1_FILE, decode_ledger_record_v1};
 
 /// The name of the file. The number is the format version.
-pub const LEDGER_RECORD_FILE: &str = "ledger-record-v1";
+pub const LEDGER_RECORD_FILE: &str = "ledger-record-v2";
 
 #[derive(Default)]
 pub(crate) struct LedgerRecorder {
     latest: watch::Sender<LedgerRecord>,
     /// What would survive a loss of power. It is `None` until this process has written the file, because one that an
     /// earlier process left may not be synced.
-    durable: watch::Sender<Option<(LedgerRecord, Option<WitnessSetId>)>>,
-    /// It is `None` until the worker may register.
-    disk_id: watch::Sender<Option<DiskId>>,
-    /// Whether this process has generated `disk_id`, because it found no valid file.
-    is_new_disk: AtomicBool,
-    witness_receipt: Mutex<Option<WitnessSetId>>,
+    durable: watch::Sender<Option<LedgerRecord>>,
+    /// Whether the file has been read, so that the worker may register.
+    is_loaded: watch::Sender<bool>,
 }
 
 impl LedgerRecorder {
     /// Reads the file, and then writes each later record, including those in the primary's statuses.
     pub(super) async fn run(self: Arc<Self>, store: Arc<BlobStore>, view: Arc<View>) -> Result<()> {
-        let stored = read_record(&store).await.unwrap_or_else(|error| {
-            tracing::error!(error = format!("{error:#}"), "ignoring the file {LEDGER_RECORD_FILE}");
-            None
-        });
-        let is_new_disk = stored.is_none();
-        self.is_new_disk.store(is_new_disk, Ordering::Relaxed);
-        let (record, disk_id, receipt) =
-            stored.unwrap_or_else(|| (LedgerRecord::default(), DiskId(rand::random()), None));
-        *self.witness_receipt.lock() = receipt;
-        self.merge_record(&record);
+        self.merge_record(&read_record(&store).await);
+        self.is_loaded.send_replace(true);
         let follow_statuses = async {
-            if is_new_disk {
-                // A worker that cannot write must register too. Until its ID is durable, it confirms no record and
-                // becomes no witness.
-                let wait = wait_for_value(&self.durable, |durable| durable.as_ref().map(drop));
-                _ = timeout(TIMING.report_interval, wait).await;
-            }
-            self.disk_id.send_replace(Some(disk_id));
             loop {
                 let status = view.wait_for_status(|status| !self.latest.borrow().covers(&status.ledger_record)).await;
                 self.merge_record(&status.ledger_record);
@@ -66,23 +46,14 @@ impl LedgerRecorder {
         };
         tokio::select! {
             never = follow_statuses => never,
-            never = self.write_records(&store, disk_id) => never,
+            never = self.write_records(&store) => never,
         }
     }
 
-    /// Returns the record and the disk's ID once the file has been read.
-    pub(super) async fn get_record(&self) -> (LedgerRecord, DiskId) {
-        let disk_id = self.get_disk_id().await;
-        (self.latest.borrow().clone(), disk_id)
-    }
-
-    /// Returns whether a restart would change the disk's ID, because the file has never been written.
-    pub(super) fn is_disk_id_volatile(&self) -> bool {
-        self.is_new_disk.load(Ordering::Relaxed) && self.durable.borrow().is_none()
-    }
-
-    pub(super) fn get_witness_receipt(&self) -> Option<WitnessSetId> {
-        *self.witness_receipt.lock()
+    /// Returns the record once the file has been read.
+    pub(super) async fn get_record(&self) -> LedgerRecord {
+        wait_for_value(&self.is_loaded, |is_loaded| is_loaded.then_some(())).await;
+        self.latest.borrow().clone()
     }
 
     /// Returns the latest known block of the term of `block`, whose record covers `block` too.
@@ -93,64 +64,66 @@ impl LedgerRecorder {
     /// Returns once `record`, or one that covers it, would survive a loss of power.
     pub(crate) async fn store_record(&self, record: &LedgerRecord) -> Result<()> {
         self.merge_record(record);
-        let wait = wait_for_value(&self.durable, |durable| self.is_covered(record, durable).then_some(()));
+        let wait = wait_for_value(&self.durable, |durable| is_covered(record, durable).then_some(()));
         timeout(TIMING.attempt_timeout, wait).await.with_context(|| format!("cannot write {LEDGER_RECORD_FILE}"))
     }
 
     pub(super) async fn handle_store_record(
         self: Arc<Self>,
         request: StoreLedgerRecord,
-    ) -> Result<Result<DiskId, Failure>> {
-        if request.witness_receipt.is_some() {
-            *self.witness_receipt.lock() = request.witness_receipt;
-        }
-        let result = self.store_record(&request.record).and_then(|()| self.get_disk_id().map(Ok)).await;
+    ) -> Result<Result<(), Failure>> {
+        let result = self.store_record(&request.record).await;
         Ok(result.map_err(|error| Failure::from_outage("a worker cannot write to its disk", error)))
-    }
-
-    /// Returns whether `durable` covers `record` and has the latest receipt.
-    fn is_covered(&self, record: &LedgerRecord, durable: &Option<(LedgerRecord, Option<WitnessSetId>)>) -> bool {
-        durable
-            .as_ref()
-            .is_some_and(|(stored, receipt)| stored.covers(record) && *receipt == self.get_witness_receipt())
-    }
-
-    async fn get_disk_id(&self) -> DiskId {
-        wait_for_value(&self.disk_id, |disk_id| *disk_id).await
     }
 
     fn merge_record(&self, record: &LedgerRecord) {
         self.latest.send_modify(|latest| latest.merge(record));
     }
 
-    async fn write_records(&self, store: &BlobStore, disk_id: DiskId) -> Result<()> {
+    async fn write_records(&self, store: &BlobStore) -> Result<()> {
         loop {
             let durable = self.durable.borrow().clone();
-            let needs_write = |latest: &LedgerRecord| !self.is_covered(latest, &durable);
-            let record = wait_for_value(&self.latest, |latest| needs_write(latest).then(|| latest.clone())).await;
-            let receipt = self.get_witness_receipt();
-            let content = borsh::to_vec(&(&record, disk_id, receipt))?;
+            let record =
+                wait_for_value(&self.latest, |latest| (!is_covered(latest, &durable)).then(|| latest.clone())).await;
+            let content = borsh::to_vec(&record)?;
             let bytes = [&content[..], &hash_bytes(&content).0].concat();
-            match store.write_file(LEDGER_RECORD_FILE.into(), bytes.into()).await {
-                Ok(()) => _ = self.durable.send_replace(Some((record, receipt))),
-                Err(_) => sleep(TIMING.report_interval).await,
+            if store.write_file(LEDGER_RECORD_FILE.into(), bytes.into()).await.is_err() {
+                sleep(TIMING.report_interval).await;
+            } else if self.durable.send_replace(Some(record)).is_none() && store.has_ledger_record_v1() {
+                // A file that stays is merged again at the next start.
+                _ = store.get_disk().remove_file(LEDGER_RECORD_V1_FILE.into()).await;
             }
         }
     }
 }
 
-/// Fails only if the file's bytes are invalid. Repeats the read after any I/O error, because an ignored file is overwritten.
-pub(super) async fn read_record(store: &BlobStore) -> Result<Option<(LedgerRecord, DiskId, Option<WitnessSetId>)>> {
+fn is_covered(record: &LedgerRecord, durable: &Option<LedgerRecord>) -> bool {
+    durable.as_ref().is_some_and(|stored| stored.covers(record))
+}
+
+/// Returns the facts in the valid files of both formats.
+pub(super) async fn read_record(store: &BlobStore) -> LedgerRecord {
+    let mut record = LedgerRecord::default();
+    if store.has_ledger_record_v1() {
+        record = read_file(store, LEDGER_RECORD_V1_FILE, decode_ledger_record_v1).await;
+    }
+    record.merge(&read_file(store, LEDGER_RECORD_FILE, borsh::from_slice).await);
+    record
+}
+
+/// Returns an empty record if the file is absent or its bytes are invalid. Repeats the read after any I/O error, because
+/// an ignored file is overwritten.
+async fn read_file(store: &BlobStore, name: &str, decode: impl Fn(&[u8]) -> io::Result<LedgerRecord>) -> LedgerRecord {
     let mut logged_error = String::new();
     let bytes = loop {
-        match store.get_disk().read_file(LEDGER_RECORD_FILE.into()).await {
+        match store.get_disk().read_file(name.into()).await {
             Ok(bytes) => break bytes,
-            Err(error) if is_file_absent(&error) => return Ok(None),
+            Err(error) if is_file_absent(&error) => return LedgerRecord::default(),
             Err(error) if error.to_string() == logged_error => {}
             Err(error) => {
                 tracing::error!(
                     %error,
-                    "cannot read the file {LEDGER_RECORD_FILE}, and does not register until it can; if the error lasts, \
+                    "cannot read the file {name}, and does not register until it can; if the error lasts, \
                      repair the disk, or delete the file unless coordinators were restored since this worker last registered"
                 );
                 logged_error = error.to_string();
@@ -158,7 +131,13 @@ pub(super) async fn read_record(store: &BlobStore) -> Result<Option<(LedgerRecor
         }
         sleep(TIMING.probe_interval).await;
     };
-    let (content, hash) = bytes.split_last_chunk().context("it is truncated")?;
-    ensure!(hash_bytes(content).0 == *hash, "it does not match its hash");
-    Ok(Some(borsh::from_slice(content)?))
+    let verify_and_decode = || {
+        let (content, hash) = bytes.split_last_chunk().context("it is truncated")?;
+        ensure!(hash_bytes(content).0 == *hash, "it does not match its hash");
+        Ok(decode(content)?)
+    };
+    verify_and_decode().unwrap_or_else(|error| {
+        tracing::error!(error = format!("{error:#}"), "ignoring the file {name}");
+        LedgerRecord::default()
+    })
 }

@@ -148,7 +148,7 @@ impl PrimarySession {
 
     async fn register_session(&self, session: Session) -> Result<()> {
         self.network.check_own_address().await?;
-        let (record, disk_id) = self.recorder.get_record().await;
+        let record = self.recorder.get_record().await;
         // The registration covers all earlier events, and it is harmless if it also covers later ones about blobs.
         self.events.take();
         self.aggregator.report_builds(None);
@@ -161,7 +161,6 @@ impl PrimarySession {
             session,
             info: self.identity.info.clone(),
             incarnation: self.identity.incarnation,
-            disk_id,
             cordon: self.view.get_state().get_fault(),
             cordon_period: self.cordon_period.lock().map(|(period, time)| period.add_elapsed_time(time.elapsed())),
             role: self.view.get_role(),
@@ -313,8 +312,6 @@ impl PrimarySession {
             is_cut_off: self.network.is_cut_off(),
             has_peer_answer: self.network.has_peer_answer(),
             lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
-            is_disk_id_volatile: self.recorder.is_disk_id_volatile(),
-            witness_receipt: self.recorder.get_witness_receipt(),
             upload_report,
             token_report,
             is_certificate_expired: self.clock.find_agreed_time().is_some_and(|now| self.client.is_expired_at(now)),

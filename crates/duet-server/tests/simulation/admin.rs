@@ -80,7 +80,7 @@ async fn advance_changes(
     let is_due = get_time() >= planned.approval_times[party as usize];
     match &planned.kind {
         _ if !is_due && planned.is_disputed && !has_unilateral => admin.approve_change(unilateral).await,
-        _ if is_due && has_unilateral => admin.configure(Change::SetApproval(None)).await,
+        _ if is_due && has_unilateral => admin.withdraw_approval().await,
         _ if !is_due || !status.lacks_approval(sequence_number) => Ok(()),
         ChangeKind::SetParameters(parameters) => admin.approve_change(create_approval(*parameters)).await,
         ChangeKind::Restore(rows) => {

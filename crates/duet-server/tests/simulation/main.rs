@@ -11,6 +11,7 @@
 #![cfg(target_os = "linux")]
 
 mod admin;
+mod approvals;
 mod changes;
 mod checkers;
 mod cut_off_workers;

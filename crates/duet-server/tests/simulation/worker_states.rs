@@ -285,7 +285,7 @@ fn start_three_workers(directory: &std::path::Path) -> (Scenario, Vec<NodeId>) {
 }
 
 /// Runs `command` as the leader's administrator.
-fn run_command<F>(scenario: &mut Scenario, command: impl FnOnce(Admin) -> F) -> F::Output
+pub fn run_command<F>(scenario: &mut Scenario, command: impl FnOnce(Admin) -> F) -> F::Output
 where
     F: Future<Output: Send> + Send + 'static,
 {
@@ -314,7 +314,7 @@ async fn approve_and_withdraw_restore(admin: Admin) -> anyhow::Result<()> {
     let row: Row = rand::random();
     let restore = admin.prepare_restore(|index| (index % 1024 == 1).then_some(row))?;
     admin.approve_restore(0, &restore).await?;
-    admin.configure(Change::SetApproval(None)).await
+    admin.withdraw_approval().await
 }
 
 /// Sets the mode of each of the helper's disks during the first round. `create_mode` gets a number of files that leaves room

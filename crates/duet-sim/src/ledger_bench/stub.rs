@@ -106,7 +106,6 @@ impl StubWorker {
             session,
             info,
             incarnation: 0,
-            disk_id: Default::default(),
             cordon: None,
             cordon_period: None,
             role: Default::default(),

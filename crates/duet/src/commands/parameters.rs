@@ -1,9 +1,11 @@
 //! `duet parameters`.
 
 use anyhow::Result;
+use duet_ledger::compute_released_round_size;
 use duet_model::Rule;
 use duet_protocol::{MutableParameters, ParameterOptions};
 use duet_server::CosignedChange;
+use duet_server::api::LedgerStatus;
 
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
@@ -13,6 +15,9 @@ use crate::runtime;
 ///
 /// A change applies from the next round once both operators have approved the same values. The deployment ID stays the same,
 /// and the configuration files keep the deployment's first values.
+///
+/// If the open round has waited below its minimum size for a day, the change seals it at --min-round-size, even at the value
+/// in force. Both operators then see that small sum.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  duet parameters --config leader/duet.toml\n  \
     duet parameters --min-round-size 2000 --max-round-size 50000 --config leader/duet.toml")]
@@ -103,18 +108,32 @@ fn parse_rule(name: &str) -> serde_json::Result<Rule> {
 pub fn run(arguments: Arguments) -> Result<()> {
     runtime::block_on(async {
         let admin = arguments.config.open_admin()?;
-        let status = admin.get_synchronized_status().await?.changes;
+        let LedgerStatus { changes: status, min_round_size, open_upload_count, .. } =
+            admin.get_synchronized_status().await?;
         let current = status.parameters;
         let parameters = arguments.values.apply_to(current);
+        let operator = arguments.config.open()?;
+        let open_parameters = operator.get_config().parameters.apply_changes(Some(current));
+        let released_size = Some(compute_released_round_size(&open_parameters, parameters.min_round_size))
+            .filter(|size| *size < min_round_size);
+        let requests_release = arguments.values.min_round_size.and(released_size).is_some()
+            && (1..min_round_size).contains(&open_upload_count);
         // Even values that are in force conflict with a pending or agreed change, which may replace them.
         let approval = create_approval(&status, CosignedChange::SetParameters(parameters));
-        if parameters == current && (approval.is_ok() || arguments.values == NewValues::default()) {
+        if parameters == current && !requests_release && (approval.is_ok() || arguments.values == NewValues::default())
+        {
             let retention = status.retention.map(ParameterOptions::from).unwrap_or_default();
             println!("In force: {}.", MutableParameters { options: retention.merge(current.options), ..current });
             return Ok(());
         }
-        arguments.config.open()?.get_config().check_changed_parameters(parameters)?;
+        operator.get_config().check_changed_parameters(parameters)?;
         let approval = approval?;
+        if let Some(size) = released_size {
+            println!(
+                "If the open round is still below its minimum of {min_round_size} uploads a day after its first, this change \
+                 seals it with as few as {size}. Both operators then see that small sum, which hides each phone less."
+            );
+        }
         admin.approve_change(approval.clone()).await?;
         report_outcome(&admin, &approval).await
     })

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use duet_config::PARTIES;
 use duet_consensus::{Options, Replica, StateMachine};
 use duet_ledger::{
-    Agreement, Approval, BlockBody, Change, CheckedUpload, Command, CosignedChange, Endorsement, Ledger, LedgerError,
+    Agreement, Approval, BlockBody, CheckedUpload, Command, CosignedChange, Endorsement, Ledger, LedgerError,
     LedgerSnapshot, LogEntry, Policy, Receipt, Rules, SegmentId, Submission,
 };
 use duet_local::{LocalCluster, NodeId, NodeRole};
@@ -30,26 +30,33 @@ async fn a_block_of_0_3_0_without_its_segment_is_voided_only_by_an_administrator
     upgrade.complete_round(0).await;
 }
 
+/// No approval outlasts the upgrade. The leader decides first, and then the helper.
 #[tokio::test]
-async fn a_block_of_0_3_0_with_a_missing_approval_waits_for_that_operators_decision() {
-    for (party, other_party) in [(Party::Helper, Party::Leader), (Party::Leader, Party::Helper)] {
-        for (option, expected_change_count) in [("--approve", 1), ("--void", 0)] {
-            let upgrade = Upgrade::start(Fault::MissingApproval(party)).await;
+async fn a_block_of_0_3_0_with_a_change_waits_for_each_operators_decision() {
+    for (options, expected_change_count) in
+        [(&["--approve", "--approve"][..], 1), (&["--approve", "--void"], 0), (&["--void"], 0)]
+    {
+        let upgrade = Upgrade::start(Fault::MissingApprovals).await;
+        for (option, (party, other_party)) in
+            options.iter().zip(PARTIES.into_iter().zip([Party::Helper, Party::Leader]))
+        {
             let (directory, command) = (upgrade.directory.path(), upgrade.wait_for_resolve_command(party).await);
-            let other_command = command.replace(&upgrade.get_config(party), &upgrade.get_config(other_party));
-            assert_failure(directory, &format!("{other_command} {option}"), "no unresolved block").await;
+            if party == Party::Leader {
+                let other_command = command.replace(&upgrade.get_config(party), &upgrade.get_config(other_party));
+                assert_failure(directory, &format!("{other_command} {option}"), "no unresolved block").await;
+            }
             let other_id = format!("resolve {} {option} {}", Digest::default(), upgrade.get_config(party));
             assert_failure(directory, &other_id, "no unresolved block").await;
             run_duet(directory, &format!("{command} {option}")).await;
-            upgrade.complete_round(expected_change_count).await;
         }
+        upgrade.complete_round(expected_change_count).await;
     }
 }
 
 #[tokio::test]
-async fn a_block_of_0_3_0_needs_no_decision_if_both_approve_it_or_the_helper_has_signed_it() {
-    for fault in [Fault::None, Fault::WithdrawalAfterSignature] {
-        Upgrade::start(fault).await.complete_round(1).await;
+async fn a_block_of_0_3_0_needs_no_decision_if_it_has_no_change_or_the_helper_has_signed_it() {
+    for (fault, expected_change_count) in [(Fault::None, 0), (Fault::MissingApprovalsAfterSignature, 1)] {
+        Upgrade::start(fault).await.complete_round(expected_change_count).await;
     }
 }
 
@@ -57,9 +64,10 @@ async fn a_block_of_0_3_0_needs_no_decision_if_both_approve_it_or_the_helper_has
 enum Fault {
     None,
     MissingSegment,
-    MissingApproval(Party),
-    /// The leader lacks the approval, and the helper's ledger has the block.
-    WithdrawalAfterSignature,
+    /// The block has a change.
+    MissingApprovals,
+    /// The block has a change, and the helper's ledger has the block.
+    MissingApprovalsAfterSignature,
 }
 
 struct Upgrade {
@@ -70,7 +78,7 @@ struct Upgrade {
 }
 
 impl Upgrade {
-    /// Adds a block with a submission and a change to the files of 0.3.0, and starts this version on them.
+    /// Adds a block with a submission to the files of 0.3.0, and starts this version on them.
     async fn start(fault: Fault) -> Self {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/0.3.0.tar.gz");
         let (directory, cluster, _address_lock) = open_archive(&path).await;
@@ -84,16 +92,7 @@ impl Upgrade {
         let approval = Arc::new(Approval { sequence_number: 0, change: CosignedChange::SetParameters(parameters) });
         let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch };
         let endorsement = Signed::new(&secret.derive_identity_key(), deployment.get_id(), endorsement);
-        for (party, replica) in PARTIES.into_iter().zip([&leader, &helper]) {
-            let is_withdrawn = (fault, party) == (Fault::WithdrawalAfterSignature, Party::Leader);
-            if fault != Fault::MissingApproval(party) && !is_withdrawn {
-                commit_command(
-                    replica,
-                    Command::ChangeSetting(Change::SetApproval(Some(approval.clone())), duet_ledger::TermId(1)),
-                )
-                .await;
-            }
-        }
+        let has_change = matches!(fault, Fault::MissingApprovals | Fault::MissingApprovalsAfterSignature);
 
         // A segment without a valid upload is not needed.
         let upload = (fault == Fault::MissingSegment).then(|| CheckedUpload {
@@ -107,7 +106,7 @@ impl Upgrade {
         let receipt = Signed::new(&receipt_key, deployment.get_id(), receipt);
         let body = BlockBody {
             rules: Rules::V2,
-            agreement: Some(Box::new(Agreement { approval, endorsement })),
+            agreement: has_change.then(|| Box::new(Agreement { approval, endorsement })),
             round_size: ROUND_SIZE,
             submissions: vec![Submission { receipt, leader_shares: vec![[0; _]] }],
             ..BlockBody::default()
@@ -118,7 +117,7 @@ impl Upgrade {
         commit_command(&leader, Command::Propose(body)).await;
         let proposal = leader.read(|ledger| ledger.0.get_pending().unwrap().0.clone());
         let pending_height = proposal.header.value.height;
-        if fault == Fault::WithdrawalAfterSignature {
+        if fault == Fault::MissingApprovalsAfterSignature {
             commit_command(&helper, Command::Append(Box::new(proposal))).await;
         }
         for replica in [leader, helper] {

@@ -1,5 +1,6 @@
 //! Tests that run the `duet` executable.
 
+mod approvals;
 mod changes;
 mod compatibility;
 mod coordinators;
@@ -22,5 +23,4 @@ mod standalone;
 mod status;
 mod support;
 mod train;
-mod witnesses;
 mod worker_faults;

@@ -283,7 +283,7 @@ async fn recovery_is_refused_at_an_operator_that_has_a_quorum() {
 }
 
 #[tokio::test]
-async fn a_pause_a_drain_and_an_approval_outlast_the_loss_of_the_ledger() {
+async fn a_pause_and_a_drain_outlast_the_loss_of_the_ledger_and_an_approval_does_not() {
     let (directory, cluster) = start_cluster(1, 2).await;
     for party in PARTIES {
         let admin = cluster.get_admin(party).unwrap();
@@ -305,7 +305,7 @@ async fn a_pause_a_drain_and_an_approval_outlast_the_loss_of_the_ledger() {
         let is_recovered = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
         wait_for_status(&cluster, party, "the operator has recovered", is_recovered).await;
         let status = admin.get_ledger_status().await.unwrap();
-        assert!(status.changes.own_approval.is_some());
+        assert!(status.changes.own_approval.is_none());
         assert_eq!((status.is_paused, status.draining_addresses), (true, vec![address]));
     }
 }
@@ -350,35 +350,27 @@ async fn restored_settings_do_not_undo_a_later_pause() {
 }
 
 #[tokio::test]
-async fn a_restored_approval_is_not_used_before_the_workers_show_its_withdrawal() {
+async fn a_withdrawn_approval_is_not_used_after_a_restore_with_or_without_the_workers() {
     /// An approval that both operators have is agreed within about a second.
     const OBSERVATION_DURATION: Duration = Duration::from_secs(6);
     let (directory, cluster) = start_cluster(1, 2).await;
     let directory = directory.path();
     let [coordinators, workers] =
         [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Helper], role));
-    let wait_for_helper = async || {
-        wait_for_status(&cluster, Party::Helper, "the helper has caught up", |status| status.is_synchronized).await
-    };
     run_duet(directory, "parameters --rounds-per-epoch 300 --config helper/duet.toml").await;
-    kill_nodes(&cluster, &coordinators);
-    back_up_nodes(&coordinators, "old");
-    start_nodes(&cluster, &coordinators);
-    wait_for_helper().await;
-    wait_for_status(&cluster, Party::Helper, "the workers register", |status| status.workers.len() == workers.len())
-        .await;
+    back_up_running_node(&cluster, coordinators[0]);
     run_duet(directory, "withdraw --config helper/duet.toml").await;
     run_duet(directory, "parameters --rounds-per-epoch 300 --config leader/duet.toml").await;
 
     kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
     restore_nodes(&coordinators, "old");
     start_nodes(&cluster, &coordinators);
-    wait_for_helper().await;
+    wait_for_status(&cluster, Party::Helper, "the helper has caught up", |status| status.is_synchronized).await;
     tokio::time::sleep(OBSERVATION_DURATION).await;
     start_nodes(&cluster, &workers);
     let is_withdrawn =
         |status: &LedgerStatus| status.workers.len() == workers.len() && status.changes.own_approval.is_none();
-    wait_for_status(&cluster, Party::Helper, "the withdrawal is restored", is_withdrawn).await;
+    wait_for_status(&cluster, Party::Helper, "the workers register", is_withdrawn).await;
     assert_eq!(cluster.get_admin(Party::Leader).unwrap().get_ledger_status().await.unwrap().open_round, Round(0));
 }
 
@@ -391,7 +383,7 @@ async fn a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore() {
             [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[party], role));
         let nodes = [&workers[..], &coordinators].concat();
         let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == workers.len();
-        let [approval, commands @ ..] = ["parameters --rounds-per-epoch 300", "withdraw", "pause"]
+        let [approval, withdrawal, pause] = ["parameters --rounds-per-epoch 300", "withdraw", "pause"]
             .map(|command| format!("{command} --config {}/duet.toml", get_party_name(party)));
         wait_for_status(&cluster, party, "the operator is ready", is_ready).await;
         run_duet(directory, &approval).await;
@@ -404,15 +396,13 @@ async fn a_withdrawal_and_a_pause_succeed_only_if_they_outlast_a_restore() {
         };
 
         kill_nodes(&cluster, &workers);
-        for command in &commands {
-            assert_failure(directory, command, NOT_STORED).await;
-        }
+        run_duet(directory, &withdrawal).await;
+        assert_failure(directory, &pause, NOT_STORED).await;
         assert_settings().await;
         start_nodes(&cluster, &workers);
         wait_for_status(&cluster, party, "the workers register", is_ready).await;
-        let [withdrawal, pause] = &commands;
-        assert_failure(directory, withdrawal, "no pending approval").await;
-        run_duet(directory, pause).await;
+        assert_failure(directory, &withdrawal, "no pending approval").await;
+        run_duet(directory, &pause).await;
 
         kill_nodes(&cluster, &nodes);
         restore_nodes(&coordinators, "old");
@@ -438,7 +428,6 @@ async fn a_setting_with_fewer_than_copy_count_copies_fails_until_a_later_command
     let commands = [
         "resume",
         "rotate sealing-key",
-        "parameters --rounds-per-epoch 300",
         &format!("drain --cancel {cancelled_address}"),
         &format!("remove {removed_address}"),
     ]
@@ -454,7 +443,7 @@ async fn a_setting_with_fewer_than_copy_count_copies_fails_until_a_later_command
     for worker in [workers[0], workers[3]] {
         let settings = read_record(worker).settings;
         assert!(!settings.is_paused && settings.draining_addresses.is_empty(), "{settings:?}");
-        assert!(settings.approval.is_some() && settings.sealing_key_id != Default::default(), "{settings:?}");
+        assert!(settings.sealing_key_id != Default::default(), "{settings:?}");
     }
     for command in ["drain --cancel", "remove"] {
         let command = format!("{command} {removed_address} --config leader/duet.toml");
@@ -987,11 +976,6 @@ async fn a_backup_with_a_failed_resume_does_not_undo_a_later_pause() {
     assert!(status.is_paused, "the pause is undone");
 }
 
-pub const HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config helper/duet.toml";
-pub const OTHER_HELPER_APPROVAL: &str = "parameters --rounds-per-epoch 400 --config helper/duet.toml";
-pub const LEADER_APPROVAL: &str = "parameters --rounds-per-epoch 300 --config leader/duet.toml";
-pub const HELPER_WITHDRAWAL: &str = "withdraw --config helper/duet.toml";
-
 /// Returns the helper's coordinators and its workers.
 pub fn list_helper_nodes(cluster: &LocalCluster) -> [Vec<&Node>; 2] {
     [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(cluster, &[Party::Helper], role))
@@ -1007,195 +991,6 @@ pub async fn wait_for_helper_workers(cluster: &LocalCluster, worker_count: usize
     let is_ready = |status: &LedgerStatus| status.is_synchronized && status.workers.len() == worker_count;
     wait_for_status(cluster, Party::Helper, "the helper has its workers", is_ready).await;
     cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap()
-}
-
-#[tokio::test]
-async fn a_withdrawal_ends_an_approval_that_only_stopped_workers_know() {
-    for has_earlier_change in [false, true] {
-        let (directory, cluster) = start_cluster(1, 2).await;
-        let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-        for name in ["leader", "helper"].into_iter().filter(|_| has_earlier_change) {
-            run_duet(directory, &format!("parameters --rounds-per-epoch 400 --config {name}/duet.toml")).await;
-        }
-        back_up_running_node(&cluster, coordinators[0]);
-        run_duet(directory, HELPER_APPROVAL).await;
-        let drain = format!("drain {} --config helper/duet.toml", workers[0].rpc.advertised);
-        run_duet(directory, &drain).await;
-        kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
-        restore_nodes(&coordinators, "old");
-        start_nodes(&cluster, &coordinators);
-        wait_for_helper_workers(&cluster, 0).await;
-
-        assert_failure(directory, HELPER_WITHDRAWAL, NOT_STORED).await;
-        assert_failure(directory, &format!("{drain} --cancel"), OUT_OF_DATE).await;
-        kill_nodes(&cluster, &coordinators);
-        start_nodes(&cluster, &[&coordinators[..], &workers].concat());
-        let status = wait_for_helper_workers(&cluster, workers.len()).await;
-        assert!(status.changes.own_approval.is_none(), "the approval has returned");
-        assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
-    }
-}
-
-/// The leader's command waits for the publication only if its primary has heard of the helper's approval.
-pub async fn assert_approval_publishes(directory: &Path, cluster: &LocalCluster) {
-    wait_for_status(cluster, Party::Helper, "the helper is synchronized", |status| status.is_synchronized).await;
-    let has_approval =
-        |status: &LedgerStatus| status.changes.peer_approval.as_ref().is_some_and(|peer| !peer.is_deferred);
-    let wait = wait_for_status(cluster, Party::Leader, "the leader knows the helper's approval", has_approval);
-    tokio::time::timeout(2 * RECORD_DELAY, wait).await.expect("the helper defers its approval");
-    let output = run_duet(directory, LEADER_APPROVAL).await;
-    assert!(output.contains("it is published"), "{output}");
-}
-
-#[tokio::test]
-async fn an_approval_outlasts_a_failover_with_one_dead_worker_and_can_be_repeated_with_two() {
-    for dead_count in [1, 2] {
-        let (directory, cluster) = start_cluster_with_four_workers().await;
-        let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-        run_duet(directory, HELPER_APPROVAL).await;
-        let has_approval = |worker: &&Node| read_record(worker).settings.approval.is_some();
-        wait_until("every worker has the approval", async || workers.iter().all(has_approval)).await;
-        kill_nodes(&cluster, &[&coordinators, &workers[..dead_count]].concat());
-        start_nodes(&cluster, &coordinators);
-        wait_for_helper_workers(&cluster, workers.len() - dead_count).await;
-        if dead_count == 2 {
-            let is_deferred = |status: &LedgerStatus| status.changes.deferral_reason.is_some();
-            wait_for_status(&cluster, Party::Helper, "the change is deferred", is_deferred).await;
-            run_duet(directory, HELPER_APPROVAL).await;
-        }
-        assert_approval_publishes(directory, &cluster).await;
-    }
-}
-
-#[tokio::test]
-async fn a_withdrawal_fails_if_only_workers_that_missed_the_approval_store_it() {
-    let (directory, cluster) = start_cluster_with_four_workers().await;
-    let (directory, [_, workers]) = (directory.path(), list_helper_nodes(&cluster));
-    let (witnesses, others) = workers.split_at(2);
-    kill_nodes(&cluster, others);
-    wait_for_helper_workers(&cluster, 2).await;
-    run_duet(directory, HELPER_APPROVAL).await;
-    start_nodes(&cluster, others);
-    wait_for_helper_workers(&cluster, 4).await;
-    kill_nodes(&cluster, witnesses);
-    assert_failure(directory, HELPER_WITHDRAWAL, "too few of the workers that stored the approval").await;
-    start_nodes(&cluster, &witnesses[..1]);
-    wait_for_helper_workers(&cluster, 3).await;
-    assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
-}
-
-#[tokio::test]
-async fn a_worker_that_has_lost_its_disk_is_no_witness_of_an_approval() {
-    let (directory, cluster) = start_cluster(1, 2).await;
-    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-    run_duet(directory, HELPER_APPROVAL).await;
-    wait_until("the worker has the approval", async || read_record(workers[0]).settings.approval.is_some()).await;
-    kill_nodes(&cluster, &workers[..1]);
-    back_up_running_node(&cluster, coordinators[0]);
-    run_duet(directory, HELPER_WITHDRAWAL).await;
-    run_duet(directory, LEADER_APPROVAL).await;
-
-    kill_nodes(&cluster, &[coordinators[0], workers[2]]);
-    wipe_nodes(&cluster, &workers[1..2]);
-    restore_nodes(&coordinators, "old");
-    start_nodes(&cluster, &[&coordinators, &workers[..2]].concat());
-    wait_for_helper_workers(&cluster, 2).await;
-    tokio::time::sleep(2 * RECORD_DELAY).await;
-    start_nodes(&cluster, &workers[2..]);
-    let changes = wait_for_helper_workers(&cluster, 3).await.changes;
-    assert!(changes.agreed_count == 0 && changes.own_approval.is_none(), "{changes:?}");
-}
-
-#[tokio::test]
-async fn a_wiped_worker_is_no_witness_of_an_approval_that_another_worker_restores_later() {
-    let (directory, cluster) = start_cluster(1, 2).await;
-    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-    back_up_running_node(&cluster, coordinators[0]);
-    run_duet(directory, HELPER_APPROVAL).await;
-    tokio::time::sleep(RECORD_DELAY).await;
-    kill_nodes(&cluster, &workers[..1]);
-    run_duet(directory, HELPER_WITHDRAWAL).await;
-    run_duet(directory, LEADER_APPROVAL).await;
-
-    kill_nodes(&cluster, &[coordinators[0], workers[2]]);
-    wipe_nodes(&cluster, &workers[1..2]);
-    restore_nodes(&coordinators, "old");
-    start_nodes(&cluster, &[coordinators[0], workers[1]]);
-    wait_for_helper_workers(&cluster, 1).await;
-    start_nodes(&cluster, &workers[..1]);
-    wait_for_helper_workers(&cluster, 2).await;
-    tokio::time::sleep(2 * RECORD_DELAY).await;
-    start_nodes(&cluster, &workers[2..]);
-    let changes = wait_for_helper_workers(&cluster, 3).await.changes;
-    assert!(changes.agreed_count == 0 && changes.own_approval.is_none(), "{changes:?}");
-}
-
-#[tokio::test]
-async fn an_approval_outlasts_a_restore_to_an_earlier_one_if_a_wiped_witness_registers_first() {
-    let (directory, cluster) = start_cluster_with_four_workers().await;
-    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-    run_duet(directory, OTHER_HELPER_APPROVAL).await;
-    back_up_running_node(&cluster, coordinators[0]);
-    run_duet(directory, HELPER_WITHDRAWAL).await;
-    run_duet(directory, HELPER_APPROVAL).await;
-
-    kill_nodes(&cluster, &[&coordinators, &workers[1..]].concat());
-    wipe_nodes(&cluster, &workers[..1]);
-    restore_nodes(&coordinators, "old");
-    start_nodes(&cluster, &[coordinators[0], workers[0]]);
-    wait_for_helper_workers(&cluster, 1).await;
-    start_nodes(&cluster, &workers[1..]);
-    assert!(wait_for_helper_workers(&cluster, 4).await.changes.own_approval.is_some(), "the approval is lost");
-    assert_approval_publishes(directory, &cluster).await;
-}
-
-#[tokio::test]
-async fn workers_that_restart_during_the_first_setting_remain_witnesses() {
-    let (directory, cluster) = start_cluster_with_four_workers().await;
-    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
-    // The command must not wait for the registration period, so that the paused workers are still registered.
-    tokio::time::sleep(RECORD_DELAY).await;
-    workers[..2].iter().for_each(|worker| cluster.pause(worker.id).unwrap());
-    run_duet(directory, HELPER_APPROVAL).await;
-    let nodes = [&coordinators, &workers[..2]].concat();
-    kill_nodes(&cluster, &nodes);
-    start_nodes(&cluster, &nodes);
-    wait_for_helper_workers(&cluster, 4).await;
-    tokio::time::sleep(RECORD_DELAY).await;
-    assert_eq!(wait_for_helper_workers(&cluster, 4).await.changes.deferral_reason, None);
-    assert_approval_publishes(directory, &cluster).await;
-}
-
-#[tokio::test]
-async fn a_withdrawal_needs_the_witnesses_of_an_earlier_approval_until_that_is_withdrawn_or_void() {
-    for repeats_withdrawal in [true, false] {
-        let (directory, cluster) = start_cluster_with_four_workers().await;
-        let (directory, [_, workers]) = (directory.path(), list_helper_nodes(&cluster));
-        let (witnesses, others) = workers.split_at(2);
-        kill_nodes(&cluster, others);
-        wait_for_helper_workers(&cluster, 2).await;
-        run_duet(directory, HELPER_APPROVAL).await;
-        start_nodes(&cluster, others);
-        wait_for_helper_workers(&cluster, 4).await;
-        kill_nodes(&cluster, witnesses);
-        assert_failure(directory, HELPER_WITHDRAWAL, "too few of the workers that stored the approval").await;
-        wait_for_helper_workers(&cluster, 2).await;
-        run_duet(directory, OTHER_HELPER_APPROVAL).await;
-        assert_failure(directory, HELPER_WITHDRAWAL, "too few of the workers that stored the approval").await;
-
-        start_nodes(&cluster, witnesses);
-        wait_for_helper_workers(&cluster, 4).await;
-        if repeats_withdrawal {
-            assert_failure(directory, HELPER_WITHDRAWAL, "no pending approval").await;
-        } else {
-            run_duet(directory, HELPER_APPROVAL).await;
-            assert_approval_publishes(directory, &cluster).await;
-        }
-        kill_nodes(&cluster, witnesses);
-        wait_for_helper_workers(&cluster, 2).await;
-        run_duet(directory, OTHER_HELPER_APPROVAL).await;
-        run_duet(directory, HELPER_WITHDRAWAL).await;
-    }
 }
 
 mod known_issues {

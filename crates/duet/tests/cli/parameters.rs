@@ -19,7 +19,11 @@ async fn values_in_force_are_refused_while_another_change_would_replace_them() {
 
     // The change waits behind this round, which is below its minimum size.
     Phones::open(path).upload().await.unwrap();
-    run_duet(path, &format_command(Party::Leader, "parameters --max-round-size 3")).await;
+    let output = run_duet(path, &format_command(Party::Leader, "parameters --min-round-size 1")).await;
+    assert!(output.contains("seals it with as few as 1. Both operators then see that small sum"), "{output}");
+    run_duet(path, &format_command(Party::Leader, "withdraw")).await;
+    let output = run_duet(path, &format_command(Party::Leader, "parameters --max-round-size 3")).await;
+    assert!(!output.contains("small sum"), "{output}");
     assert_failure(path, &keep_values, "run `duet withdraw` first").await;
     run_duet(path, &format_command(Party::Helper, "parameters --max-round-size 3")).await;
     let is_agreed =

@@ -11,7 +11,7 @@ use duet_ledger::{
 use duet_local::{NodeId, NodeRole};
 use duet_protocol::{DeviceId, MutableParameters, Party, Round, Signed, Version};
 use duet_server::api::{Cosign, StoreBlob, Submit};
-use duet_server::{Failure, PrimaryClient, Segment};
+use duet_server::{Admin, Failure, PrimaryClient, Segment};
 use duet_transport::{Role, RpcError, Side};
 use futures::future::join_all;
 use tokio::task::JoinHandle;
@@ -20,6 +20,10 @@ use crate::deviating_leader::{DeviatingLeader, assert_failure, list_submissions}
 use crate::support::{TIMEOUT, TestCluster, Upload, wait_until_ok};
 
 const HELPER_COORDINATOR: NodeId = NodeId { party: Party::Helper, role: NodeRole::Coordinator, index: 0 };
+const HELPER_WORKERS: [NodeId; 2] = [
+    NodeId { role: NodeRole::Worker, ..HELPER_COORDINATOR },
+    NodeId { role: NodeRole::Worker, index: 1, ..HELPER_COORDINATOR },
+];
 
 /// Stops the helper's coordinator, and leaves `upload` in the leader's pending block, in a segment that no worker has.
 /// Returns that segment, and the task that awaits the submission's result.
@@ -112,7 +116,7 @@ async fn propose_approved_change(leader: &DeviatingLeader) -> Ledger {
     let key = leader.cluster.load_secret(Party::Helper).derive_identity_key();
     let endorsement = Signed::new(&key, deployment.get_id(), endorsement);
     let admin = leader.cluster.nodes.get_admin(Party::Helper).unwrap();
-    admin.configure(Change::SetApproval(Some(approval.clone()))).await.unwrap();
+    admin.approve_change((*approval).clone()).await.unwrap();
     let agreement = Some(Box::new(Agreement { approval, endorsement }));
     ledger.apply(Command::Propose(BlockBody { agreement, ..BlockBody::default() })).unwrap();
     ledger
@@ -122,17 +126,15 @@ async fn propose_approved_change(leader: &DeviatingLeader) -> Ledger {
 async fn the_helper_signs_no_change_that_it_has_endorsed_and_withdrawn() {
     let (mut leader, _) = DeviatingLeader::start().await;
     let ledger = propose_approved_change(&leader).await;
-    leader.cluster.nodes.get_admin(Party::Helper).unwrap().configure(Change::SetApproval(None)).await.unwrap();
+    leader.cluster.nodes.get_admin(Party::Helper).unwrap().withdraw_approval().await.unwrap();
     assert_replacement(&mut leader, &ledger, Objection::Unapproved).await;
 }
 
-/// Makes `change` at the helper, and restores its coordinator to a time before that. Checks that it does not sign the pending
-/// block of `ledger` while its workers are stopped, and then starts them.
-async fn assert_wait_for_workers(leader: &DeviatingLeader, ledger: &Ledger, change: Change) {
+/// Runs `command` at the helper, and restores its coordinator to a time before that. Leaves its workers stopped.
+async fn restore_helper(leader: &DeviatingLeader, command: impl AsyncFnOnce(&Admin) -> anyhow::Result<()>) {
     let nodes = &leader.cluster.nodes;
     let (admin, directory) =
         (nodes.get_admin(Party::Helper).unwrap(), &nodes.get_node(HELPER_COORDINATOR).unwrap().data_directory);
-    let workers = [0, 1].map(|index| NodeId { party: Party::Helper, role: NodeRole::Worker, index });
     let wait_for_worker_count = async |expected| {
         wait_until_ok(async || {
             ensure!(admin.get_ledger_status().await?.workers.len() == expected, "the worker count is not {expected}");
@@ -144,24 +146,20 @@ async fn assert_wait_for_workers(leader: &DeviatingLeader, ledger: &Ledger, chan
     nodes.pause(HELPER_COORDINATOR).unwrap();
     assert!(std::process::Command::new("cp").arg("-r").args([directory, &backup]).status().unwrap().success());
     nodes.resume(HELPER_COORDINATOR).unwrap();
-    wait_for_worker_count(workers.len()).await;
-    admin.configure(change).await.unwrap();
-    workers.iter().chain([&HELPER_COORDINATOR]).for_each(|id| nodes.kill(*id).unwrap());
+    wait_for_worker_count(HELPER_WORKERS.len()).await;
+    command(&admin).await.unwrap();
+    HELPER_WORKERS.iter().chain([&HELPER_COORDINATOR]).for_each(|id| nodes.kill(*id).unwrap());
     std::fs::remove_dir_all(directory).unwrap();
     std::fs::rename(backup, directory).unwrap();
     nodes.start(HELPER_COORDINATOR).unwrap();
     wait_for_worker_count(0).await;
-    let request = Cosign { proposal: ledger.get_pending().unwrap().0.clone() };
-    assert_failure(leader.call_primary(request.clone()).await, "once its workers have registered");
-    workers.iter().for_each(|id| nodes.start(*id).unwrap());
-    _ = wait_until_ok(async || leader.call_primary(request.clone()).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_helper_signs_no_change_before_its_workers_show_the_withdrawal() {
+async fn a_restored_helper_signs_no_change_that_it_has_withdrawn() {
     let (mut leader, _) = DeviatingLeader::start().await;
     let ledger = propose_approved_change(&leader).await;
-    assert_wait_for_workers(&leader, &ledger, Change::SetApproval(None)).await;
+    restore_helper(&leader, Admin::withdraw_approval).await;
     assert_replacement(&mut leader, &ledger, Objection::Unapproved).await;
 }
 
@@ -169,7 +167,11 @@ async fn a_restored_helper_signs_no_change_before_its_workers_show_the_withdrawa
 async fn a_restored_helper_seals_no_round_before_its_workers_show_the_pause() {
     let (mut leader, _) = DeviatingLeader::start().await;
     let (ledger, _) = leader.propose_block(Vec::new());
-    assert_wait_for_workers(&leader, &ledger, Change::SetPaused(true)).await;
+    restore_helper(&leader, async |admin| admin.configure(Change::SetPaused(true)).await).await;
+    let request = Cosign { proposal: ledger.get_pending().unwrap().0.clone() };
+    assert_failure(leader.call_primary(request.clone()).await, "once its workers have registered");
+    HELPER_WORKERS.iter().for_each(|id| leader.cluster.nodes.start(*id).unwrap());
+    _ = wait_until_ok(async || leader.call_primary(request.clone()).await).await;
     assert_replacement(&mut leader, &ledger, Objection::Paused).await;
 }
 
@@ -190,10 +192,9 @@ async fn of_concurrent_commands_that_exclude_each_other_only_one_succeeds() {
         .map(|worker| Change::SetDraining { address: worker.info.address.clone(), is_draining: true });
     let approvals = (3..20).map(|max_round_size| {
         let change = CosignedChange::SetParameters(MutableParameters { max_round_size, ..status.changes.parameters });
-        Change::SetApproval(Some(Arc::new(Approval { sequence_number: 0, change })))
+        admin.approve_change(Approval { sequence_number: 0, change })
     });
-    for changes in [Vec::from_iter(drains), Vec::from_iter(approvals)] {
-        let results = join_all(changes.into_iter().map(|change| admin.configure(change))).await;
+    for results in [join_all(drains.map(|change| admin.configure(change))).await, join_all(approvals).await] {
         assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1, "{results:?}");
     }
 }

@@ -100,7 +100,7 @@ impl Ingest {
             return Ok(());
         }
         let block = self.recorder.find_latest_block(block);
-        let request = StoreLedgerRecord { record: Arc::new(create_record(block)), witness_receipt: None };
+        let request = StoreLedgerRecord { record: Arc::new(create_record(block)) };
         let (copy_count, mut holders) = (self.view.get_status()?.copy_count as usize, Vec::new());
         while holders.len() + 1 < copy_count {
             let candidates = self.network.list_replica_targets(&holders, |_| true);

@@ -29,6 +29,7 @@ use self::damage::MARKER_PREFIX;
 use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent, is_process_error};
 use super::hang::HangDetector;
 use super::timer::OperationTimer;
+use crate::legacy::LEDGER_RECORD_V1_FILE;
 use crate::record_page::RecordPage;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
@@ -63,6 +64,7 @@ pub(crate) struct BlobStore {
     disk: Box<dyn Disk>,
     /// The release records that the directory held when it was opened.
     release_files: Vec<String>,
+    has_ledger_record_v1: bool,
     /// The pages of old records that it held then.
     record_pages: BTreeSet<RecordPage>,
     timer: OperationTimer,
@@ -111,6 +113,7 @@ impl BlobStore {
     ) -> Result<Self> {
         let (mut inventory, mut release_files) = (Inventory::default(), Vec::new());
         let (mut markers, mut record_pages) = (BTreeMap::new(), BTreeSet::new());
+        let mut has_ledger_record_v1 = false;
         for (name, size_bytes) in disk.list_files().context("cannot list the stored blobs")? {
             match parse_name(&name) {
                 Some(id) => inventory.insert(id, size_bytes, false),
@@ -119,6 +122,7 @@ impl BlobStore {
                 }
                 None if name.starts_with(RELEASE_FILE_PREFIX) => release_files.push(name),
                 None if let Some(page) = parse_page_name(&name) => _ = record_pages.insert(page),
+                None if name == LEDGER_RECORD_V1_FILE => has_ledger_record_v1 = true,
                 None if name == LEDGER_RECORD_FILE || name == MODEL_RECORD_FILE => {}
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
@@ -132,6 +136,7 @@ impl BlobStore {
             worker,
             disk,
             release_files,
+            has_ledger_record_v1,
             record_pages,
             timer,
             hang_detector: HangDetector::default(),
@@ -155,6 +160,10 @@ impl BlobStore {
 
     pub(crate) fn get_release_files(&self) -> &[String] {
         &self.release_files
+    }
+
+    pub(crate) fn has_ledger_record_v1(&self) -> bool {
+        self.has_ledger_record_v1
     }
 
     pub(crate) fn get_record_pages(&self) -> &BTreeSet<RecordPage> {

@@ -1,7 +1,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use duet_control::{DiskId, LedgerRecord};
+use duet_control::LedgerRecord;
 use duet_protocol::{Digest, Parameters};
 use futures::future::{BoxFuture, join_all};
 use rustix::io::Errno;
@@ -354,7 +354,6 @@ async fn no_read_error_discards_the_ledger_record() {
     let store = open_faulty_store(&disk, 0);
     let mut record = LedgerRecord::default();
     record.settings.is_paused = true;
-    let record = (record, DiskId(7), None);
     let content = borsh::to_vec(&record).unwrap();
     disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &hash_bytes(&content).0].concat().into());
     for errno in (1..=133).map(Errno::from_raw_os_error).filter(|errno| *errno != Errno::NOENT) {
@@ -363,17 +362,28 @@ async fn no_read_error_discards_the_ledger_record() {
             tokio::time::sleep(Duration::from_secs(10)).await;
             *disk.read_error.lock() = None;
         };
-        assert_eq!(tokio::join!(read_record(&store), end_fault).0.unwrap().as_ref(), Some(&record), "{errno:?}");
+        assert_eq!(tokio::join!(read_record(&store), end_fault).0, record, "{errno:?}");
     }
     disk.files.lock().insert(LEDGER_RECORD_FILE.into(), [&content[..], &[0; 32]].concat().into());
-    assert!(read_record(&store).await.is_err());
+    assert_eq!(read_record(&store).await, LedgerRecord::default());
+}
+
+#[tokio::test]
+async fn a_ledger_record_of_0_4_0_keeps_its_blocks_and_its_settings() {
+    let disk = Arc::<FaultyDisk>::default();
+    let bytes = include_bytes!("../../../../../duet-ledger/tests/recordings/ledger-record-v1");
+    disk.files.lock().insert(LEDGER_RECORD_V1_FILE.into(), bytes.to_vec().into());
+    let LedgerRecord { acked_blocks, settings } = read_record(&open_faulty_store(&disk, 0)).await;
+    assert_eq!(acked_blocks.get_latest().map(|block| block.height), Some(23));
+    assert!(settings.get_pause_id().is_some() && settings.draining_addresses.contains("a"), "{settings:?}");
+    assert_eq!((settings.sealing_key_id.0, settings.first_key_expiry.0), ([1; 16], 7));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_ledger_record_is_not_absent_while_its_volume_is_detached() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path(), None).unwrap();
-    assert_eq!(read_record(&store).await.unwrap(), None);
+    assert_eq!(read_record(&store).await, LedgerRecord::default());
     fs::rename(get_blob_directory(directory.path()), directory.path().join("detached")).unwrap();
     tokio::time::timeout(Duration::from_secs(10), read_record(&store)).await.unwrap_err();
 }
