@@ -95,6 +95,8 @@ class Update:
     is_hostile: bool = False
     # Any other operator update is a reversal by the guard.
     is_restore: bool = False
+    # The upload has impossible values in a few rows, which the range check may miss.
+    is_forged: bool = False
 
 
 @dataclass
@@ -125,7 +127,7 @@ class History:
             rows = values[event["offset"] :][: len(row_indices)]
             if len(rows) < len(row_indices):
                 raise ValueError(f"updates.bin ends within the rows at offset={event['offset']}")
-            flags = event["malformed"], *(event.get(key, False) for key in ("incomplete", "hostile", "restore"))
+            flags = event["malformed"], *(event.get(key, False) for key in ("incomplete", "hostile", "restore", "forged"))
             self.updates.append(Update(event["upload_id"], event["phone"], row_indices, rows, *flags))
             return
         margin_us = -clock_error_us if event["type"] == "fault" else clock_error_us

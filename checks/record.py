@@ -37,6 +37,10 @@ class Record:
     # The longest time for which uploads may wait without any ack while no fault hits a whole operator.
     max_stall_seconds: float = math.inf
 
+    def has_range_check(self) -> bool:
+        """Returns whether the deployment has a built-in rule, and so a range check and a guard."""
+        return self.report["update_source"] in ("rule", "ranking")
+
     @cached_property
     def updates(self) -> dict[str, Update]:
         return {update.upload_id: update for update in self.history.updates}

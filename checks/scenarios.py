@@ -32,8 +32,8 @@ PRIVATE: Table = {
     "differential_privacy": {"noise_multiplier": 1.5, "max_session_count": 1000},
     "phones": UNRELIABLE_PHONES | {"malformed": 0.0},
 }
-# About every second round has a hostile upload, which the next round reverses.
-HOSTILE: Table = RULE | {"phones": UNRELIABLE_PHONES | {"hostile_values": 0.004}}
+# About every second round rejects a hostile upload, and as many list a forged one, which the next round reverses.
+HOSTILE: Table = RULE | {"phones": UNRELIABLE_PHONES | {"hostile_values": 0.004, "forged_values": 0.006}}
 # Workers either serve or evaluate, and sum in two stages. Every worker owns a shard.
 ROLE_CLUSTER: Table = {"workers_per_operator": 12, "min_workers_for_roles": 8}
 ROLE_CATALOG_ROWS = 30000

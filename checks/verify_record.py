@@ -24,6 +24,7 @@ def count_evidence(record: Record) -> dict[str, float]:
         "acked_uploads": len({ack.upload_id for ack in record.list_acks()}),
         "invalid_uploads": sum(update.is_malformed or update.is_incomplete for update in history.updates),
         "hostile_uploads": sum(update.is_hostile for update in history.updates),
+        "forged_uploads": sum(update.is_forged for update in history.updates),
         "expired_uploads": len({attempt.upload_id for attempt in history.attempts if attempt.code == "expired"}),
         "operator_updates": sum(update.phone is None for update in history.updates),
         "fetches": len(history.fetches),

@@ -11,6 +11,7 @@ CHECKS: list[Callable[[Record], Iterator[str]]] = [
     uploads.check_acks_are_applied_once,
     uploads.check_listed_uploads_are_valid,
     uploads.check_valid_uploads_are_not_rejected,
+    uploads.check_hostile_uploads_are_rejected,
     uploads.check_round_membership,
     uploads.check_sealed_rounds_stay_sealed,
     versions.check_operators_agree,
@@ -25,7 +26,7 @@ CHECKS: list[Callable[[Record], Iterator[str]]] = [
     availability.check_no_operator_publishes_alone,
     availability.check_acks_resume,
     operator_updates.check_reversals_are_exact,
-    operator_updates.check_hostile_values_are_reversed,
+    operator_updates.check_forged_values_are_reversed,
     operator_updates.check_restores_are_exact,
 ]
 

@@ -1,4 +1,4 @@
-"""The plausibility guard reverses a row's round only if it has hostile values, and a restore brings back earlier rows."""
+"""The plausibility guard reverses a row's round only if it has forged values, and a restore brings back earlier rows."""
 
 from collections.abc import Iterator
 
@@ -7,49 +7,62 @@ import numpy as np
 from history import RowIndices, Rows, Update
 from record import Record
 
+COUNT_LANE = 65
+# What the rating rule adds to the count in the divisor of each lane before it.
+PRIORS = np.array([128] * 64 + [5])
+SATURATION = 2**29
+
 
 def check_reversals_are_exact(record: Record) -> Iterator[str]:
-    """A reversal has only rows of the preceding round's hostile uploads, and cancels that round and no other."""
+    """A reversal has only rows of the preceding round's forged uploads, and cancels that round and no other."""
     for round_index in record.listed_updates:
-        hostile_rows = list_hostile_rows(record.listed_updates.get(round_index - 1, []))
+        forged_rows = list_forged_rows(record.listed_updates.get(round_index - 1, []))
         for update in list_reversals(record, round_index):
             description, rows = f"reversal {update.upload_id} in round {round_index}", update.row_indices
-            if not (has_guard(record) and hostile_rows.issuperset(rows.tolist())):
-                yield f"{description} has a row that no hostile upload of the preceding, guarded round had"
+            if not (record.has_range_check() and forged_rows.issuperset(rows.tolist())):
+                yield f"{description} has a row that no forged upload of the preceding, guarded round had"
                 continue
             expected, actual = (compute_base_rows(record, index, rows) for index in (round_index - 1, round_index))
             if (wrong_rows := rows[(expected != actual).any(axis=1)]).size:
                 yield f"{description} does not cancel exactly one round in {wrong_rows.size} rows: {wrong_rows[:5]}"
 
 
-def check_hostile_values_are_reversed(record: Record) -> Iterator[str]:
-    """In a guarded deployment, the round after a hostile upload has a reversal for each of its rows."""
+def check_forged_values_are_reversed(record: Record) -> Iterator[str]:
+    """In a guarded deployment, the round after a forged upload has a reversal for each of its rows."""
     for round_index, updates in record.listed_updates.items():
-        if not has_guard(record) or round_index + 1 not in record.listed_updates:
+        if not record.has_range_check() or round_index + 1 not in record.listed_updates:
             continue
-        rows = list_hostile_rows(updates)
+        rows = list_forged_rows(updates)
         for update in list_reversals(record, round_index + 1):
             rows.difference_update(update.row_indices.tolist())
         if rows:
-            yield f"{len(rows)} rows keep the hostile values of round {round_index}, first {sorted(rows)[:5]}"
+            yield f"{len(rows)} rows keep the forged values of round {round_index}, first {sorted(rows)[:5]}"
 
 
 def check_restores_are_exact(record: Record) -> Iterator[str]:
-    """After a restore, all its rows are those of one earlier version."""
+    """After a restore, all its rows are those of one earlier version, or all are rescaled from those."""
     models = record.leader.models
     for round_index, updates in record.listed_updates.items():
         for rows in (update.row_indices for update in updates if update.is_restore):
-            sources = (models[version][rows] for version in models if version <= round_index)
-            if not any(np.array_equal(source, models[round_index + 1][rows]) for source in sources):
+            candidates = [models[version][rows] for version in models if version <= round_index]
+            if record.report["update_source"] == "rule":
+                current = compute_base_rows(record, round_index, rows)
+                candidates += [rescale_rows(source, current) for source in candidates]
+            if not any(np.array_equal(candidate, models[round_index + 1][rows]) for candidate in candidates):
                 yield f"the rows that round {round_index} restored are those of no earlier version"
 
 
-def has_guard(record: Record) -> bool:
-    return bool(record.report["update_source"] == "rule")
+def rescale_rows(source: Rows, current: Rows) -> Rows:
+    """Returns rows with the counts of `current`, whose sums over their weights are those of `source`."""
+    old_weights, new_weights = (rows[:, [COUNT_LANE]].astype(np.int64).clip(0) + PRIORS for rows in (source, current))
+    sums, result = source[:, :COUNT_LANE].astype(np.int64), current.copy()
+    magnitudes = (2 * np.abs(sums) * new_weights + old_weights) // (2 * old_weights)
+    result[:, :COUNT_LANE] = np.sign(sums) * np.minimum(magnitudes, np.abs(sums).clip(SATURATION))
+    return result
 
 
-def list_hostile_rows(updates: list[Update]) -> set[int]:
-    return {row for update in updates if update.is_hostile for row in update.row_indices.tolist()}
+def list_forged_rows(updates: list[Update]) -> set[int]:
+    return {row for update in updates if update.is_forged for row in update.row_indices.tolist()}
 
 
 def list_reversals(record: Record, round_index: int) -> list[Update]:

@@ -59,12 +59,22 @@ def check_listed_uploads_are_valid(record: Record) -> Iterator[str]:
 
 
 def check_valid_uploads_are_not_rejected(record: Record) -> Iterator[str]:
-    """A fault costs only time, so a valid upload is rejected for no reason but its age."""
+    """A fault costs only time, so a valid upload is rejected for no reason but its age, and other values for their range."""
     for attempt in record.history.attempts:
         update = record.updates.get(attempt.upload_id)
-        is_valid = update is not None and not update.is_malformed and not update.is_incomplete
-        if is_valid and attempt.result == "rejected" and attempt.code != "expired":
-            yield f"the valid upload {attempt.upload_id} was rejected with code={attempt.code}"
+        if update is None or update.is_malformed or update.is_incomplete or attempt.result != "rejected":
+            continue
+        is_out_of_range = record.has_range_check() and (update.is_hostile or update.is_forged)
+        if attempt.code not in (("expired", "out_of_range") if is_out_of_range else ("expired",)):
+            yield f"the well-formed upload {attempt.upload_id} was rejected with code={attempt.code}"
+
+
+def check_hostile_uploads_are_rejected(record: Record) -> Iterator[str]:
+    """Under a built-in rule, no list has an upload with hostile values."""
+    for round_index, updates in record.listed_updates.items():
+        for update in updates:
+            if update.is_hostile and record.has_range_check():
+                yield f"upload {update.upload_id} in round {round_index} has hostile values"
 
 
 def check_round_membership(record: Record) -> Iterator[str]:

@@ -58,12 +58,12 @@ def set_noise(record: Record, seeds: list[int], deviation: float) -> None:
 
 
 def add_reversal(record: Record) -> tuple[Update, Update]:
-    """Adds a hostile upload to round 2 and its correct reversal to round 3, and returns both."""
+    """Adds a forged upload to round 2 and its correct reversal to round 3, and returns both."""
     record.report |= {"update_source": "rule", "phones_per_round": 41, "published_updates": 161}
     row_indices, models = np.array([ROW_INDEX], dtype=np.uint32), record.leader.models
-    hostile = Update("aa", 10**6, row_indices, np.zeros((1, LANE_COUNT), dtype=np.int32), is_hostile=True)
+    forged = Update("aa", 10**6, row_indices, np.zeros((1, LANE_COUNT), dtype=np.int32), is_forged=True)
     reversal = Update("bb", None, row_indices, (models[2] - models[3])[row_indices])
-    record.history.updates += [hostile, reversal]
+    record.history.updates += [forged, reversal]
     record.history.fetches.append(replace(record.history.fetches[0], phone=10**6))
     record.history.attempts.append(Attempt(0, 1, "aa", "unknown"))
     append_to_lists(record, "aa", 2)
@@ -71,7 +71,7 @@ def add_reversal(record: Record) -> tuple[Update, Update]:
     for publications in (record.leader, record.helper):
         add_to_last_version(publications.models, slice(None), reversal.values[0])
     record.served[4] = models[4]
-    return hostile, reversal
+    return forged, reversal
 
 
 @detected_by("check_history_is_complete")
@@ -294,19 +294,19 @@ def refuse_upload_for_an_hour(record: Record) -> None:
 
 @detected_by("check_reversals_are_exact")
 def reverse_honest_round(record: Record) -> None:
-    add_reversal(record)[0].is_hostile = False
+    add_reversal(record)[0].is_forged = False
 
 
 @detected_by("check_reversals_are_exact")
-def reverse_honest_round_after_hostile_one(record: Record) -> None:
-    hostile, _ = add_reversal(record)
+def reverse_honest_round_after_forged_one(record: Record) -> None:
+    forged, _ = add_reversal(record)
     for publications in (record.leader, record.helper):
-        publications.lists[2].remove(hostile.upload_id)
-    append_to_lists(record, hostile.upload_id, 1)
+        publications.lists[2].remove(forged.upload_id)
+    append_to_lists(record, forged.upload_id, 1)
 
 
 @detected_by("check_reversals_are_exact")
-def reverse_honest_round_before_hostile_one(record: Record) -> None:
+def reverse_honest_round_before_forged_one(record: Record) -> None:
     _, reversal = add_reversal(record)
     models = record.leader.models
     earlier_change = (models[2] - models[1])[ROW_INDEX]
@@ -319,9 +319,14 @@ def reverse_inexactly(record: Record) -> None:
     add_reversal(record)[1].values[0, 5] += 2**20
 
 
-@detected_by("check_hostile_values_are_reversed")
-def keep_one_hostile_row(record: Record) -> None:
+@detected_by("check_forged_values_are_reversed")
+def keep_one_forged_row(record: Record) -> None:
     add_reversal(record)[0].row_indices = np.array([ROW_INDEX + 1], dtype=np.uint32)
+
+
+@detected_by("check_hostile_uploads_are_rejected")
+def list_hostile_upload(record: Record) -> None:
+    add_reversal(record)[0].is_hostile = True
 
 
 @detected_by("check_restores_are_exact")

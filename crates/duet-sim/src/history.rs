@@ -68,13 +68,24 @@ pub(crate) struct Upload {
     pub kind: UploadKind,
 }
 
-/// Only a valid upload may be acked or listed.
+/// What the operators must make of an upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum UploadKind {
     Valid,
     Malformed,
     Truncated,
     OneSided,
+    /// The range check must reject it.
+    OutOfRange,
+    /// It has impossible values in a few rows. The range check rejects it only if it covers one of them.
+    Forged,
+}
+
+impl UploadKind {
+    /// Returns whether such an upload may be acked and listed.
+    pub fn may_be_listed(self) -> bool {
+        matches!(self, Self::Valid | Self::Forged)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

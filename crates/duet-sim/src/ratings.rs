@@ -3,7 +3,7 @@
 use duet_model::{MAX_RATING_COUNT, Rating};
 use duet_protocol::Round;
 use itertools::Itertools;
-use rand::seq::{SliceRandom, index};
+use rand::seq::{IndexedRandom, SliceRandom, index};
 use rand::{Rng, RngExt};
 use rand_distr::Zipf;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -60,6 +60,11 @@ impl RatingGenerator {
     /// Returns the `count` most popular rows, in ascending order.
     pub fn list_popular_rows(&self, count: usize) -> Vec<u32> {
         self.rows_by_rank.iter().copied().take(count).sorted_unstable().collect()
+    }
+
+    /// Draws up to `count` distinct rows from the less popular half of the catalog.
+    pub fn draw_unpopular_rows(&self, count: usize, rng: &mut impl Rng) -> Vec<u32> {
+        self.rows_by_rank[self.rows_by_rank.len() / 2..].sample(rng, count).copied().sorted_unstable().collect()
     }
 
     fn list_new_hits(&self, round: Round) -> impl Iterator<Item = u32> {

@@ -55,6 +55,7 @@ enum Line<'a> {
         malformed: bool,
         incomplete: bool,
         hostile: bool,
+        forged: bool,
         restore: bool,
     },
     Attempt {
@@ -132,6 +133,7 @@ impl HistoryWriter {
             malformed,
             incomplete,
             hostile,
+            forged: false,
             restore,
         })?;
         self.flush()
@@ -148,6 +150,7 @@ impl HistoryWriter {
             malformed,
             incomplete,
             hostile,
+            forged: upload.kind == UploadKind::Forged,
             restore: false,
         })
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_config::PARTIES;
+use duet_model::{Rescaling, Rule, Settings};
 use duet_protocol::{Party, Version};
 use duet_server::{Admin, Restore};
 use futures::future::join_all;
@@ -19,8 +20,11 @@ const ROW_STRIDE: u64 = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Undoes `round_count` rounds for some rows, again and again until `is_load_complete`. Returns the number of restores.
+///
+/// Under the rating rule without noise, every other restore keeps the counts.
 pub(crate) async fn run_restores(
     round_count: Option<NonZeroU32>,
+    settings: &Settings,
     operators: &Operators,
     recorder: &Recorder,
     is_load_complete: &watch::Sender<bool>,
@@ -36,7 +40,10 @@ pub(crate) async fn run_restores(
         }
         let rows = retry_request(|| leader.download_model(source)).await?;
         let is_restored = |index| (u64::from(index) + restore_count).is_multiple_of(ROW_STRIDE);
-        let restore = leader.prepare_restore(|index| is_restored(index).then(|| rows[index as usize]))?;
+        let keeps_counts = settings.rule == Rule::BuiltIn && settings.noise.is_none() && restore_count % 2 == 0;
+        let rescaling = keeps_counts.then(|| Rescaling::from_settings(settings));
+        let restore =
+            leader.prepare_rescaled_restore(rescaling, |index| is_restored(index).then(|| rows[index as usize]))?;
         join_all(PARTIES.map(|party| complete_restore(operators.get_admin(party), restore_count, &restore))).await;
         restore_count += 1;
     }

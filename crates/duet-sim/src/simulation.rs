@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow};
 use duet_config::PARTIES;
 use duet_local::{LocalCluster, LocalOptions, NodeUsage, TemporaryDirectory};
+use duet_model::Rule;
 use duet_protocol::{Parameters, Round, Version};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -82,8 +83,14 @@ fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, direc
     parameters.options.retained_models = Some(RETAINED_VERSION_COUNT);
     parameters.options.retained_lists = Some(RETAINED_VERSION_COUNT);
     parameters.learning.noise = scenario.differential_privacy.clone();
-    if scenario.updates.source != UpdateSource::Rule {
-        parameters.learning.rule = duet_model::Rule::AppSupplied;
+    parameters.learning.rule = match scenario.updates.source {
+        UpdateSource::Rule => parameters.learning.rule,
+        UpdateSource::Ranking => Rule::Ranking,
+        UpdateSource::Uniform | UpdateSource::Gaussian => Rule::AppSupplied,
+    };
+    if scenario.phones.forged_values > 0.0 {
+        // By default a small catalog has no unchecked rows, and so no reversals.
+        parameters.options.checks_every_row = Some(false);
     }
     let defaults = LocalOptions::new(&options.node_program, directory, parameters);
     LocalOptions {
@@ -147,7 +154,13 @@ async fn run_scenario(
     let run_rounds = async {
         let is_load_complete = watch::Sender::new(false);
         let run_load = async { load.run(None).await.map(|_| is_load_complete.send_replace(true)) };
-        let restores = run_restores(scenario.rounds_per_restore, &operators, &recorder, &is_load_complete);
+        let restores = run_restores(
+            scenario.rounds_per_restore,
+            &cluster.get_deployment().get_parameters().learning,
+            &operators,
+            &recorder,
+            &is_load_complete,
+        );
         let (_, restore_count) = tokio::try_join!(run_load, restores)?;
         injector.wait_until_fired().await;
         operators.finish_round(recorder.get_last_acked_round().context("no upload was acked")?, &recorder).await;

@@ -39,7 +39,7 @@ pub(super) fn check_validity(evidence: &Evidence) -> Vec<String> {
     let check = |(id, round)| {
         let defect = match indices.get(&id).map(|&index| (index, history.uploads[index].kind)) {
             None => "no phone recorded it".into(),
-            Some((_, kind)) if kind != UploadKind::Valid => format!("it is {kind:?}"),
+            Some((_, kind)) if !kind.may_be_listed() => format!("it is {kind:?}"),
             Some((index, _)) if is_rejected[index] => "it was rejected".into(),
             Some((index, _)) if !may_be_committed[index] => "it was only ever refused".into(),
             Some(_) => return None,
@@ -49,13 +49,20 @@ pub(super) fn check_validity(evidence: &Evidence) -> Vec<String> {
     evidence.list_entries().filter_map(check).collect()
 }
 
-/// Expiry is the only reason to reject a valid upload.
+/// Expiry is the only reason to reject a valid upload, and a rejection for values names that cause.
 pub(super) fn check_rejections(evidence: &Evidence) -> Vec<String> {
     let check = |attempt: &crate::history::Attempt| {
         let upload = &evidence.history.uploads[attempt.upload_index];
         let AttemptResult::Rejected(code) = attempt.result else { return None };
-        let is_wrong = upload.kind == UploadKind::Valid && code != Some(ErrorCode::Expired);
-        is_wrong.then(|| format!("the valid upload {} was rejected with {code:?}", upload.id))
+        let description = match (upload.kind, code) {
+            (_, Some(ErrorCode::Expired)) => return None,
+            (UploadKind::Valid, _) => "valid",
+            (UploadKind::OutOfRange | UploadKind::Forged, code) if code != Some(ErrorCode::OutOfRange) => {
+                "out-of-range"
+            }
+            _ => return None,
+        };
+        Some(format!("the {description} upload {} was rejected with {code:?}", upload.id))
     };
     evidence.history.attempts.iter().filter_map(check).collect()
 }

@@ -125,11 +125,11 @@ pub(super) fn restore_ids(uploads: &mut [Upload], listed_ids: &[UploadId]) {
     }
 }
 
-/// An upload that is not valid needs no fingerprint, because it must be in no list.
+/// An upload that must be in no list needs no fingerprint.
 fn sum_fingerprints(history: &History) -> BTreeMap<usize, Fingerprint> {
     let rounds: HashMap<_, _> = history.list_acks().map(|(attempt, round)| (attempt.upload_index, round)).collect();
     let (mut first_indices, mut sums) = (HashMap::new(), BTreeMap::new());
-    for (index, upload) in history.uploads.iter().enumerate().filter(|(_, upload)| upload.kind == UploadKind::Valid) {
+    for (index, upload) in history.uploads.iter().enumerate().filter(|(_, upload)| upload.kind.may_be_listed()) {
         let sum_index = rounds.get(&index).map_or(index, |round| *first_indices.entry(round).or_insert(index));
         let sum: &mut Fingerprint = sums.entry(sum_index).or_default();
         *sum = [*sum, upload.fingerprint].into_iter().sum();

@@ -186,7 +186,7 @@ impl Load {
                 arrival = arrivals.wait_for_arrival(), if can_start => {
                     let phone = population.take_phone(version, unassigned_count, &mut rng);
                     let plan = SessionPlan::draw(&self.scenario, self.estimate_round(unassigned_count), &mut rng);
-                    unassigned_count -= u64::from(plan.upload == Some(UploadKind::Valid));
+                    unassigned_count -= u64::from(plan.upload.is_some_and(UploadKind::may_be_listed));
                     sessions.spawn(self.clone().run_session(phone, plan, arrival));
                 }
                 _ = published_version.changed() => {}

@@ -44,7 +44,7 @@ impl SessionPlan {
             remainder -= fraction;
             remainder < 0.0
         });
-        Self {
+        let mut plan = Self {
             upload: ending.map_or(Some(UploadKind::Valid), |(_, upload)| upload),
             loses_ack: rng.random_bool(phones.lose_ack),
             is_duplicated: rng.random_bool(phones.duplicate),
@@ -55,13 +55,23 @@ impl SessionPlan {
             has_hostile_values: draw_if_possible(phones.hostile_values, rng),
             has_false_checksum: draw_if_possible(phones.false_checksum, rng),
             hit_round: (scenario.ratings.new_hit_count > 0 && rng.random_bool(HIT_FRACTION)).then_some(round),
+        };
+        let is_forged = draw_if_possible(phones.forged_values, rng);
+        if plan.upload == Some(UploadKind::Valid) && scenario.updates.source.has_range_check() {
+            if plan.has_hostile_values {
+                plan.upload = Some(UploadKind::OutOfRange);
+            } else if is_forged {
+                plan.upload = Some(UploadKind::Forged);
+            }
         }
+        plan
     }
 
     /// Returns whether the session's keys are those of the phone's own rows and the scenario's source of values.
     pub fn has_ordinary_keys(&self) -> bool {
-        let is_honest =
-            self.upload != Some(UploadKind::Malformed) && !self.has_hostile_values && !self.has_false_checksum;
+        let is_honest = !matches!(self.upload, Some(UploadKind::Malformed | UploadKind::Forged))
+            && !self.has_hostile_values
+            && !self.has_false_checksum;
         is_honest && self.hit_round.is_none()
     }
 }

@@ -25,7 +25,8 @@ const SESSION_TIMEOUT: Duration = Duration::from_hours(30 * 24);
 
 pub(super) enum SessionResult {
     Acked(IdlePhone, Round),
-    /// The planned upload expired or the phone gave up, so another session must replace it.
+    /// The planned upload was rejected, or the phone gave up or reached its device limit. The phone retires, and another
+    /// session must replace it.
     Failed,
     /// The plan had no valid upload, or the load was complete before the upload.
     EndedAsPlanned,
@@ -39,7 +40,7 @@ enum UploadInput {
 
 impl SessionResult {
     fn create_unacked(plan: SessionPlan) -> Self {
-        if plan.upload == Some(UploadKind::Valid) { Self::Failed } else { Self::EndedAsPlanned }
+        if plan.upload.is_some_and(UploadKind::may_be_listed) { Self::Failed } else { Self::EndedAsPlanned }
     }
 }
 
@@ -115,15 +116,17 @@ impl Load {
         };
         interceptor.set_upload_index(upload_index);
         let round = match kind {
-            UploadKind::Valid | UploadKind::Malformed => Box::pin(send_until_verdict(&mut phone, plan)).await?,
+            UploadKind::Valid | UploadKind::Malformed | UploadKind::OutOfRange | UploadKind::Forged => {
+                Box::pin(send_until_verdict(&mut phone, plan)).await?
+            }
             UploadKind::Truncated => Box::pin(self.send_truncated(&phone, &interceptor)).await.map(|()| None)?,
             UploadKind::OneSided => Box::pin(self.send_one_sided(&phone, plan, upload_index)).await.map(|()| None)?,
         };
         if let Some((permit, round)) = permit.zip(round) {
             permit.record_ack(round);
         }
-        Ok(match (kind, round) {
-            (UploadKind::Valid, Some(round)) => SessionResult::Acked(idle, round),
+        Ok(match round {
+            Some(round) if kind.may_be_listed() => SessionResult::Acked(idle, round),
             _ => SessionResult::create_unacked(plan),
         })
     }
@@ -172,7 +175,7 @@ impl Load {
     }
 }
 
-/// Sends the outbox, and returns the round of its ack, or `None` if it is rejected or the retries time out.
+/// Sends the outbox, and returns the round of its ack, or `None` if it is rejected or deferred, or the retries time out.
 async fn send_until_verdict(phone: &mut Phone, plan: SessionPlan) -> Result<Option<Round>> {
     if plan.is_duplicated {
         let (connection, token, request) = (phone.get_connection(), phone.get_token()?, get_outbox(phone).await?);

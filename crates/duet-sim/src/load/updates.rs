@@ -19,6 +19,10 @@ use crate::scenario::{UpdateSource, Updates};
 /// A Gaussian update has normal values in the embedding and the bias, and then two counts.
 const NORMAL_LANE_COUNT: usize = DIMENSION + 1;
 const COUNT_LANE_COUNT: usize = 2;
+/// The range check's secret sample misses this many rows 9 times in 10.
+const FORGED_ROW_COUNT: usize = 3;
+/// The deviation of the bias lane in a contribution of the ranking rule that has no signal, at the default unit.
+const RANKING_BIAS_DEVIATION: f64 = 3.0;
 
 impl Load {
     /// Fills the outbox, and returns the upload's ID and its plaintext.
@@ -37,6 +41,11 @@ impl Load {
             let (mut shares, _) = duet_dpf::generate_update(catalog, &rows, &mut rand::rng())?;
             duet_dpf::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
             return Ok((phone.prepare_shares(version, shares).await?, rows));
+        }
+        if plan.upload == Some(UploadKind::Forged) {
+            let row_indices = self.ratings.draw_unpopular_rows(FORGED_ROW_COUNT, &mut rng);
+            let rows = row_indices.into_iter().map(|index| (index, draw_forged_row(&mut rng))).collect();
+            return get_complete_rows(phone.prepare_rows(version, rows).await?);
         }
         if updates.source == UpdateSource::Rule && !plan.has_hostile_values {
             // A record holds only the rated rows of each fetch and update. Cover rows change no size and no server work.
@@ -78,11 +87,29 @@ fn falsify_checksum(lanes: Row, rng: &mut impl Rng) -> RowTotal {
     RowTotal { lanes, checksum: RowTotal::new(lanes).checksum ^ (rng.random::<u64>() | 1) }
 }
 
-/// Draws Gaussian or uniform values for each of `row_indices`.
+/// Draws values for each of `row_indices`, from any source but the SDK's rule.
 pub(super) fn draw_rows(updates: &Updates, row_indices: Vec<u32>, rng: &mut impl Rng) -> Vec<(u32, Row)> {
-    let is_gaussian = updates.source == UpdateSource::Gaussian;
-    let draw_row = |index| (index, if is_gaussian { draw_gaussian_row(updates, rng) } else { rng.random() });
-    row_indices.into_iter().map(draw_row).collect()
+    let mut draw_row = || match updates.source {
+        UpdateSource::Gaussian => draw_gaussian_row(updates, rng),
+        UpdateSource::Ranking => draw_ranking_row(rng),
+        UpdateSource::Uniform | UpdateSource::Rule => rng.random(),
+    };
+    row_indices.into_iter().map(|index| (index, draw_row())).collect()
+}
+
+/// Returns one contribution by its counts, which the range check tests in every row, with any embedding and bias.
+fn draw_forged_row(rng: &mut impl Rng) -> Row {
+    let mut row: Row = rng.random();
+    row[NORMAL_LANE_COUNT..].copy_from_slice(&[1, 1, 0]);
+    row
+}
+
+fn draw_ranking_row(rng: &mut impl Rng) -> Row {
+    let signs: u64 = rng.random();
+    let mut row: Row = std::array::from_fn(|lane| if signs >> (lane % DIMENSION) & 1 == 0 { -1 } else { 1 });
+    let bias = RANKING_BIAS_DEVIATION * rng.sample::<f64, _>(StandardNormal).clamp(-8.0, 8.0);
+    row[DIMENSION..].copy_from_slice(&[bias.round() as i32, 1, 1, 0]);
+    row
 }
 
 fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {
@@ -99,6 +126,8 @@ fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {
 
 #[cfg(test)]
 mod tests {
+    use duet_model::{Rule, Settings, UploadLimits};
+
     use super::*;
     use crate::random::{Stream, create_rng};
 
@@ -113,6 +142,15 @@ mod tests {
                 |power| rows.iter().map(|row| f64::from(row[lane] + 3).powi(power)).sum::<f64>() / 20_000.0;
             assert!(get_moment(1).abs() < 0.2 && (get_moment(2).sqrt() - 7.0).abs() < 0.2, "lane {lane}");
         }
+    }
+
+    #[test]
+    fn ranking_rows_are_unbiased_contributions_within_the_limits() {
+        let limits = UploadLimits::from_settings(&Settings { rule: Rule::Ranking, ..Settings::default() }).unwrap();
+        let mut rng = create_rng(1, Stream::Sessions, 0);
+        let rows = Vec::from_iter((0..10_000).map(|_| draw_ranking_row(&mut rng)));
+        assert!(rows.iter().all(|row| limits.contains_row(row) && !row[..DIMENSION].contains(&0)));
+        assert!((0..DIMENSION).all(|lane| rows.iter().map(|row| row[lane]).sum::<i32>().abs() < 500));
     }
 
     #[test]

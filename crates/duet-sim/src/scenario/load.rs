@@ -61,6 +61,15 @@ pub enum UpdateSource {
     Uniform,
     /// A rounded normal value in lanes 0 to 64, and 1 in lanes 65 and 66.
     Gaussian,
+    /// A contribution of the ranking rule that has no signal.
+    Ranking,
+}
+
+impl UpdateSource {
+    /// Returns whether the deployment has a built-in rule, and so a range check and a guard.
+    pub(crate) fn has_range_check(self) -> bool {
+        matches!(self, Self::Rule | Self::Ranking)
+    }
 }
 
 /// The arrival process of sessions.
@@ -109,6 +118,8 @@ pub struct Phones {
     pub malformed: f64,
     /// The keys are valid, and add any `i32` values to the most popular rows.
     pub hostile_values: f64,
+    /// The keys are valid, and add any embedding and bias to a few unpopular rows.
+    pub forged_values: f64,
     /// The keys are valid, and the checksum of each row is false.
     pub false_checksum: f64,
     /// The wait between fetch and upload.
@@ -155,7 +166,7 @@ impl Arrival {
 impl Phones {
     /// Returns whether every update comes from the scenario's source, as the differential-privacy mode requires.
     pub(super) fn are_honest(&self) -> bool {
-        self.malformed + self.hostile_values == 0.0
+        self.malformed + self.hostile_values + self.forged_values == 0.0
     }
 
     /// Returns the wait between fetch and upload.
@@ -173,14 +184,24 @@ impl Phones {
             ("phones.late", self.late),
             ("phones.malformed", self.malformed),
             ("phones.hostile_values", self.hostile_values),
+            ("phones.forged_values", self.forged_values),
             ("phones.false_checksum", self.false_checksum),
         ] {
             check_range(key, fraction, 0.0, 1.0)?;
         }
         ensure!(
-            self.false_checksum == 0.0 || source != UpdateSource::Rule,
-            "phones.false_checksum={} requires an updates.source other than \"rule\"",
+            self.false_checksum == 0.0 || !source.has_range_check(),
+            "phones.false_checksum={} requires an updates.source other than \"rule\" and \"ranking\"",
             self.false_checksum
+        );
+        ensure!(
+            self.forged_values == 0.0 || source.has_range_check(),
+            "phones.forged_values={} requires the updates.source \"rule\" or \"ranking\"",
+            self.forged_values
+        );
+        ensure!(
+            self.hostile_values < 1.0 || !source.has_range_check(),
+            "phones.hostile_values is 1 and the range check rejects those uploads, so no upload would be acked"
         );
         let unacked = self.drop_after_fetch + self.drop_during_upload + self.one_sided + self.malformed;
         ensure!(

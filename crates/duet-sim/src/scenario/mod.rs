@@ -220,6 +220,8 @@ pub(crate) mod tests {
             ("[updates]\nlane_deviation = -1".into(), "lane_deviation=-1"),
             ("expect.cordoned = ['leader']".into(), "single workers"),
             ("expect.never_cordoned = ['helper.worker.4']".into(), "helper.worker.4"),
+            ("phones.hostile_values = 1.0".into(), "no upload would be acked"),
+            ("phones.forged_values = 0.1\nupdates.source = 'uniform'".into(), "phones.forged_values=0.1 requires"),
             (format!("phones.malformed = 0.1\n{NOISE_TABLE}"), "differential_privacy requires"),
             ("[arrival]\npattern = 'poisson'".into(), "rate_per_second=0"),
             ("[cluster]\nworkers_per_operator = 0".into(), "workers_per_operator"),

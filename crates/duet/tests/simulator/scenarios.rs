@@ -54,6 +54,7 @@ test_scenarios! {
     primary_inbound_cut,
     primary_starved,
     quorum_lost,
+    ranking_updates,
     role_outages,
     round_exceeds_disk,
     single_links,

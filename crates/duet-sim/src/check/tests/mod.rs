@@ -157,6 +157,7 @@ fn a_listed_upload_that_must_not_apply_is_found() {
     for (kind, result) in [
         (UploadKind::Malformed, AttemptResult::Unknown),
         (UploadKind::OneSided, AttemptResult::Unknown),
+        (UploadKind::OutOfRange, AttemptResult::Unknown),
         (UploadKind::Truncated, AttemptResult::Unknown),
         (UploadKind::Valid, AttemptResult::Refused(None)),
         (UploadKind::Valid, AttemptResult::Rejected(Some(ErrorCode::Expired))),
