@@ -2,16 +2,15 @@
 
 use crate::differential_privacy::SENSITIVITIES;
 use crate::row::get_max_increment;
-use crate::rule::{EMBEDDING_STEP, MAX_GRADIENT_NORM};
-use crate::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, MARK_LANE, Row, Rule, Settings, compute_rare_update_norm,
-};
+use crate::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, MARK_LANE, Row, Rule, Settings};
 
-/// The allowance, in units, for the row's own embedding, which a first contribution adds, and for the spread of the
-/// noise's norm. `journal/upload-limits.md` has the cost of other values.
-const NORM_ALLOWANCE: f32 = 1.5;
+/// The limit on the norm of an embedding's contribution under the rating rule, in units. What the range check admits is
+/// proportional to it, so it is below the norm of the noisiest contributions. `journal/upload-limits.md` has its cost.
+const MAX_NORM_UNITS: u32 = 8;
+/// The same with one round an epoch, in which phones add less noise.
+const SINGLE_ROUND_MAX_NORM_UNITS: u32 = 4;
 /// The largest typical norm of random rounding, in lane units: a deviation of 1/2 in each embedding lane.
-const ROUNDING_NORM: f32 = 4.0;
+const ROUNDING_NORM: u32 = 4;
 
 /// What each row of an upload satisfies under a built-in rule, in lane units. Its count lane is 0 or 1, and its spare
 /// lane is 0.
@@ -32,8 +31,6 @@ pub struct UploadLimits {
 
 impl UploadLimits {
     /// Returns the limits of an upload that was trained with `settings`, or `None` if the app supplies the rule.
-    ///
-    /// IEEE 754 defines every operation here exactly, so phones and operators agree on all platforms.
     pub fn from_settings(settings: &Settings) -> Option<Self> {
         let unit = settings.get_effective_unit();
         let max_lane = get_max_increment(unit).cast_unsigned();
@@ -42,10 +39,9 @@ impl UploadLimits {
             Rule::Ranking => (DIMENSION.isqrt() as u32, 1),
             Rule::BuiltIn if settings.noise.is_some() => (SENSITIVITIES[0] as u32, max_lane),
             Rule::BuiltIn => {
-                // A rare row with many raters gets the most noise, and a noiseless row the longest step.
-                let step_norm = compute_rare_update_norm(settings, u32::MAX).max(EMBEDDING_STEP * MAX_GRADIENT_NORM);
-                let norm = unit as f32 * (step_norm + NORM_ALLOWANCE);
-                ((norm * norm + ROUNDING_NORM * ROUNDING_NORM).sqrt().ceil() as u32, max_lane)
+                let unit_count =
+                    if settings.rounds_per_epoch == 1 { SINGLE_ROUND_MAX_NORM_UNITS } else { MAX_NORM_UNITS };
+                (((unit_count * unit).pow(2) + ROUNDING_NORM.pow(2)).isqrt() + 1, max_lane)
             }
         };
         Some(Self {
@@ -94,10 +90,10 @@ mod tests {
     fn limits_match_known_answers() {
         let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 10 });
         for (settings, expected) in [
-            (Settings::default(), [102, 31, 31, 1]),
-            (Settings { rounds_per_epoch: 1, ..Settings::default() }, [67, 31, 31, 1]),
-            (Settings { unit: 1, ..Settings::default() }, [14, 3, 3, 1]),
-            (Settings::create_with_max_unit(), [810, 255, 255, 1]),
+            (Settings::default(), [65, 31, 31, 1]),
+            (Settings { rounds_per_epoch: 1, ..Settings::default() }, [33, 31, 31, 1]),
+            (Settings { unit: 1, ..Settings::default() }, [9, 3, 3, 1]),
+            (Settings::create_with_max_unit(), [513, 255, 255, 1]),
             (Settings { rule: Rule::Ranking, ..Settings::default() }, [8, 1, 31, 1]),
             (Settings { noise, ..Settings::default() }, [640, 255, 255, 0]),
         ] {

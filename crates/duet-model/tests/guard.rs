@@ -130,7 +130,7 @@ fn only_an_app_supplied_rule_has_no_guard() {
 #[test]
 fn each_limit_fails_at_once_and_only_when_it_is_exceeded() {
     for (rule, options, max_norm) in
-        [(Rule::BuiltIn, LARGE_CATALOG, 102), (Rule::Ranking, LARGE_CATALOG, 8), (Rule::BuiltIn, UNCHECKED_ROUND, 248)]
+        [(Rule::BuiltIn, LARGE_CATALOG, 65), (Rule::Ranking, LARGE_CATALOG, 8), (Rule::BuiltIn, UNCHECKED_ROUND, 248)]
     {
         for (lanes, limit, step) in [
             (COUNT_LANE..COUNT_LANE + 1, -128, -1),
@@ -353,23 +353,6 @@ fn a_state_of_format_version_1_keeps_its_marks_and_loses_its_suspects() {
 #[test]
 fn a_state_of_another_format_version_is_refused() {
     assert!(GuardState::decode(&[4]).unwrap_err().to_string().contains("format version 4"));
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The operators see only the sum of a round, which does not determine its honest part.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the reversal has cancelled honest contributions")]
-    fn a_reversal_keeps_the_honest_contributions_of_its_round() {
-        let mut model = Model::create_steady();
-        let (honest_sum, mut sum, mut expected) = (create_sum(10, 1, 1), [1 << 20; LANE_COUNT], model.rows[0]);
-        add_lanes(&mut sum, &honest_sum);
-        add_lanes(&mut expected, &honest_sum);
-        model.list_failures(&[sum, ZERO]);
-        assert!(model.rows == [expected], "the reversal has cancelled honest contributions");
-    }
 }
 
 /// Returns a sum that is empty, plausible, near the limits or arbitrary.

@@ -1,7 +1,9 @@
 //! What the operators do with a round's sums, for a whole model in memory.
 
 use duet_dpf::serve_row;
-use duet_model::{Findings, Guard, GuardState, MARK_LANE, Row};
+use duet_model::{CheckPeriod, Findings, Guard, GuardOptions, GuardState, MARK_LANE, Row};
+use duet_protocol::Parameters;
+use rayon::prelude::*;
 
 /// One version of the model.
 #[derive(Clone)]
@@ -9,25 +11,67 @@ pub(crate) struct GuardedModel {
     pub rows: Vec<Row>,
     /// What the guard found in the round that produced this version.
     pub findings: Findings,
-    guard_state: GuardState,
+    /// The first row and the guard's state of each shard. Shards select their own checked rows, so they are those of a cluster.
+    shards: Vec<(u32, GuardState)>,
+}
+
+/// What a round adds to a version.
+pub(crate) struct RoundTotal {
+    pub round: u64,
+    pub upload_count: u32,
+    pub has_unchecked_uploads: bool,
+    pub sums: Vec<Row>,
 }
 
 impl GuardedModel {
     pub fn new(rows: Vec<Row>) -> Self {
-        Self { rows, findings: Findings::default(), guard_state: GuardState::default() }
+        Self { rows, findings: Findings::default(), shards: Vec::new() }
     }
 
-    /// Returns the version after `round`, whose `upload_count` uploads add `sums` to the rows.
-    pub fn apply_round(&self, guard: Option<Guard>, round: u64, upload_count: u32, sums: &[Row]) -> Self {
-        let mut next = Self { guard_state: self.guard_state.clone(), ..Self::new(self.rows.clone()) };
+    /// Returns the next version. `parameters` are those in force.
+    pub fn apply_round(&self, parameters: &Parameters, total: &RoundTotal) -> Self {
+        let mut next = Self::new(self.rows.clone());
         add_update(&mut next.rows, &self.findings.reversals);
-        if let Some(guard) = guard {
-            let mut check = guard.start_round(&mut next.guard_state, round, upload_count, sums.len());
-            (0..).zip(next.rows.iter().zip(sums)).for_each(|(index, (row, sum))| check.inspect_row(index, row, sum));
-            next.findings = check.finish();
+        let options = GuardOptions {
+            catalog_rows: parameters.catalog_rows,
+            max_staleness: parameters.max_staleness,
+            checks_every_row: parameters.is_every_row_checked(),
+            has_unchecked_uploads: total.has_unchecked_uploads,
+        };
+        if let Some(guard) = Guard::from_settings(&parameters.learning, options) {
+            let inspect_shard = |shard_index: u32| {
+                let range = parameters.get_shard_rows(shard_index);
+                let mut state =
+                    self.shards.get(shard_index as usize).map(|(_, state)| state.clone()).unwrap_or_default();
+                let mut check = guard.start_round(&mut state, total.round, total.upload_count, range.len());
+                for (offset, index) in (0..).zip(range.start as usize..range.end as usize) {
+                    check.inspect_row(offset, &next.rows[index], &total.sums[index]);
+                }
+                (check.finish(), range.start, state)
+            };
+            let results: Vec<_> = (0..parameters.get_shard_count()).into_par_iter().map(inspect_shard).collect();
+            for (findings, first_row, state) in results {
+                next.add_findings(findings, first_row);
+                next.shards.push((first_row, state));
+            }
         }
-        next.rows.iter_mut().zip(sums).for_each(|(row, sum)| add_lanes(row, sum));
+        next.rows.iter_mut().zip(&total.sums).for_each(|(row, sum)| add_lanes(row, sum));
         next
+    }
+
+    /// Returns the public checked rows of `version`, which is this one or an admissible earlier one.
+    pub fn list_checked_rows(&self, version: u64) -> Vec<u32> {
+        let period = CheckPeriod::from_version(version);
+        let shards = self.shards.iter().map(|(first_row, state)| (first_row, state.get_checked_rows(period)));
+        shards.flat_map(|(first_row, offsets)| offsets.iter().map(move |offset| first_row + offset)).collect()
+    }
+
+    fn add_findings(&mut self, Findings { reversals, suspects, marks }: Findings, first_row: u32) {
+        self.findings.reversals.extend(reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
+        self.findings.marks.extend(marks.into_iter().map(|(offset, mark)| (first_row + offset, mark)));
+        for (version, offsets) in suspects {
+            self.findings.suspects.entry(version).or_default().extend(offsets.iter().map(|offset| first_row + offset));
+        }
     }
 
     /// Returns the row `index` as a phone fetches it.

@@ -1,10 +1,10 @@
-//! The uploads of faulty phones, with which the guard is tested and measured.
+//! The uploads of faulty phones, with which the range check and the guard are tested and measured.
 
-use duet_model::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, MAX_RATING_COUNT, Row};
+use duet_model::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, MAX_RATING_COUNT, Row, UploadLimits};
 use rand::{Rng, RngExt};
 
 use crate::plan::derive_rng;
-use crate::{Dataset, PlaintextBackend, Plan};
+use crate::{Dataset, Plan};
 
 /// What a faulty phone adds to each of its rows.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -15,6 +15,17 @@ pub enum HostileValues {
     Wrapping,
     /// One contribution with this many units in each embedding lane and in the bias.
     Large(f64),
+    /// The given multiples of the rule's limits on the embedding's norm, on the bias and on both counts.
+    Scaled {
+        /// The multiple of the limit on the embedding's norm.
+        embedding: f64,
+        /// The multiple of the limit on the bias.
+        bias: f64,
+        /// The value of the count lane.
+        count: f64,
+        /// The value of the activity lane.
+        activity: f64,
+    },
     /// Lowers both counts by the round size.
     NegativeCounts,
     /// The sum of imaginary contributions.
@@ -48,6 +59,11 @@ impl HostileValues {
             Self::Random => return rng.random(),
             Self::Wrapping => [f64::MAX, f64::MAX, 1.0, 1.0],
             Self::Large(magnitude) => [magnitude * unit, magnitude * unit, 1.0, 1.0],
+            Self::Scaled { embedding, bias, count, activity } => {
+                let limits = UploadLimits::from_settings(&plan.settings).expect("the plan has a built-in rule");
+                let max_lane = f64::from(limits.max_embedding_norm) / (DIMENSION as f64).sqrt();
+                [embedding * max_lane, bias * f64::from(limits.max_bias), count, activity]
+            }
             Self::NegativeCounts => [0.0, 0.0, -round_size, -round_size],
             Self::Forged { count_share, activity_share, embedding, bias } => {
                 [embedding * unit, bias * unit, count_share, activity_share].map(|value| value * round_size)
@@ -66,25 +82,4 @@ impl HostileValues {
 /// Returns as many rows as one upload holds, in falling order of popularity from `first_rank`.
 pub fn select_target_rows(dataset: &Dataset, first_rank: usize) -> Vec<u32> {
     dataset.list_rows_by_popularity().into_iter().skip(first_rank).take(MAX_RATING_COUNT).collect()
-}
-
-/// Scales each row of `upload` down until the guard neither reverses nor reports it in `round`, the next round of
-/// `backend`. The search runs that round and the next, so it knows more than any real phone can.
-pub fn scale_to_limits(backend: &PlaintextBackend, round: u64, upload: &[(u32, Row)]) -> Vec<(u32, Row)> {
-    const STEP_COUNT: i32 = 9;
-    let scale_rows = |factors: &[f64], step: f64| -> Vec<(u32, Row)> {
-        let scale_row = |lanes: &Row, factor: f64| lanes.map(|lane| (f64::from(lane) * factor) as i32);
-        upload.iter().zip(factors).map(|((index, lanes), factor)| (*index, scale_row(lanes, factor + step))).collect()
-    };
-    let mut factors = vec![0.0; upload.len()];
-    for step in (1..=STEP_COUNT).map(|exponent| 0.5_f64.powi(exponent)) {
-        let mut trial = backend.clone();
-        trial.add_upload(scale_rows(&factors, step));
-        let mut failed_rows = trial.run_rounds(round..round + 2);
-        failed_rows.extend(trial.get_findings().suspects.values().flatten());
-        for ((index, _), factor) in upload.iter().zip(&mut factors) {
-            *factor += if failed_rows.contains(index) { 0.0 } else { step };
-        }
-    }
-    scale_rows(&factors, 0.0)
 }

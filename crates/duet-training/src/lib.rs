@@ -4,6 +4,7 @@
 //! [`Backend`], which is either [`PlaintextBackend`] or a cluster, and measures the model after each
 //! round. Both backends produce the same rows bit for bit.
 
+mod admission;
 mod churn;
 mod dataset;
 mod dataset_reader;
@@ -22,6 +23,7 @@ mod schedule;
 mod served_model;
 mod training;
 
+pub use admission::UnlistedCounts;
 pub use dataset::{Dataset, TestRating};
 pub use dataset_reader::ReadSummary;
 pub use generator::GeneratorOptions;

@@ -5,18 +5,22 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, Guard, GuardOptions, NoiseSampler, Participation, Row, Rule,
-    SessionInput, Settings, Update, generate_initial_rows, select_rows, train,
+    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, NoiseSampler, Participation, Row, Rule, SessionInput, Settings,
+    Update, generate_initial_rows, select_rows, train,
 };
+use duet_protocol::{ParameterOptions, Parameters};
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
-use crate::guarded_model::{GuardedModel, add_update};
+use crate::admission::{Admission, Device, UnlistedCounts};
+use crate::guarded_model::{GuardedModel, RoundTotal, add_update};
 use crate::{Backend, CurvePoint, Plan, Progress, run_training};
 
 /// Number of updates held in memory at once: at most 84 MB.
 const BATCH_SIZE: usize = 1024;
+
+type UploadRows = Vec<(u32, Row)>;
 
 /// Executes a plan in this process.
 #[derive(Clone)]
@@ -30,8 +34,10 @@ pub struct PlaintextBackend<'a> {
     /// The Gram matrix of each of `versions`.
     grams: VecDeque<Option<Gram>>,
     max_staleness: usize,
-    /// The uploads that the next round has besides those of its users.
-    added_uploads: Vec<Vec<(u32, Row)>>,
+    /// The uploads that precede those of the next round's users. One without a device gets no check.
+    added_uploads: Vec<(Option<Device>, UploadRows)>,
+    admission: Admission,
+    options: ParameterOptions,
     /// Seeds the operators' noise. Whoever knows its seed can subtract that noise, so it is independent of the plan.
     noise_seed: [u8; 32],
 }
@@ -53,6 +59,8 @@ impl<'a> PlaintextBackend<'a> {
             grams: [None].into(),
             max_staleness: 0,
             added_uploads: Vec::new(),
+            admission: Admission::default(),
+            options: ParameterOptions::default(),
             noise_seed: rand::random(),
         }
     }
@@ -66,6 +74,11 @@ impl<'a> PlaintextBackend<'a> {
     /// includes its own last upload.
     pub fn with_staleness(self, max_staleness: usize) -> Self {
         Self { max_staleness, ..self }
+    }
+
+    /// Replaces the defaults of the range check and of the device limit.
+    pub fn with_options(self, options: ParameterOptions) -> Self {
+        Self { options, ..self }
     }
 
     /// Starts from an imported version 0.
@@ -96,9 +109,19 @@ impl<'a> PlaintextBackend<'a> {
         &self.versions[0].findings
     }
 
-    /// Adds an upload of `rows` to the next round.
-    pub fn add_upload(&mut self, rows: Vec<(u32, Row)>) {
-        self.added_uploads.push(rows);
+    /// Returns the numbers of uploads that the range check and the device limit have stopped so far.
+    pub fn get_unlisted_counts(&self) -> UnlistedCounts {
+        self.admission.unlisted_counts
+    }
+
+    /// Lets the faulty phone `device_index`, which is not among the users, upload `rows` in the next round.
+    pub fn add_upload(&mut self, device_index: u32, rows: Vec<(u32, Row)>) {
+        self.added_uploads.push((Some(Device::Faulty(device_index)), rows));
+    }
+
+    /// Adds `rows` to the next round without any check, like an upload that 0.4.0 has acked.
+    pub fn add_unchecked_upload(&mut self, rows: Vec<(u32, Row)>) {
+        self.added_uploads.push((None, rows));
     }
 
     /// Calls [`run_training`] and blocks until it ends.
@@ -117,27 +140,37 @@ impl<'a> PlaintextBackend<'a> {
         failed_rows
     }
 
-    /// Runs a round and shows each user's update to `observe_update`.
+    /// Runs a round and shows each user's listed update to `observe_update`.
     pub fn run_observed_round(&mut self, round: u64, users: &[u32], mut observe_update: impl FnMut(u32, &Update)) {
-        let mut sums = vec![[0; _]; self.get_latest_rows().len()];
-        let upload_count = (users.len() + self.added_uploads.len()) as u32;
-        self.added_uploads.drain(..).for_each(|rows| add_update(&mut sums, &rows));
+        let (parameters, sums) = (self.create_parameters(), vec![[0; _]; self.get_latest_rows().len()]);
+        let has_unchecked_uploads = self.added_uploads.iter().any(|(device, _)| device.is_none());
+        let mut total = RoundTotal { round, upload_count: 0, has_unchecked_uploads, sums };
+        self.admission.start_round(&parameters, round);
+        let mut admit_upload = |backend: &mut Self, device: Option<Device>, version: u64, rows: &[(u32, Row)]| {
+            let list_public_rows = || backend.versions[0].list_checked_rows(version);
+            let is_listed = device.is_none_or(|device| {
+                backend.admission.admit_upload(&parameters, device, version, rows, list_public_rows)
+            });
+            if is_listed {
+                add_update(&mut total.sums, rows);
+                total.upload_count += 1;
+            }
+            is_listed
+        };
+        for (device, rows) in std::mem::take(&mut self.added_uploads) {
+            admit_upload(self, device, round, &rows);
+        }
         for batch in users.chunks(BATCH_SIZE) {
-            let updates: Vec<Update> = batch.par_iter().map(|&user| self.run_session(round, user)).collect();
-            for (&user, update) in batch.iter().zip(&updates) {
-                add_update(&mut sums, &update.rows);
-                self.participations[user as usize].record_ack(&update.pending, round);
-                observe_update(user, update);
+            let updates: Vec<_> = batch.par_iter().map(|&user| self.run_session(round, user)).collect();
+            for (&user, (version, update)) in batch.iter().zip(&updates) {
+                if admit_upload(self, Some(Device::User(user)), *version, &update.rows) {
+                    self.participations[user as usize].record_ack(&update.pending, round);
+                    observe_update(user, update);
+                }
             }
         }
-        self.add_operator_noise(&mut sums);
-        // The cluster of `duet train` has the default, and must reverse the same rows.
-        let max_staleness = DEFAULT_MAX_STALENESS.max(self.max_staleness as u32 + 1);
-        let catalog_rows = self.plan.get_row_count();
-        let options =
-            GuardOptions { catalog_rows, max_staleness, checks_every_row: false, has_unchecked_uploads: true };
-        let guard = Guard::from_settings(self.get_settings(), options);
-        self.versions.push_front(self.versions[0].apply_round(guard, round, upload_count, &sums));
+        self.add_operator_noise(&mut total.sums);
+        self.versions.push_front(self.versions[0].apply_round(&parameters, &total));
         self.versions.truncate(self.max_staleness + 1);
         self.grams.push_front(self.compute_latest_gram());
         self.grams.truncate(self.versions.len());
@@ -159,7 +192,20 @@ impl<'a> PlaintextBackend<'a> {
         self.changed_settings.as_ref().unwrap_or(&self.plan.settings)
     }
 
-    fn run_session(&self, round: u64, user: u32) -> Update {
+    /// Returns the parameters in force in the cluster of `duet train`, which must check and reverse the same rows.
+    fn create_parameters(&self) -> Parameters {
+        let round_size = self.plan.schedule.round_size;
+        Parameters {
+            seed: self.plan.seed,
+            max_staleness: DEFAULT_MAX_STALENESS.max(self.max_staleness as u32 + 1),
+            learning: self.get_settings().clone(),
+            options: self.options,
+            ..Parameters::new(self.plan.get_row_count(), round_size, round_size)
+        }
+    }
+
+    /// Returns the version that the phone trains on, and its update.
+    fn run_session(&self, round: u64, user: u32) -> (u64, Update) {
         let participation = &self.participations[user as usize];
         let staleness = (self.versions.len() as u64 - 1).min(round - participation.get_min_version());
         let mut rng = self.plan.create_session_rng(round, user);
@@ -177,7 +223,7 @@ impl<'a> PlaintextBackend<'a> {
             cover_rows: &fetched.cover_rows,
             skips_padding: true,
         };
-        train(self.get_settings(), participation, input, &mut rng)
+        (input.version, train(self.get_settings(), participation, input, &mut rng))
     }
 
     /// Adds the noise of both operators, if the differential-privacy mode is on.
@@ -199,7 +245,7 @@ impl Backend for PlaintextBackend<'_> {
     type Error = Infallible;
 
     async fn inject_upload(&mut self, rows: &[(u32, Row)]) -> Result<(), Infallible> {
-        self.add_upload(rows.to_vec());
+        self.add_upload(0, rows.to_vec());
         Ok(())
     }
 

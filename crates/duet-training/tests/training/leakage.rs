@@ -137,7 +137,7 @@ mod known_issues {
         let mut mark = [0; _];
         mark[..DIMENSION].fill(FORGED_RATER_COUNT * unit);
         mark[COUNT_LANE..=ACTIVITY_LANE].fill(FORGED_RATER_COUNT);
-        backend.add_upload((0..plan.get_row_count()).map(|row| (row, mark)).collect());
+        backend.add_unchecked_upload((0..plan.get_row_count()).map(|row| (row, mark)).collect());
         backend.run_observed_round(0, &Vec::from_iter(0..1_000), |_, _| {});
         let previous_rows = backend.get_latest_rows().to_vec();
         let mut sent_rows = Vec::new();

@@ -313,24 +313,4 @@ mod known_issues {
         let ratio = measure_rmse_ratio_to_biases(&create_plan(generate_large_libraries(), 5, 10));
         assert!(ratio < 1.0, "biases alone predict better: the ratio of test RMSE is {ratio}");
     }
-
-    /// A forgery in every round confirms itself, as a real hit does.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "one device raises test RMSE")]
-    fn a_device_that_forges_in_every_round_does_not_raise_rmse() {
-        let plan = create_plan(generate_dataset(4_000, 400), 1_000, 8);
-        let forgery =
-            HostileValues::create_hit(0.6, 0.5, 3.0).create_upload(&plan, &select_target_rows(&plan.dataset, 0));
-        let [clean_rmse, forged_rmse] = [Vec::new(), forgery].map(|upload| {
-            let mut backend = PlaintextBackend::new(&plan);
-            backend.run_rounds(0..20);
-            for round in 20..32 {
-                backend.add_upload(upload.clone());
-                backend.run_rounds(round..round + 1);
-            }
-            measure_rmse(&plan.dataset, &plan.settings, backend.get_latest_rows()).unwrap()
-        });
-        assert!(forged_rmse < 1.05 * clean_rmse, "one device raises test RMSE from {clean_rmse} to {forged_rmse}");
-    }
 }

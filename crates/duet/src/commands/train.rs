@@ -49,7 +49,8 @@ pub struct Arguments {
     /// Sum the same updates in memory, with no cluster. The model is the same, apart from the operators' noise
     #[arg(long)]
     plaintext: bool,
-    /// Add one faulty phone's upload, given as JSON: {"round": 40, "rows": {"TRACK_ID": [68 integers]}}
+    /// Add one faulty phone's upload, given as JSON: {"round": 40, "rows": {"TRACK_ID": [68 integers]}}. The report's
+    /// rejected_upload_count says whether the range check stopped it
     #[arg(long, value_name = "FILE")]
     inject_update: Option<PathBuf>,
 }
@@ -72,9 +73,17 @@ struct Report<'a> {
     test_rating_count: usize,
     round_count: usize,
     round_size: u32,
+    rejected_upload_count: u64,
     wall_seconds: f64,
     settings: &'a Settings,
     learning_curve: Vec<CurvePoint>,
+}
+
+struct TrainingResult {
+    learning_curve: Vec<CurvePoint>,
+    /// The last version without the changes that the guard has marked in it.
+    rows: Vec<Row>,
+    rejected_upload_count: u64,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -92,7 +101,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     print_plan(&plan);
     print_warnings(&plan);
 
-    let (learning_curve, rows) = train_model(&plan, arguments.plaintext)?;
+    let TrainingResult { learning_curve, rows, rejected_upload_count } = train_model(&plan, arguments.plaintext)?;
     let Plan { dataset, settings, schedule, seed, .. } = &*plan;
     let epsilon = settings.noise.as_ref().map(|noise| noise.compute_epsilon(DELTA));
     let report = Report {
@@ -111,11 +120,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         test_rating_count: dataset.count_test_ratings(),
         round_count: schedule.rounds.len(),
         round_size: schedule.round_size,
+        rejected_upload_count,
         wall_seconds: started_at.elapsed().as_secs_f64(),
         settings,
         learning_curve,
     };
     write_outputs(directory, &plan, &rows, &report)?;
+    if plan.injected_update.is_some() {
+        let outcome = if rejected_upload_count > 0 { "rejected" } else { "admitted" };
+        println!("The range check {outcome} the injected update.");
+    }
     if let Some(RankingQuality { ndcg_at_10, popularity_ndcg_at_10 }) = report.ranking {
         println!("NDCG@10 {ndcg_at_10:.4}, against {popularity_ndcg_at_10:.4} for the most popular tracks");
     }
@@ -147,17 +161,24 @@ fn print_warnings(Plan { settings, schedule, initial_rows, .. }: &Plan) {
     }
 }
 
-/// Returns the learning curve, and the last version without the changes that the guard has marked in it.
-fn train_model(plan: &Arc<Plan>, is_plaintext: bool) -> Result<(Vec<CurvePoint>, Vec<Row>)> {
+fn train_model(plan: &Arc<Plan>, is_plaintext: bool) -> Result<TrainingResult> {
     let display = ProgressDisplay::new(plan);
     let show_progress = |progress| display.show_progress(progress);
     if is_plaintext {
         let mut backend = PlaintextBackend::new(plan);
-        return Ok((backend.run_plan(show_progress), backend.compute_corrected_rows()));
+        return Ok(TrainingResult {
+            learning_curve: backend.run_plan(show_progress),
+            rows: backend.compute_corrected_rows(),
+            rejected_upload_count: backend.get_unlisted_counts().rejected_count,
+        });
     }
     runtime::block_on(async {
         let mut backend = ClusterBackend::start(plan.clone(), display.clone()).await?;
-        Ok((run_training(plan, &mut backend, show_progress).await?, backend.download_corrected_rows().await?))
+        Ok(TrainingResult {
+            learning_curve: run_training(plan, &mut backend, show_progress).await?,
+            rows: backend.download_corrected_rows().await?,
+            rejected_upload_count: backend.get_rejected_upload_count(),
+        })
     })
 }
 

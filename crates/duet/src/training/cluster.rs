@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use duet_client::{
-    Connection, ConnectionOptions, MAX_CANDIDATE_COUNT, MemoryStorage, Phone, PhoneOptions, RetryPolicy,
+    Connection, ConnectionOptions, ErrorCode, MAX_CANDIDATE_COUNT, MemoryStorage, Phone, PhoneOptions, RetryPolicy,
 };
 use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
 use duet_model::{Rating, Row};
 use duet_protocol::{Parameters, Party, Request, Round, Secret, SigningKey, Version};
 use duet_server::Admin;
-use duet_training::{Backend, Plan};
+use duet_training::{Backend, InjectedUpdate, Plan};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,6 +35,8 @@ pub struct ClusterBackend {
     display: ProgressDisplay,
     leader: Admin,
     version: Version,
+    /// The uploads that the operators have rejected. Only an injected one can be among them.
+    rejected_upload_count: u64,
     /// The rows of `version`, once downloaded.
     rows: Option<Vec<Row>>,
     cluster: LocalCluster,
@@ -82,6 +84,7 @@ impl ClusterBackend {
             display,
             leader,
             version: Version(0),
+            rejected_upload_count: 0,
             rows: None,
             cluster,
             _directory: directory,
@@ -101,10 +104,16 @@ impl ClusterBackend {
         self.leader.download_corrected_model(self.version).await
     }
 
+    /// Returns the number of injected uploads that the range check has rejected.
+    pub fn get_rejected_upload_count(&self) -> u64 {
+        self.rejected_upload_count
+    }
+
     /// Returns once `round`, whose uploads are all acked, is published.
     async fn publish_round(&self, round: Round) -> Result<()> {
         let version = round.get_output_version();
-        let is_full = self.plan.injected_update.as_ref().is_none_or(|update| update.round == round.0);
+        let is_listed = |update: &InjectedUpdate| update.round == round.0 && self.rejected_upload_count == 0;
+        let is_full = self.plan.injected_update.as_ref().is_none_or(is_listed);
         let poll_head = async {
             // A query fails during an election, which is no reason to give up.
             while !matches!(self.leader.get_head().await, Ok(Some(head)) if head.record.version >= version) {
@@ -136,7 +145,18 @@ impl Backend for ClusterBackend {
         let request = Request::seal_upload(deployment, &sealing_keys, &key, self.version, &shares, &mut rand::rng())?;
         let send_upload =
             async || connection.send_upload(&connection.choose_worker(None).await?, &token, &request).await;
-        retry_call(send_upload).await.map(drop).context("the injected update was not acked")
+        match retry_call(send_upload).await {
+            Ok(_) => {}
+            Err(error)
+                if error.downcast_ref().and_then(duet_client::Error::get_code) == Some(ErrorCode::OutOfRange) =>
+            {
+                self.rejected_upload_count += 1;
+            }
+            Err(error) => {
+                return Err(error.context("the injected update was neither acked nor rejected for its values"));
+            }
+        }
+        Ok(())
     }
 
     async fn run_round(&mut self, round: u64, users: &[u32]) -> Result<()> {
