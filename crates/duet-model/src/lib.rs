@@ -37,9 +37,7 @@ pub use cover::select_cover_rows;
 pub use device_counts::{DeviceCounts, DeviceLimits};
 pub use differential_privacy::NoiseSettings;
 pub use gram::{Gram, GramSums};
-pub use guard::{
-    CheckPeriod, Findings, Guard, GuardOptions, GuardState, MAX_FULLY_CHECKED_ROWS, RoundCheck, is_every_row_checked,
-};
+pub use guard::{CheckPeriod, Findings, Guard, GuardOptions, GuardState, MAX_FULLY_CHECKED_ROWS, RoundCheck};
 pub use library::Library;
 pub use limits::UploadLimits;
 pub use linear::{Vector, add_scaled, dot};

@@ -24,9 +24,6 @@ pub struct UploadLimits {
     pub max_bias: u32,
     /// The largest value of the activity lane, which is 0 or 1. The lane is never negative.
     pub max_activity: u32,
-    /// In the differential-privacy mode, the largest norms of the whole upload's embedding lanes and of its bias lanes.
-    /// The rule enforces them before it rounds toward zero.
-    pub max_total_norms: Option<[u32; 2]>,
 }
 
 impl UploadLimits {
@@ -49,7 +46,6 @@ impl UploadLimits {
             max_embedding_lane,
             max_bias: max_lane,
             max_activity: settings.noise.is_none().into(),
-            max_total_norms: settings.noise.as_ref().map(|_| [SENSITIVITIES[0] as u32, SENSITIVITIES[1] as u32]),
         })
     }
 
@@ -68,13 +64,6 @@ impl UploadLimits {
         row[COUNT_LANE] = row[COUNT_LANE].clamp(0, 1);
         row[ACTIVITY_LANE] = row[ACTIVITY_LANE].clamp(0, self.max_activity.cast_signed());
         row[MARK_LANE] = 0;
-    }
-
-    /// Returns whether `row` is within the limits on one row.
-    pub fn contains_row(&self, row: &Row) -> bool {
-        let mut clipped_row = *row;
-        self.clip_row(&mut clipped_row);
-        clipped_row == *row
     }
 }
 
@@ -125,7 +114,7 @@ mod tests {
             let sum_squares = |row: &Row| row[..DIMENSION].iter().map(|&lane| i128::from(lane).pow(2)).sum::<i128>();
             let max_square = i128::from(limits.max_embedding_norm).pow(2);
             let has_small_lanes = |row: &Row| row[..DIMENSION].iter().all(|lane| lane.unsigned_abs() <= limits.max_embedding_lane);
-            prop_assert!(sum_squares(&row) <= max_square && has_small_lanes(&row) && limits.contains_row(&row));
+            prop_assert!(sum_squares(&row) <= max_square && has_small_lanes(&row));
             prop_assert!(row[BIAS_LANE].unsigned_abs() <= limits.max_bias);
             prop_assert!(matches!(row[COUNT_LANE..], [0 | 1, 0 | 1, 0]));
             prop_assert!(row.iter().zip(original).all(|(lane, original)| (original.min(0)..=original.max(0)).contains(lane)));

@@ -1,6 +1,6 @@
 //! A deployment with the unit 64 trains as it did in version 0.2.2.
 
-use duet_model::{LANE_COUNT, Participation, Rating, SessionInput, Settings, generate_initial_rows, train};
+use duet_model::{LANE_COUNT, Participation, Rating, Rule, SessionInput, Settings, generate_initial_rows, train};
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 
@@ -8,7 +8,9 @@ use rand::rngs::ChaCha12Rng;
 /// step, and the large `rating_deviation` keeps the stability factor at 1, so the later changes of the rule do not apply.
 #[test]
 fn unit_64_gives_the_rows_of_version_0_2_2() {
-    let settings = Settings { rounds_per_epoch: 1, rating_deviation: 3.0, ..Settings::create_with_max_unit() };
+    // This setting runs the rating rule without the clip to the range check's limits, which 0.2.2 lacks.
+    let rule = Rule::AppSupplied;
+    let settings = Settings { rule, rounds_per_epoch: 1, rating_deviation: 3.0, ..Settings::create_with_max_unit() };
     let mut rows = vec![[0; LANE_COUNT]; 60];
     generate_initial_rows(&settings, 1, 0, &mut rows);
     let mut participations = vec![Participation::default(); 20];

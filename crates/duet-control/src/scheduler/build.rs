@@ -65,6 +65,8 @@ impl Build {
         // An upload under `Rules::V1` was acked before there was a guard, whatever rule had computed it.
         let is_legacy = self.version.get_source_round().is_some_and(|round| chain.holds_legacy_uploads(round));
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
+        let has_unchecked_uploads =
+            self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
         let create_base = |(index, &hash): (u32, _)| BaseShard {
             hash,
             serving_hash: manifest.serving_shards.get(index as usize).copied(),
@@ -73,7 +75,7 @@ impl Build {
             rule,
             rounds_per_epoch: learning.rounds_per_epoch,
             checks_every_row: parameters.is_every_row_checked(),
-            has_unchecked_uploads: true,
+            has_unchecked_uploads,
             reversal_hash: manifest.reversal_parts.get(&index).copied(),
             restore: updates.iter().find_map(|update| match update.origin {
                 UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),

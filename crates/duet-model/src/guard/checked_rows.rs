@@ -11,24 +11,17 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::volume::Volume;
-use crate::{MAX_RATING_COUNT, Settings};
+use crate::MAX_RATING_COUNT;
 
 /// The number of versions in each check period after the first few.
 const PERIOD_LENGTH: u64 = 16;
-/// Up to this many rows, checking all costs little beside the fixed cost of an upload.
+/// Up to this many rows, the check covers all by default, which costs little beside the fixed cost of an upload.
 pub const MAX_FULLY_CHECKED_ROWS: u32 = 1 << 15;
 /// The selection's *budget* is one in this many rows of the catalog, and at least [`MIN_BUDGET_ROWS`] or, if that is less, one
 /// in [`SMALL_BUDGET_DIVISOR`].
 const BUDGET_DIVISOR: u32 = 64;
 const MIN_BUDGET_ROWS: u32 = MAX_FULLY_CHECKED_ROWS / 2;
 const SMALL_BUDGET_DIVISOR: u32 = 4;
-
-/// Returns whether the range check tests every row. `checks_every_row` is the operators' co-signed setting.
-///
-/// The differential-privacy mode has no activity lane, on which the guard's limits in other rows would rest.
-pub fn is_every_row_checked(settings: &Settings, catalog_rows: u32, checks_every_row: bool) -> bool {
-    checks_every_row || settings.noise.is_some() || catalog_rows <= MAX_FULLY_CHECKED_ROWS
-}
 
 /// Consecutive versions that share the range check's secrets and its checked rows.
 ///

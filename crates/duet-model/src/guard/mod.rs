@@ -13,6 +13,6 @@ mod sum_limits;
 mod traffic;
 mod volume;
 
-pub use self::checked_rows::{CheckPeriod, MAX_FULLY_CHECKED_ROWS, is_every_row_checked};
+pub use self::checked_rows::{CheckPeriod, MAX_FULLY_CHECKED_ROWS};
 pub use self::round::{Findings, Guard, GuardOptions, RoundCheck};
 pub use self::state::GuardState;

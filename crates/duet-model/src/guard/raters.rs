@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disclosure::{BASE_RATE, NOISELESS_RATE};
 use crate::row::count_local_raters;
-use crate::{COUNT_LANE, MAX_RATER_COUNT, Row};
+use crate::{COUNT_LANE, DeviceLimits, MAX_RATER_COUNT, Row};
+
+/// The most rounds of two periods that list one device by default. They overlap three periods of the device limit.
+const MAX_DEVICE_ROUND_COUNT: u32 = 3 * DeviceLimits::DEFAULT.max_listings as u32;
 
 /// The contributions to one row in this deployment. A *period* is `rounds_per_epoch` rounds with uploads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,12 +64,14 @@ impl RaterHistory {
         self.contribution_counts[0].max(self.contribution_counts[1])
     }
 
-    /// Returns whether more rounds were active than a few uploads can forge.
+    /// Returns whether more rounds were active than one device can forge.
     pub fn has_lasting_traffic(&self, rounds_per_epoch: u32) -> bool {
         let min_round_count = match rounds_per_epoch {
             ..=1 => 0,
             2..=4 => 2,
-            _ => (rounds_per_epoch / 8).clamp(3, u8::MAX.into()),
+            // In so short an epoch, one device can be in as many rounds as the raters of a frequent row.
+            _ if rounds_per_epoch / 2 <= MAX_DEVICE_ROUND_COUNT => 3,
+            _ => (rounds_per_epoch / 8).clamp(MAX_DEVICE_ROUND_COUNT + 1, u8::MAX.into()),
         };
         self.active_round_counts.into_iter().map(u32::from).sum::<u32>() >= min_round_count
     }

@@ -89,7 +89,7 @@ impl GuardState {
     }
 
     /// Returns the ascending indices of the public checked rows of `period`, which must hold this state's version or one of
-    /// the `max_staleness` before it. They do not matter if [`is_every_row_checked`](crate::is_every_row_checked). A period
+    /// the `max_staleness` before it. They do not matter if every row is checked. A period
     /// has none if its first version is 0, or was built by 0.4.0 or under an app's own rule.
     pub fn get_checked_rows(&self, period: CheckPeriod) -> &[u32] {
         self.checked_rows.0.get(&period).map_or(&[], Vec::as_slice)

@@ -126,8 +126,6 @@ fn draw_gaussian_row(updates: &Updates, rng: &mut impl Rng) -> Row {
 
 #[cfg(test)]
 mod tests {
-    use duet_model::{Rule, Settings, UploadLimits};
-
     use super::*;
     use crate::random::{Stream, create_rng};
 
@@ -146,7 +144,9 @@ mod tests {
 
     #[test]
     fn ranking_rows_are_unbiased_contributions_within_the_limits() {
-        let limits = UploadLimits::from_settings(&Settings { rule: Rule::Ranking, ..Settings::default() }).unwrap();
+        let mut parameters = duet_protocol::Parameters::new(1, 1, 1);
+        parameters.learning.rule = duet_model::Rule::Ranking;
+        let limits = parameters.get_range_limits().unwrap();
         let mut rng = create_rng(1, Stream::Sessions, 0);
         let rows = Vec::from_iter((0..10_000).map(|_| draw_ranking_row(&mut rng)));
         assert!(rows.iter().all(|row| limits.contains_row(row) && !row[..DIMENSION].contains(&0)));

@@ -1,12 +1,13 @@
-//! The guard reverses nothing that phones which follow the rule send, for arbitrary ratings, schedules and models.
+//! The range check rejects and the guard reverses nothing that phones which follow a rule send, for arbitrary ratings, schedules and models.
 
 use std::collections::VecDeque;
 
 use duet_dpf::serve_row;
 use duet_model::{
     ACTIVITY_LANE, Guard, GuardOptions, GuardState, MARK_LANE, NoiseSampler, NoiseSettings, Participation, Rating, Row,
-    SessionInput, Settings, Track, generate_initial_rows, select_cover_rows, train,
+    Rule, SessionInput, Settings, Track, generate_initial_rows, select_cover_rows, train,
 };
+use duet_protocol::Parameters;
 use rand::rngs::ChaCha12Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -41,11 +42,14 @@ fn run_deployment(seed: u64) -> usize {
     let noise_multiplier = choose(&[None, None, None, Some(0.01), Some(1.0)], rng);
     let mut settings = Settings {
         rounds_per_epoch: choose(&[1, 2, 3, 200], rng),
-        unit: choose(&[1, 8, 64], rng),
+        unit: 1 << rng.random_range(0..=6),
         rating_deviation: choose(&[0.01, 1.1], rng),
         noise: noise_multiplier.map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: 10 }),
         ..Settings::default()
     };
+    if settings.noise.is_none() {
+        settings.rule = choose(&[Rule::BuiltIn, Rule::BuiltIn, Rule::Ranking], rng);
+    }
     let max_staleness = choose(&[1, 3, 16], rng);
     let mut rows = vec![[0; _]; ROW_COUNT as usize];
     generate_initial_rows(&settings, seed, 0, &mut rows);
@@ -62,6 +66,8 @@ fn run_deployment(seed: u64) -> usize {
     let mut versions = VecDeque::from([Vec::from_iter(rows.iter().map(serve_row))]);
     for round in 0..ROUND_COUNT {
         let (mut sums, mut upload_count) = (vec![[0; _]; rows.len()], 0);
+        let limits =
+            Parameters { learning: settings.clone(), ..Parameters::new(ROW_COUNT, 1, 1) }.get_range_limits().unwrap();
         let is_change_round = rng.random_bool(0.1);
         for (ratings, phones) in cohorts.iter_mut().filter(|_| !is_change_round) {
             if rng.random_bool(0.2) {
@@ -86,6 +92,10 @@ fn run_deployment(seed: u64) -> usize {
                     ..SessionInput::default()
                 };
                 let update = train(&settings, phone, input, rng);
+                assert!(
+                    update.rows.iter().all(|(_, row)| limits.contains_row(row)),
+                    "seed={seed}, round={round}, {settings:?}"
+                );
                 phone.record_ack(&update.pending, round);
                 update.rows.iter().for_each(|(index, lanes)| add_lanes(&mut sums[*index as usize], lanes));
                 (upload_count, contribution_count) = (upload_count + 1, contribution_count + update.rows.len());
@@ -98,7 +108,7 @@ fn run_deployment(seed: u64) -> usize {
             catalog_rows: ROW_COUNT,
             max_staleness,
             checks_every_row: false,
-            has_unchecked_uploads: true,
+            has_unchecked_uploads: false,
         };
         let guard = Guard::from_settings(&settings, options).unwrap();
         if is_change_round {
@@ -131,7 +141,7 @@ fn add_lanes(row: &mut Row, lanes: &Row) {
 }
 
 #[test]
-fn no_honest_sum_is_reversed() {
+fn no_honest_upload_is_out_of_range_and_no_honest_sum_is_reversed() {
     let contribution_count: usize = (0..150).into_par_iter().map(run_deployment).sum();
     assert!(contribution_count > 100_000, "contribution_count={contribution_count}");
 }

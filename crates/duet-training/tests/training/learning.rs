@@ -301,8 +301,6 @@ fn predictions_learn_what_a_low_rater_count_implies() {
 }
 
 mod known_issues {
-    use duet_training::hostile::{HostileValues, select_target_rows};
-
     use super::*;
 
     /// In rounds of 5, the phones withhold two thirds of the ratings that the baseline uses.

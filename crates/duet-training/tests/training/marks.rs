@@ -1,8 +1,9 @@
 //! Phones and the guard together on one row, after forged counts, a restore, an import or a reversal.
 
 use duet_model::{
-    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, DIMENSION, Findings, Guard, GuardOptions, GuardState, MARK_LANE,
-    Participation, Rating, Rescaling, Row, SessionInput, Settings, Track, Update, train,
+    ACTIVITY_LANE, COUNT_LANE, DEFAULT_MAX_STALENESS, DIMENSION, DeviceCounts, DeviceLimits, Findings, Guard,
+    GuardOptions, GuardState, MARK_LANE, Participation, Rating, Rescaling, Row, SessionInput, Settings, Track, Update,
+    train,
 };
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -186,6 +187,26 @@ fn a_row_that_is_imported_at_the_count_cap_learns() {
     }
 }
 
+/// The device starts in `first_round` and then tries every round, among a population that takes turns.
+#[test]
+fn a_device_that_keeps_forging_makes_no_rater_repeat_a_rare_row() {
+    for (rounds_per_epoch, first_round) in [(200, 1), (200, 196), (100, 97), (26, 1), (26, 22)] {
+        let mut counts = DeviceCounts::default();
+        let is_listed = |&round: &u64| {
+            counts.start_round(round, rounds_per_epoch);
+            (1..=10).for_each(|device| counts.record_listing(round % u64::from(rounds_per_epoch) * 10 + device));
+            let is_listed = round >= first_round && !counts.is_limited(DeviceLimits::DEFAULT, 0, 0);
+            if is_listed {
+                counts.record_listing(0);
+            }
+            is_listed
+        };
+        let forged_rounds = Vec::from_iter((0..1_000).filter(is_listed));
+        assert!(forged_rounds.len() >= 20);
+        assert_eq!(count_lone_repeats(rounds_per_epoch, &forged_rounds), 0, "rounds_per_epoch={rounds_per_epoch}");
+    }
+}
+
 #[test]
 fn two_forged_uploads_make_no_rater_repeat_a_rare_row() {
     assert_eq!(count_lone_repeats(20, &[1, 2]), 0, "the rater repeats alone");
@@ -314,7 +335,7 @@ mod known_issues {
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "the rater repeats alone")]
-    fn a_device_that_keeps_forging_makes_no_rater_repeat_a_rare_row() {
+    fn many_forging_devices_make_no_rater_repeat_a_rare_row() {
         assert_eq!(count_lone_repeats(200, &Vec::from_iter(1..=25)), 0, "the rater repeats alone");
     }
 }

@@ -167,6 +167,7 @@ async fn a_restore_from_a_file_follows_the_rule_in_force() {
 async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_changes() {
     let (directory, cluster) = start_cluster_with(|options| {
         (options.parameters.learning.rule, options.parameters.options.retained_models) = (Rule::BuiltIn, Some(10));
+        options.parameters.options.checks_every_row = Some(false);
     })
     .await;
     let (path, phones) = (directory.path(), Phones::open(directory.path()));
@@ -175,13 +176,19 @@ async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_change
             run_duet(path, &format_command(&cluster, party, arguments)).await;
         }
     };
-    let upload_large_values = async |version| {
-        let mut phone = phones.open_phone(MemoryStorage::default());
-        phone.prepare_rows(Version(version), vec![(7, [1 << 20; _])]).await.unwrap();
-        phone.flush_outbox().await.unwrap();
+    let upload_large_values = async |version, row_index| {
+        let (mut phone, mut row) = (phones.open_phone(MemoryStorage::default()), [1 << 20; _]);
+        row[COUNT_LANE..].copy_from_slice(&[1, 1, 0]);
+        phone.prepare_rows(Version(version), vec![(row_index, row)]).await.unwrap();
+        phone.flush_outbox().await
     };
     let initial_rows = download_model(&cluster, 0).await;
-    upload_large_values(0).await;
+    // The range check's secret sample has one row in 32.
+    let mut row_index = 0;
+    while let Err(error) = upload_large_values(0, row_index).await {
+        assert!(error.get_code() == Some(ErrorCode::OutOfRange) && row_index < 20, "{error}");
+        row_index += 1;
+    }
     let marked_rows = download_model(&cluster, 1).await;
     assert!(marked_rows != initial_rows && download_model(&cluster, 2).await == initial_rows);
     run_at_both("model restore --model-version 1").await;
@@ -189,7 +196,7 @@ async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_change
 
     run_at_both("parameters --rule app_supplied").await;
     download_model(&cluster, 4).await;
-    upload_large_values(4).await;
+    upload_large_values(4, row_index).await.unwrap();
     assert!(download_model(&cluster, 5).await == marked_rows);
     let admin = cluster.get_admin(Party::Leader).unwrap();
     assert_eq!(admin.get_version(Version(5)).await.unwrap().record.changes.next_reversal, None);

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use duet_config::files::read_json;
-use duet_model::{COUNT_LANE, Row};
+use duet_model::{MAX_FULLY_CHECKED_ROWS, Row};
 use duet_training::model_file::read_rows;
 use duet_training::{Dataset, GeneratorOptions};
 use serde_json::{Value, json};
@@ -59,75 +59,87 @@ async fn the_private_model_equals_the_plaintext_model() {
     assert!(fs::read_to_string(directory.join("private/learning-curve.svg")).unwrap().starts_with("<svg"));
 }
 
+/// Trains with `update` injected, into the directories `private` and `plaintext`. Returns each report and its model.
+async fn train_with_injection(directory: &Path, options: &str, update: Value) -> [(Value, Vec<Row>); 2] {
+    fs::write(directory.join("update.json"), update.to_string()).unwrap();
+    let train = async |name, mode| {
+        let report = train_model(directory, name, &format!("{options} --inject-update update.json {mode}")).await;
+        (report, read_rows(&directory.join(name).join("model.npy")).unwrap())
+    };
+    [train("private", "").await, train("plaintext", "--plaintext").await]
+}
+
 /// Injects an upload in round 2 whose rows cycle through `row_values` in both shards, and checks that a cluster's model equals
-/// the plaintext one. Returns the ratios of the cluster's test RMSE to that of a clean run, in versions 3 and 8, and its rows.
-async fn measure_injection(row_values: &[Vec<i32>]) -> ([f64; 2], Vec<Row>) {
+/// the plaintext one. Returns both runs' `rejected_upload_count`, and whether the model is that of a clean run.
+async fn inject_rows(options: &str, row_values: &[Vec<i32>]) -> (u64, bool) {
     let directory = write_ratings(150, 1_100, 150);
     let directory = directory.path();
-    let clean = train_model(directory, "clean", "--epochs 8 --plaintext").await;
+    let clean = train_model(directory, "clean", &format!("{options} --plaintext")).await;
     let track_ids: Vec<String> = read_json(&directory.join("clean/tracks.json")).unwrap();
-    assert!(track_ids.len() > 1_050);
+    assert!(track_ids.len() > 1_050 && clean["rejected_upload_count"] == 0);
     let rows = BTreeMap::from_iter(track_ids.iter().step_by(4).zip(row_values.iter().cycle()));
-    fs::write(directory.join("update.json"), json!({"round": 2, "rows": rows}).to_string()).unwrap();
-    let options = "--epochs 8 --inject-update update.json";
-    let private = train_model(directory, "private", options).await;
-    train_model(directory, "plaintext", &format!("{options} --plaintext")).await;
-
-    let [private_rows, plaintext_rows] =
-        ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
+    let [(private, private_rows), (plaintext, plaintext_rows)] =
+        train_with_injection(directory, options, json!({"round": 2, "rows": rows})).await;
     assert!(private_rows == plaintext_rows, "the models differ");
-    let ratios = [3, 8].map(|version| {
-        let get_rmse = |report: &Value| report["learning_curve"][version]["test_rmse"].as_f64().unwrap();
-        get_rmse(&private) / get_rmse(&clean)
-    });
-    (ratios, private_rows)
-}
-
-/// Returns a row that fails, and a row with a forged hit, which is not reversed.
-fn create_mixed_rows() -> [Vec<i32>; 2] {
-    [vec![1 << 30; 68], [vec![100; 64], vec![2_000, 80, 80, 0]].concat()]
+    assert_eq!(private["rejected_upload_count"], plaintext["rejected_upload_count"]);
+    let is_clean = private_rows == read_rows(&directory.join("clean/model.npy")).unwrap();
+    (private["rejected_upload_count"].as_u64().unwrap(), is_clean)
 }
 
 #[tokio::test]
-async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
-    let (ratios, rows) = measure_injection(&create_mixed_rows()).await;
-    assert!(ratios[0] > 1.1, "{ratios:?}");
-    // A forged hit adds 80 raters. It fails only on a row that more than 71 of the 150 honest uploads contribute to.
-    assert!(rows.iter().skip(4).step_by(8).all(|row| row[COUNT_LANE] > 71), "a forged hit was not applied");
-    assert!(rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20), "a failed row was not reversed");
-}
-
-/// The upload raises RMSE by 1.8% until it is reversed.
-#[tokio::test]
-async fn a_cluster_recovers_from_a_faulty_upload_within_5_rounds() {
-    let (ratios, _) = measure_injection(&[vec![1 << 30; 68]]).await;
-    assert!(ratios[0] > 1.01 && ratios[1] < 1.005, "{ratios:?}");
+async fn a_faulty_upload_is_rejected_and_changes_nothing() {
+    assert_eq!(inject_rows("--epochs 4", &[vec![1 << 30; 68]]).await, (1, true));
 }
 
 #[tokio::test]
-async fn an_injected_update_is_reversed_in_the_differential_privacy_mode() {
+async fn a_forged_hit_is_rejected_and_changes_nothing() {
+    let forged_hit = [vec![100; 64], vec![2_000, 80, 80, 0]].concat();
+    assert_eq!(inject_rows("--epochs 4", &[forged_hit]).await, (1, true));
+}
+
+#[tokio::test]
+async fn large_values_are_rejected_under_the_ranking_rule() {
+    let row = [vec![100; 64], vec![0, 1, 1, 0]].concat();
+    assert_eq!(inject_rows("--epochs 1 --objective ranking --round-size 40", &[row]).await, (1, true));
+}
+
+#[tokio::test]
+async fn an_injected_update_within_the_limits_is_applied_alike_in_a_cluster_and_in_plaintext() {
+    let row = [vec![4; 64], vec![31, 1, 1, 0]].concat();
+    assert_eq!(inject_rows("--epochs 4", &[row]).await, (0, false));
+}
+
+#[tokio::test]
+async fn an_injected_update_is_rejected_in_the_differential_privacy_mode() {
     let directory = write_ratings(20, 60, 30);
-    let directory = directory.path();
-    fs::write(directory.join("update.json"), json!({"round": 0, "rows": {"t0": vec![1 << 30; 68]}}).to_string())
-        .unwrap();
-    train_model(directory, "private", "--epochs 2 --noise-multiplier 1 --inject-update update.json").await;
-    let rows = read_rows(&directory.join("private/model.npy")).unwrap();
-    assert!(rows.as_flattened().iter().all(|lane| lane.abs() < 1 << 20));
+    let row = [vec![1 << 20; 64], vec![0; 4]].concat();
+    let (options, update) = ("--epochs 2 --noise-multiplier 1", json!({"round": 0, "rows": {"t0": row}}));
+    for (report, rows) in train_with_injection(directory.path(), options, update).await {
+        assert!(report["rejected_upload_count"] == 1 && rows.as_flattened().iter().all(|lane| lane.abs() < 1 << 19));
+    }
 }
 
+/// The catalog is too large for a check of every row.
 #[tokio::test]
 async fn the_model_files_omit_a_change_that_fails_in_the_last_round() {
-    let directory = write_ratings(20, 60, 30);
+    let directory = TempDir::new().unwrap();
     let directory = directory.path();
-    fs::write(directory.join("update.json"), json!({"round": 1, "rows": {"t0": vec![1 << 30; 68]}}).to_string())
-        .unwrap();
-    let report = train_model(directory, "private", "--epochs 2 --inject-update update.json").await;
-    train_model(directory, "plaintext", "--epochs 2 --inject-update update.json --plaintext").await;
-    let [private_rows, plaintext_rows] =
-        ["private", "plaintext"].map(|name| read_rows(&directory.join(name).join("model.npy")).unwrap());
-    assert!(private_rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20));
-    assert!(private_rows == plaintext_rows, "the models differ");
-    assert!(report["test_rmse"].as_f64() < report["learning_curve"][2]["test_rmse"].as_f64(), "{report}");
+    let lines = (0..=MAX_FULLY_CHECKED_ROWS).map(|track| format!("u{},t{track},{}\n", track % 20, track % 3 + 1));
+    fs::write(directory.join("train.csv"), String::from_iter(lines)).unwrap();
+    fs::write(directory.join("test.dat"), "u0::t1::3\n").unwrap();
+    let row = [vec![1 << 30; 65], vec![1, 1, 0]].concat();
+    // In each mode, the check covers a given row about one time in 25.
+    for track in 0..20 {
+        let update = json!({"round": 1, "rows": {format!("t{track}"): row}});
+        let results = train_with_injection(directory, "--epochs 2", update).await;
+        if results.iter().all(|(report, _)| report["rejected_upload_count"] == 0) {
+            let [(_, private_rows), (_, plaintext_rows)] = results;
+            assert!(private_rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20));
+            assert!(private_rows == plaintext_rows, "the models differ");
+            return;
+        }
+    }
+    panic!("the range check has covered each of 20 rows");
 }
 
 #[tokio::test]
@@ -238,16 +250,4 @@ async fn leakage_fails_for_small_rounds_only() {
     let output = run_duet(directory.path(), "leakage --listeners 1000 --epochs 2 --json").await;
     assert!(serde_json::from_str::<Value>(&output).unwrap()["lone_update_count"].as_u64() > Some(1_000));
     assert_failure(directory.path(), "leakage --listeners 100 --epochs 1 --round-size 10", "the linking rate is").await;
-}
-
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the forged hit leaves an RMSE ratio of")]
-    async fn a_cluster_recovers_from_a_forged_hit_within_5_rounds() {
-        let ([_, ratio], _) = measure_injection(&create_mixed_rows()).await;
-        assert!(ratio < 1.005, "the forged hit leaves an RMSE ratio of {ratio}");
-    }
 }
