@@ -3,15 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::calibration::Calibration;
-use crate::linear::{Vector, dot, normalize};
+use crate::linear::{Vector, add_scaled, dot, normalize};
 use crate::mark::awaits_reversal;
 use crate::regression::Regression;
 use crate::rule::select_usable_rows;
-use crate::scorer::{RatedPositions, Scorer};
-use crate::{MAX_RATING_COUNT, Rating, Row, Settings, Track};
+use crate::scorer::{RatedPositions, Scorer, retain_best};
+use crate::{DIMENSION, MAX_RATING_COUNT, Rating, Row, Settings, Track};
 
-/// The weight in a ranking of the cosine between a track and the rated tracks (`journal/training-rule.md`).
-const SIMILARITY_WEIGHT: f32 = 1.5;
+/// The lowest weight in a ranking of the cosine between a track and the rated tracks (`journal/training-rule.md`).
+const MIN_SIMILARITY_WEIGHT: f32 = 1.5;
+/// The number of unrelated tracks, with random directions, that are added to the candidates and to the rated tracks when
+/// that weight is estimated.
+const SIMILARITY_PRIOR_COUNTS: (f32, f32) = (32.0, 1.0);
 /// Keeps the ridge of a very large library well above the rounding errors of the regression.
 const MIN_SAMPLE_SHARE: f32 = 0.1;
 
@@ -24,6 +27,8 @@ pub struct Listener {
     calibration: Calibration,
     /// The direction of the mean rated embedding.
     history_direction: Vector,
+    /// The mean cosine between a rated embedding and the mean of the others.
+    history_similarity: f32,
 }
 
 /// Rows that are scored by fitting a [`Listener`].
@@ -46,7 +51,8 @@ impl Listener {
         let (ratings, fetched) = &select_usable_rows(ratings, fetched);
         let Regression { vector, bias, center, calibration, .. } =
             Regression::solve_for_prediction(settings, ratings, fetched, sample_share);
-        Self { settings: settings.clone(), vector, bias, calibration, history_direction: normalize(&center) }
+        let (history_direction, history_similarity) = (normalize(&center), measure_similarity(settings, fetched));
+        Self { settings: settings.clone(), vector, bias, calibration, history_direction, history_similarity }
     }
 
     /// Predicts the listener's rating of a track, clamped to the rating range.
@@ -58,10 +64,13 @@ impl Listener {
     /// its predicted rating. The order also weighs popularity and similarity to the rated tracks, because a
     /// predicted rating says nothing about whether the listener would choose the track.
     pub fn rank<'a>(&self, candidates: impl IntoIterator<Item = (u32, &'a Row)>, count: usize) -> Vec<Rating> {
-        let mut scored: Vec<_> =
-            candidates.into_iter().map(|(row, lanes)| (self.score_row(lanes), row, lanes)).collect();
-        scored.sort_by(|left, right| right.0.total_cmp(&left.0));
-        scored.into_iter().take(count).map(|(_, row, lanes)| Rating { row, value: self.predict(lanes) }).collect()
+        let (indices, rows): (Vec<u32>, Vec<&Row>) = candidates.into_iter().unzip();
+        let mut scored = Vec::from_iter(self.score_rows(rows.iter().copied()).into_iter().enumerate());
+        retain_best(&mut scored, count);
+        scored
+            .into_iter()
+            .map(|(position, _)| Rating { row: indices[position], value: self.predict(rows[position]) })
+            .collect()
     }
 
     /// A row that awaits a reversal counts as a track that nobody has rated.
@@ -73,11 +82,39 @@ impl Listener {
         self.bias + track.bias + self.calibration.compute_correction(track) + dot(&track.embedding, &self.vector)
     }
 
-    fn score_row(&self, row: &Row) -> f32 {
-        let track = self.decode_track(row);
-        let similarity = dot(&normalize(&track.embedding), &self.history_direction);
-        (track.rater_count as f32).ln_1p() + self.predict_standardized(&track) + SIMILARITY_WEIGHT * similarity
+    /// Popularity is the prior that the listener chooses a track, and similarity is the evidence. Its weight is the slope of
+    /// the log-likelihood ratio between the rated tracks and a random rating's track, if both have normal similarities. So
+    /// embeddings that separate the two well, as imported ones do, outweigh popularity.
+    fn score_rows<'a>(&self, rows: impl Iterator<Item = &'a Row>) -> Vec<f32> {
+        let (mut weight_sum, mut sum, mut square_sum) = (0.0, 0.0, 0.0);
+        let terms = Vec::from_iter(rows.map(|row| {
+            let track = self.decode_track(row);
+            let similarity = dot(&normalize(&track.embedding), &self.history_direction);
+            let popularity = track.rater_count as f32 + 1.0;
+            weight_sum += f64::from(popularity);
+            sum += f64::from(popularity * similarity);
+            square_sum += f64::from(popularity * similarity * similarity);
+            (libm::logf(popularity) + self.predict_standardized(&track), similarity)
+        }));
+        let share = terms.len() as f32 / (terms.len() as f32 + SIMILARITY_PRIOR_COUNTS.0);
+        let [mean, mean_square] = [sum, square_sum].map(|sum| share * (sum / weight_sum) as f32);
+        let variance = mean_square + (1.0 - share) / DIMENSION as f32 - mean * mean;
+        let weight = ((self.history_similarity - mean) / variance.max(f32::EPSILON)).max(MIN_SIMILARITY_WEIGHT);
+        terms.into_iter().map(|(score, similarity)| score + weight * similarity).collect()
     }
+}
+
+/// Returns the mean cosine between the embedding of one of `rows` and the sum of the others, shrunk toward zero.
+fn measure_similarity(settings: &Settings, rows: &[Row]) -> f32 {
+    let embeddings = Vec::from_iter(rows.iter().map(|row| Track::decode(settings, row).embedding));
+    let mut sum = [0.0; DIMENSION];
+    embeddings.iter().for_each(|embedding| add_scaled(&mut sum, 1.0, embedding));
+    let compute_cosine = |embedding: &Vector| {
+        let mut others = sum;
+        add_scaled(&mut others, -1.0, embedding);
+        dot(&normalize(embedding), &normalize(&others))
+    };
+    embeddings.iter().map(compute_cosine).sum::<f32>() / (rows.len() as f32 + SIMILARITY_PRIOR_COUNTS.1)
 }
 
 impl RatingScorer {
@@ -100,7 +137,7 @@ impl Scorer for RatingScorer {
     }
 
     fn score_candidates(&self, listener: &RatedPositions, candidates: Vec<usize>, _: usize) -> Vec<(usize, f32)> {
-        let listener = self.fit_listener(listener);
-        candidates.into_iter().map(|position| (position, listener.score_row(&self.rows[position]))).collect()
+        let scores = self.fit_listener(listener).score_rows(candidates.iter().map(|&position| &self.rows[position]));
+        candidates.into_iter().zip(scores).collect()
     }
 }

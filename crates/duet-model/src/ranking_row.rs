@@ -14,8 +14,9 @@ const MIN_RELIABILITY: f64 = 0.05;
 const BIAS_PRIOR: f32 = 10.0;
 /// The largest magnitude of a decoded bias, in standard deviations of a rating.
 const MAX_BIAS: f32 = 2.0;
-/// The norm of imported sums is the first value plus the second times the rater count. Training gives about the same.
-const IMPORTED_NORM: (f32, f32) = (16.0, 0.5);
+/// The norm of imported sums is the first value plus the second times the rater count. An imported rater thus weighs
+/// about as much as the signal of one contribution, and has none of its noise.
+const IMPORTED_NORM: (f32, f32) = (16.0, 2.0);
 
 /// The parameters that a row encodes under the ranking rule.
 #[derive(Clone, Debug, PartialEq)]
@@ -69,7 +70,8 @@ impl RankedTrack {
     }
 }
 
-fn get_usable_lanes(row: &Row) -> &Row {
+/// Returns `row`, or zeros if it awaits a reversal.
+pub(crate) fn get_usable_lanes(row: &Row) -> &Row {
     if awaits_reversal(row) { &[0; LANE_COUNT] } else { row }
 }
 

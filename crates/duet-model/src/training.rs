@@ -51,3 +51,37 @@ fn get_training_rule(rule: Rule) -> &'static dyn TrainingRule {
         Rule::BuiltIn | Rule::AppSupplied => &RatingRule,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha12Rng;
+
+    use super::*;
+    use crate::linear::PRODUCT_COUNT;
+
+    /// Counts the multiplications in vector operations, which are nearly all of a session's work.
+    fn count_products(rule: Rule, version: u64, rating_count: u32, skips_padding: bool) -> f64 {
+        let ratings = &Vec::from_iter((0..rating_count).map(|row| Rating { row, value: (1 + row % 5) as f32 }));
+        let mut rows = vec![[0; _]; ratings.len()];
+        crate::generate_initial_rows(&Settings::default(), 1, 0, &mut rows);
+        rows.iter_mut().for_each(|row| row[crate::COUNT_LANE..crate::MARK_LANE].fill(50_000));
+        let input = SessionInput { version, ratings, rated_rows: &rows, skips_padding, ..SessionInput::default() };
+        let (settings, rng) = (Settings { rule, ..Settings::default() }, &mut ChaCha12Rng::seed_from_u64(1));
+        PRODUCT_COUNT.set(0);
+        train(&settings, &Participation::default(), input, rng);
+        PRODUCT_COUNT.get() as f64
+    }
+
+    #[test]
+    fn the_work_of_training_does_not_depend_on_the_number_of_ratings() {
+        for (rule, version) in [Rule::BuiltIn, Rule::Ranking].into_iter().flat_map(|rule| [(rule, 10), (rule, 1_000)]) {
+            let expected = count_products(rule, version, 300, false);
+            for rating_count in [0, 1, 150] {
+                let ratio = count_products(rule, version, rating_count, false) / expected;
+                assert!((ratio - 1.0).abs() < 0.001, "{rule}, version {version}, {rating_count} ratings: {ratio}");
+            }
+            assert!(count_products(rule, version, 1, true) < expected / 4.0);
+        }
+    }
+}

@@ -172,8 +172,8 @@ fn a_cover_row_is_repeated_with_its_raters_and_counted_once() {
 fn a_participation_of_version_0_1_0_continues_training() {
     let histories = [(0_u32, (0_u32, 0_u64, 0_i32, true)), (1, (0, 0, 0, false))];
     let stored = borsh::to_vec(&(std::collections::BTreeMap::from(histories), 1_u32, 1_u64)).unwrap();
-    let mut phone =
-        Phone { participation: borsh::from_slice(&stored).unwrap(), ..Phone::new(Settings::default(), 1, 2) };
+    let participation = borsh::from_slice::<duet_model::LegacyParticipation>(&stored).unwrap().into();
+    let mut phone = Phone { participation, ..Phone::new(Settings::default(), 1, 2) };
     let update = phone.run_session(1, &create_rows(2));
     assert_eq!(Vec::from_iter(update.rows.iter().map(|(row, lanes)| (*row, lanes[COUNT_LANE]))), [(1, 1)]);
 }

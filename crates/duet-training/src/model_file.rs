@@ -50,7 +50,10 @@ pub fn write_rows(path: &Path, rows: &[Row]) -> Result<()> {
 ///
 /// Components beyond the matrix's columns, and the rows reserved up to `catalog_rows`, take the initial values of `seed`.
 pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_rows: u32) -> Result<Vec<Row>> {
-    let file = EmbeddingFile::read(path, catalog_rows)?;
+    let mut file = EmbeddingFile::read(path, catalog_rows)?;
+    if settings.rule == Rule::Ranking && file.rater_counts.is_none() {
+        file.rater_counts = Some(estimate_rater_counts(&file.embeddings));
+    }
     let mut rows = vec![[0; LANE_COUNT]; catalog_rows as usize];
     generate_initial_rows(settings, seed, 0, &mut rows);
     file.write_rows(settings, None, &mut rows).with_context(|| format!("cannot import {}", path.display()))?;
@@ -61,6 +64,17 @@ pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_ro
         }
     }
     Ok(rows)
+}
+
+/// Returns counts in proportion to the squared norms of `embeddings`, which factorization makes grow with popularity.
+/// Under the ranking rule, a count is both a track's popularity and the weight that keeps noise from erasing its direction.
+fn estimate_rater_counts(embeddings: &Tensor) -> Tensor {
+    const MEAN_RATER_COUNT: f64 = 200.0;
+    let sum_squares = |row: &[f32]| row.iter().map(|&value| f64::from(value) * f64::from(value)).sum::<f64>();
+    let squares = Vec::from_iter(embeddings.values.chunks(embeddings.shape[1]).map(sum_squares));
+    let mean = (squares.iter().sum::<f64>() / squares.len() as f64).max(f64::MIN_POSITIVE);
+    let values = squares.iter().map(|square| (MEAN_RATER_COUNT * square / mean).round() as f32).collect();
+    Tensor { shape: vec![squares.len()], values }
 }
 
 /// The validated contents of a file that [`import_embeddings`] accepts.

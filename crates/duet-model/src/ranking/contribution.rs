@@ -3,6 +3,7 @@
 use rand::{Rng, RngExt};
 
 use crate::linear::Vector;
+use crate::ranking_row::get_usable_lanes;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, LANE_COUNT, Row, limit_increment};
 use crate::settings::Settings;
 
@@ -32,7 +33,7 @@ pub(super) fn encode_contribution(
     if settings.min_rating < settings.max_rating {
         let noisy_residual = residual.clamp(-MAX_RESIDUAL, MAX_RESIDUAL) + RESIDUAL_NOISE * sample_normal(rng);
         let increment = (settings.unit as f32 * noisy_residual + rng.random::<f32>()).floor() as i32;
-        lanes[BIAS_LANE] = limit_increment(settings.unit, increment, fetched[BIAS_LANE]);
+        lanes[BIAS_LANE] = limit_increment(settings.unit, increment, get_usable_lanes(fetched)[BIAS_LANE]);
     }
     lanes[COUNT_LANE..=ACTIVITY_LANE].fill(1);
     lanes

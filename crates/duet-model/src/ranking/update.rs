@@ -13,7 +13,7 @@ use super::policy::Policy;
 use super::taste::{Taste, compute_weight};
 use crate::mark::awaits_reversal;
 use crate::participation::{Participation, PendingUpdate, Role, RowHistory};
-use crate::ranking_row::RankedTrack;
+use crate::ranking_row::{RankedTrack, get_usable_lanes};
 use crate::row::{COUNT_LANE, DIMENSION, LANE_COUNT, Row, count_local_raters};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::settings::Settings;
@@ -164,7 +164,7 @@ fn choose_cover_row(
     rng: &mut dyn Rng,
 ) -> Option<(u32, Row)> {
     let get_weight = |(index, row): &(u32, Row)| {
-        let rater_count = if awaits_reversal(row) { 0 } else { row[COUNT_LANE].max(0) };
+        let rater_count = get_usable_lanes(row)[COUNT_LANE].max(0);
         let weight = 1.0 + (rater_count as f32).min(FREQUENT_RATE * settings.rounds_per_epoch as f32);
         if participation.histories.contains_key(index) { 0.0 } else { weight }
     };

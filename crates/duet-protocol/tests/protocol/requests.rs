@@ -142,6 +142,33 @@ fn a_fetch_response_shows_the_change_count_and_cannot_omit_changed_parameters() 
 }
 
 #[test]
+fn a_fetch_response_cannot_replace_or_omit_the_gram_matrix() {
+    let fixture = Fixture::new();
+    let (request, secret, decoder) = fixture.seal_fetch(1);
+    let [gram, other_gram] = [0, 1].map(|index| {
+        let row = std::array::from_fn(|lane| (lane == index).into());
+        std::sync::Arc::new(duet_model::GramSums::from_rows([row]).compute_gram())
+    });
+    let gram_hash = Some(VersionRecord::compute_gram_hash(&gram));
+    let record = VersionRecord { gram_hash, ..fixture.sign_version(Round(0), &[]).record };
+    let header = fixture.sign_header(Digest::default(), record.compute_hash());
+    let response = fixture.answer_fetch(&request, SignedVersion { record, header });
+    let bytes = encode(&FetchResponse { gram: Some(gram), ..response });
+    assert!(
+        bytes.len() <= FetchResponse::get_max_length(fixture.deployment.get_catalog()) + FetchResponse::GRAM_SIZE_BYTES
+    );
+    let mut response: FetchResponse = duet_protocol::decode(&bytes).unwrap();
+    let open = |response: &FetchResponse| response.open(&fixture.deployment, &secret, &decoder, Version(0)).map(drop);
+    open(&response).unwrap();
+    for gram in [Some(other_gram), None] {
+        response.gram = gram;
+        assert!(matches!(open(&response), Err(Error::GramMismatch(_))));
+    }
+    response.version.record = response.version.record.fold_optional_fields();
+    assert!(matches!(open(&response), Err(Error::Answer(duet_dpf::Error::InvalidAnswer))));
+}
+
+#[test]
 fn each_answer_has_its_own_mask_up_to_the_last_byte_of_the_tag() {
     let fixture = Fixture::new();
     let (secret, record) = (fixture.seal_fetch(1).1, fixture.sign_version(Round(0), &[]).record);

@@ -146,7 +146,16 @@ impl Admin {
         self.download_shards(version, &*self.get_manifest(version).await?).await
     }
 
+    /// Returns the verified record of a version whose model is retained, even if its list no longer is.
+    pub async fn get_model_record(&self, version: Version) -> Result<VersionRecord> {
+        Ok(self.get_model(version).await?.0)
+    }
+
     async fn get_manifest(&self, version: Version) -> Result<Arc<Manifest>> {
+        Ok(self.get_model(version).await?.1)
+    }
+
+    async fn get_model(&self, version: Version) -> Result<(VersionRecord, Arc<Manifest>)> {
         let model = self.primary.call_with_retry(GetManifest { version }, CALL_TIMEOUT).await?;
         let Some(model) = model else {
             let is_published = self.get_head().await?.is_some_and(|head| head.record.version > version);
@@ -157,7 +166,7 @@ impl Admin {
             });
         };
         ensure!(model.get_version() == version, "the manifest does not match version {version}");
-        Ok(model.verify_manifest(&self.deployment)?.clone())
+        Ok((model.get_record().clone(), model.verify_manifest(&self.deployment)?.clone()))
     }
 
     async fn download_shards(&self, version: Version, manifest: &Manifest) -> Result<Vec<Row>> {

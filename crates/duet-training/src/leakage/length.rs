@@ -3,7 +3,7 @@
 //! The lists show how many sessions each device has had. If a phone's step decayed with its sessions, the length of a
 //! singleton update would show the same number.
 
-use duet_model::{compute_rare_update_norm, compute_step_decay};
+use duet_model::{Rule, compute_rare_update_norm, compute_step_decay};
 use rayon::prelude::*;
 
 use super::Outcome;
@@ -20,8 +20,9 @@ pub(super) fn match_session_counts(transcript: &Transcript) -> Outcome {
             let get_score = |device: u32| -(decay - decays[device as usize]).abs();
             guess_contributor(update, &plan.schedule.rounds[round], get_score)
         };
-        // Without a step, as when every round holds every device, a length has nothing to be compared with.
-        if compute_rare_update_norm(&plan.settings, 0) > 0.0 {
+        // Without a step, as when every round holds every device, a length has nothing to be compared with. Under the
+        // ranking rule all contributions are equally long.
+        if plan.settings.rule != Rule::Ranking && compute_rare_update_norm(&plan.settings, 0) > 0.0 {
             guesses.par_extend(transcript.singleton_updates[round].par_iter().map(guess_sender));
         }
     });

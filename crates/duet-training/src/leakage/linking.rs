@@ -1,6 +1,6 @@
 //! Groups singleton updates by phone with a nearest-neighbor search.
 
-use duet_model::dot;
+use duet_model::{Rule, dot};
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
@@ -17,12 +17,6 @@ const ACROSS_ROUND_QUERY_COUNT: usize = 5_000;
 type Link<'a> = (&'a Change, Guess);
 type Similarity = fn(&Change, &Change) -> f32;
 
-const SIMILARITIES: [(&str, Similarity); 3] = [
-    ("direction", compare_directions),
-    ("length", |left, right| -(left.norm - right.norm).abs()),
-    ("bias residual", |left, right| -(left.residual - right.residual).abs()),
-];
-
 /// The score of one method over all queries, and over those that are ratings.
 pub(super) struct LinkOutcome {
     pub all: Outcome,
@@ -32,7 +26,12 @@ pub(super) struct LinkOutcome {
 /// Links each sampled singleton update to the most similar one of its round.
 pub(super) fn link_within_rounds(transcript: &Transcript) -> Vec<LinkOutcome> {
     let queries = sample_queries(transcript, WITHIN_ROUND_QUERY_COUNT);
-    let outcomes = SIMILARITIES.map(|(name, similarity)| {
+    let similarities: [(&str, Similarity); 3] = [
+        ("direction", get_direction_similarity(transcript)),
+        ("length", |left, right| -(left.norm - right.norm).abs()),
+        ("bias residual", |left, right| -(left.residual - right.residual).abs()),
+    ];
+    let outcomes = similarities.map(|(name, similarity)| {
         let links: Vec<Link> = (queries.par_iter())
             .filter_map(|&query| {
                 let others =
@@ -53,7 +52,7 @@ pub(super) fn link_across_rounds(transcript: &Transcript) -> (LinkOutcome, Outco
     let (links, names): (Vec<Link>, Vec<Guess>) = (sample_queries(transcript, ACROSS_ROUND_QUERY_COUNT).par_iter())
         .filter_map(|&query| {
             let others = transcript.singleton_updates.iter().flatten().filter(|other| other.round != query.round);
-            let (neighbor, link) = find_neighbor(query, others, compare_directions)?;
+            let (neighbor, link) = find_neighbor(query, others, get_direction_similarity(transcript))?;
             let list = &lists[query.round];
             let is_in_both = |device: &u32| lists[neighbor.round].binary_search(device).is_ok();
             let chance = query.contributors.len() as f64 / list.len() as f64;
@@ -101,7 +100,11 @@ fn find_neighbor<'a>(
     Some((neighbor, Guess { success, chance: f64::from(same_phone_count) / f64::from(candidate_count) }))
 }
 
-/// A phone's gradients are multiples of its own vector, of either sign.
-fn compare_directions(left: &Change, right: &Change) -> f32 {
-    dot(&left.direction, &right.direction).abs()
+/// Under the rating rule, a phone's gradients are multiples of its own vector, of either sign. Under the ranking rule they
+/// all point toward its tracks.
+fn get_direction_similarity(transcript: &Transcript) -> Similarity {
+    match transcript.plan.settings.rule {
+        Rule::Ranking => |left, right| dot(&left.direction, &right.direction),
+        Rule::BuiltIn | Rule::AppSupplied => |left, right| dot(&left.direction, &right.direction).abs(),
+    }
 }

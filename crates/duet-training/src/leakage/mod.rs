@@ -4,11 +4,13 @@
 //! stable pseudonyms, and the difference between consecutive versions. It then makes guesses from that
 //! record alone, and scores them against the true contributors. `docs/privacy.md` describes each method.
 
+mod correlation;
 mod length;
 mod linking;
 mod naming;
 mod transcript;
 
+use duet_model::Rule;
 use serde::Serialize;
 
 use crate::{PlaintextBackend, Plan, Progress, measure_rmse};
@@ -18,6 +20,8 @@ use transcript::Transcript;
 pub const MAX_LINKING_RATE: f64 = 0.01;
 /// The highest acceptable success rate of naming a device, as a multiple of chance.
 pub const MAX_NAMING_ADVANTAGE: f64 = 2.0;
+/// The highest acceptable success rate of naming a device's rare tracks, less chance.
+pub const MAX_RARE_TRACK_EXCESS: f64 = 0.02;
 
 /// The success of every method on one training run.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +38,8 @@ pub struct LeakageReport {
     pub rated_linking: Vec<Outcome>,
     /// Guesses that a listed device contributed to a row.
     pub naming: Vec<Outcome>,
+    /// Guesses of ten rare tracks for a device, from all of its rounds. Only the ranking rule has them.
+    pub rare_tracks: Vec<Outcome>,
 }
 
 /// The score of one method.
@@ -63,7 +69,9 @@ pub fn evaluate_backend_leakage(backend: PlaintextBackend, report_progress: impl
     naming.extend([named, length::match_session_counts(&transcript)]);
     let links = linking::link_within_rounds(&transcript).into_iter().chain([linked]);
     let (mut linking, mut rated_linking) = links.map(|outcome| (outcome.all, outcome.rated)).unzip();
-    for outcomes in [&mut linking, &mut rated_linking, &mut naming] {
+    let mut rare_tracks =
+        if plan.settings.rule == Rule::Ranking { correlation::name_rare_tracks(&transcript) } else { Vec::new() };
+    for outcomes in [&mut linking, &mut rated_linking, &mut naming, &mut rare_tracks] {
         outcomes.retain(|outcome| outcome.guess_count > 0);
     }
     LeakageReport {
@@ -72,6 +80,7 @@ pub fn evaluate_backend_leakage(backend: PlaintextBackend, report_progress: impl
         linking,
         rated_linking,
         naming,
+        rare_tracks,
     }
 }
 
@@ -85,12 +94,21 @@ impl LeakageReport {
     pub fn get_max_naming_advantage(&self) -> f64 {
         self.naming.iter().map(Outcome::get_advantage).fold(0.0, f64::max)
     }
+
+    /// Returns the most by which a method names rare tracks more often than chance.
+    pub fn get_max_rare_track_excess(&self) -> f64 {
+        self.rare_tracks.iter().map(Outcome::get_excess).fold(0.0, f64::max)
+    }
 }
 
 impl Outcome {
     /// Returns the success rate as a multiple of chance, or 1 if no guess could be right.
     pub fn get_advantage(&self) -> f64 {
         if self.chance_rate > 0.0 { self.success_rate / self.chance_rate } else { 1.0 }
+    }
+
+    fn get_excess(&self) -> f64 {
+        self.success_rate - self.chance_rate
     }
 
     fn from_guesses(method: String, guesses: impl Iterator<Item = Guess>) -> Self {

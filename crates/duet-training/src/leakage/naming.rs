@@ -29,10 +29,7 @@ struct Evidence {
 /// For each change of each tracked row, names the listed device with the highest score.
 pub(super) fn name_devices(transcript: &Transcript) -> Vec<Outcome> {
     let schedule = &transcript.plan.schedule;
-    let mut rounds_by_device = vec![Vec::new(); transcript.plan.dataset.ratings.len()];
-    for (round, devices) in schedule.rounds.iter().enumerate() {
-        devices.iter().for_each(|&device| rounds_by_device[device as usize].push(round));
-    }
+    let rounds_by_device = transcript.list_rounds_by_device();
     let guesses: Vec<(usize, [Guess; METHODS.len()])> = (transcript.histories.par_iter())
         .filter(|history| !history.is_empty())
         .flat_map_iter(|history| {

@@ -1,6 +1,6 @@
 //! Records an operator's view of a training run, together with the true contributors.
 
-use duet_model::{COUNT_LANE, Row, Track, Vector, add_scaled, dot};
+use duet_model::{BIAS_LANE, COUNT_LANE, RankedTrack, Row, Rule, Settings, Track, Vector, add_scaled, dot};
 use rand::seq::index;
 use rayon::prelude::*;
 
@@ -19,6 +19,8 @@ pub(super) struct Transcript<'a> {
     pub singleton_update_count: usize,
     /// For each round, the changes whose `visible_count` is 1.
     pub singleton_updates: Vec<Vec<Change>>,
+    /// For each round, the rows whose activity lane has changed, each with that change.
+    pub contribution_counts: Vec<Vec<(u32, u32)>>,
     /// For each row of a uniform sample, all of its changes.
     pub histories: Vec<Vec<Change>>,
 }
@@ -27,6 +29,7 @@ pub(super) struct Transcript<'a> {
 #[derive(Clone)]
 pub(super) struct Change {
     pub round: usize,
+    pub row: u32,
     /// Whether a contributor has rated the row. Otherwise the change is cover. It only scores guesses.
     pub is_rated: bool,
     /// The embedding change as a unit vector, or zero.
@@ -57,6 +60,7 @@ impl<'a> Transcript<'a> {
             plan,
             singleton_update_count: 0,
             singleton_updates: Vec::new(),
+            contribution_counts: Vec::new(),
             histories: vec![Vec::new(); tracked_rows.len()],
         };
         for (round, users) in plan.schedule.rounds.iter().enumerate() {
@@ -66,6 +70,9 @@ impl<'a> Transcript<'a> {
                 update.rows.iter().for_each(|(row, _)| contributors[*row as usize].push(user));
             });
             transcript.singleton_update_count += contributors.iter().filter(|users| users.len() == 1).count();
+            let counts = (0..).zip(&contributors).map(|(row, users)| (row, users.len() as u32));
+            let is_visible = |&(_, count): &(u32, u32)| count > 0 && plan.settings.noise.is_none();
+            transcript.contribution_counts.push(counts.filter(is_visible).collect());
             let mut changes: Vec<Option<Change>> = (contributors, &previous_rows, backend.get_latest_rows())
                 .into_par_iter()
                 .enumerate()
@@ -84,27 +91,35 @@ impl<'a> Transcript<'a> {
         }
         (transcript, backend.get_latest_rows().to_vec())
     }
+
+    /// Returns the rounds whose lists have each device, in ascending order.
+    pub fn list_rounds_by_device(&self) -> Vec<Vec<usize>> {
+        let mut rounds_by_device = vec![Vec::new(); self.plan.dataset.ratings.len()];
+        for (round, devices) in self.plan.schedule.rounds.iter().enumerate() {
+            devices.iter().for_each(|&device| rounds_by_device[device as usize].push(round));
+        }
+        rounds_by_device
+    }
 }
 
 impl Change {
     fn new(plan: &Plan, round: usize, row: u32, versions: [&Row; 2], contributors: Vec<u32>) -> Self {
         let Plan { settings, dataset, .. } = plan;
-        let [before, after] = versions.map(|lanes| Track::decode(settings, lanes));
         let has_rated =
             |&user: &u32| dataset.ratings[user as usize].binary_search_by_key(&row, |rating| rating.row).is_ok();
-        let (embedding_weight, bias_weight) = Track::compute_weights(settings, after.rater_count);
-        // Every term of an update that the operator can predict is parallel to the old embedding.
-        let mut direction = after.embedding;
-        let squared_norm = dot(&before.embedding, &before.embedding).max(f32::MIN_POSITIVE);
-        add_scaled(&mut direction, -dot(&after.embedding, &before.embedding) / squared_norm, &before.embedding);
-        let length = dot(&direction, &direction).sqrt().max(f32::MIN_POSITIVE);
+        let (step, residual) = match settings.rule {
+            Rule::Ranking => decode_ranking_change(settings, versions, contributors.len()),
+            Rule::BuiltIn | Rule::AppSupplied => decode_rating_change(settings, versions),
+        };
+        let norm = dot(&step, &step).sqrt().max(f32::MIN_POSITIVE);
         Self {
             round,
+            row,
             is_rated: contributors.iter().any(has_rated),
-            direction: direction.map(|value| value / length),
-            norm: length * embedding_weight,
-            previous_rater_count: before.rater_count,
-            residual: (after.bias - before.bias) * bias_weight,
+            direction: step.map(|value| value / norm),
+            norm,
+            previous_rater_count: versions[0][COUNT_LANE].max(0).cast_unsigned(),
+            residual,
             visible_count: match settings.noise {
                 Some(_) => versions[1][COUNT_LANE].wrapping_sub(versions[0][COUNT_LANE]),
                 None => contributors.len() as i32,
@@ -112,4 +127,24 @@ impl Change {
             contributors,
         }
     }
+}
+
+/// Returns the embedding step and the sum of the residuals between two `versions` of a row.
+fn decode_rating_change(settings: &Settings, versions: [&Row; 2]) -> (Vector, f32) {
+    let [before, after] = versions.map(|lanes| Track::decode(settings, lanes));
+    let (embedding_weight, bias_weight) = Track::compute_weights(settings, after.rater_count);
+    // Every term of an update that the operator can predict is parallel to the old embedding.
+    let mut step = after.embedding;
+    let squared_norm = dot(&before.embedding, &before.embedding).max(f32::MIN_POSITIVE);
+    add_scaled(&mut step, -dot(&after.embedding, &before.embedding) / squared_norm, &before.embedding);
+    (step.map(|value| value * embedding_weight), (after.bias - before.bias) * bias_weight)
+}
+
+/// Like [`decode_rating_change`]. Each phone has subtracted the row's mean contribution from its signal, so the operator adds
+/// that back, which leaves the direction of the phone's other tracks.
+fn decode_ranking_change(settings: &Settings, [before, after]: [&Row; 2], contribution_count: usize) -> (Vector, f32) {
+    let get_change = |lane: usize| after[lane].wrapping_sub(before[lane]) as f32;
+    let mut step = std::array::from_fn(get_change);
+    add_scaled(&mut step, contribution_count as f32, &RankedTrack::decode(before).mean_contribution);
+    (step, get_change(BIAS_LANE) / settings.unit as f32)
 }

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
-use duet_training::leakage::{LeakageReport, MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, evaluate_leakage};
+use duet_training::leakage::{
+    LeakageReport, MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, MAX_RARE_TRACK_EXCESS, evaluate_leakage,
+};
 use duet_training::{Dataset, GeneratorOptions};
 
 use crate::training::{PlanArguments, ProgressDisplay, print_plan};
@@ -12,7 +14,8 @@ use crate::training::{PlanArguments, ProgressDisplay, print_plan};
 /// Measure what one operator can infer from the lists and the published versions
 ///
 /// Trains in plaintext, then tries to group rows by phone and to name their devices. Fails if more than 1% of the links
-/// are right, or if naming is right more than twice as often as chance.
+/// are right, if naming is right more than twice as often as chance, or if a device's rare tracks are named more than 2
+/// percentage points above chance.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  duet leakage ratings.csv --round-size 2000\n  \
     duet leakage --listeners 200000 --tracks 10000 --json")]
@@ -75,6 +78,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         naming_advantage <= MAX_NAMING_ADVANTAGE,
         "naming succeeds {naming_advantage:.2} times as often as chance, above the limit of {MAX_NAMING_ADVANTAGE}"
     );
+    let excess = report.get_max_rare_track_excess();
+    ensure!(
+        excess <= MAX_RARE_TRACK_EXCESS,
+        "rare tracks are named at a rate {excess:.4} above chance, above the limit of {MAX_RARE_TRACK_EXCESS}"
+    );
     Ok(())
 }
 
@@ -87,7 +95,11 @@ fn print_report(report: &LeakageReport) {
         ("Linking singleton updates", &report.linking),
         ("Linking from ratings only (no limit applies)", &report.rated_linking),
         ("Naming a contributor", &report.naming),
+        ("Naming ten rare tracks of a device", &report.rare_tracks),
     ] {
+        if outcomes.is_empty() {
+            continue;
+        }
         println!("\n{title:<50}{:>9}{:>9}{:>9}{:>7}", "guesses", "right", "chance", "ratio");
         for outcome in outcomes {
             let (success, chance) = (100.0 * outcome.success_rate, 100.0 * outcome.chance_rate);

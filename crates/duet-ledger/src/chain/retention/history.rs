@@ -37,6 +37,11 @@ impl SignedModel {
         self.signed.record.version
     }
 
+    /// Returns the record, which [`Self::verify_manifest`] verifies.
+    pub fn get_record(&self) -> &duet_protocol::VersionRecord {
+        &self.signed.record
+    }
+
     /// Returns the manifest, if both operators have signed a record that commits to it.
     pub fn verify_manifest(&self, deployment: &Deployment) -> Result<&Arc<Manifest>, LedgerError> {
         let record = self.signed.verify(deployment)?;

@@ -165,7 +165,7 @@ impl Fetcher {
         self.tables.wait_for_version(min_version).await?;
         let table =
             self.tables.choose_table(min_version.max(status.serving_version.unwrap_or_default()), min_version)?;
-        let version = table.locations.version.clone();
+        let (version, gram) = (table.locations.version.clone(), table.locations.manifest.gram.clone());
         let request = RelayFetches {
             version: version.record.version,
             fetches: jobs
@@ -180,7 +180,8 @@ impl Fetcher {
         )?;
         self.helper_version.fetch_max(version.record.version.0, Ordering::Relaxed);
         let combine = |(answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {
-            Ok(encode(&FetchResponse::new((*version).clone(), answer, &helper_answer?)))
+            let response = FetchResponse::new((*version).clone(), answer, &helper_answer?);
+            Ok(encode(&FetchResponse { gram: gram.clone(), ..response }))
         };
         Ok(answers.into_iter().zip(helper_answers).map(combine).collect())
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use duet_model::{MAX_UNIT, Row, Settings};
-use duet_protocol::{Parameters, Version};
+use duet_protocol::{MutableParameters, Parameters, Version};
 use duet_server::{Admin, RetainedModel};
 use duet_training::model_file::{export_embeddings, import_embeddings, read_rows};
 
@@ -71,11 +71,12 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
                     let rows = read_rows(&path)?;
                     (read_row_settings(&path, unit)?, None, rows)
                 }
-                None => (
-                    config.open()?.get_config().parameters.learning.clone(),
-                    Some(config.open()?.load_deployment()?.get_id().to_string()),
-                    runtime::block_on(download_rows(&config, model_version))?,
-                ),
+                None => {
+                    let deployment = config.open()?.load_deployment()?;
+                    let (changed_parameters, rows) = runtime::block_on(download_rows(&config, model_version))?;
+                    let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
+                    (settings, Some(deployment.get_id().to_string()), rows)
+                }
             };
             export_embeddings(&file, &settings, deployment_id.as_deref(), &rows)?;
             println!("Wrote {} embeddings to {}.", rows.len(), file.display());
@@ -157,9 +158,12 @@ async fn list_retained_models(admin: &Admin) -> Result<Vec<RetainedModel>> {
     admin.list_retained_models().await
 }
 
-async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<Vec<Row>> {
+/// Returns the changed parameters of a version, whose rule decodes it, and its rows.
+async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<(Option<MutableParameters>, Vec<Row>)> {
     let admin = config.open_admin()?;
-    admin.download_corrected_model(choose_version(&admin, version).await?).await
+    let version = choose_version(&admin, version).await?;
+    let rows = admin.download_corrected_model(version).await?;
+    Ok((admin.get_model_record(version).await?.changes.parameters, rows))
 }
 
 /// Returns `version`, or else the latest version, even if that one is incomplete.
