@@ -259,6 +259,8 @@ pub struct ShardBuild {
     pub base: Option<BaseShard>,
     /// The shard, and its serving shard and its part of the reversal if it has them.
     pub blobs: Vec<BlobId>,
+    /// Under the ranking rule, the serving shard's part of the version's Gram matrix.
+    pub gram_sums: Option<Arc<duet_model::GramSums>>,
 }
 
 /// Work that changes the blobs on the worker's disk.

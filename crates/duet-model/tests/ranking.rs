@@ -239,7 +239,7 @@ proptest! {
         let update = phone.run_session(seed % 400, &rows, Some(&gram));
         prop_assert_eq!(&update, &padded_phone.run_session(seed % 400, &rows, Some(&gram)));
         for (_, lanes) in update {
-            prop_assert!(lanes[..DIMENSION].iter().all(|lane| lane.abs() == 1) && limits.contains_row(&lanes));
+            prop_assert!(lanes[..DIMENSION].iter().all(|lane| lane.abs() == 1) && lanes[BIAS_LANE].unsigned_abs() <= limits.max_bias);
             prop_assert_eq!(&lanes[COUNT_LANE..], [1, 1, 0]);
         }
     }

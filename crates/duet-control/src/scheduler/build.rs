@@ -7,10 +7,11 @@
 //! reported, and whose inputs are those of this chain. Any other shard is built again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{BlobId, Chain, Manifest};
-use duet_model::Rule;
+use duet_model::{GramSums, Rule};
 use duet_protocol::{UpdateOrigin, Version};
 
 use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
@@ -181,7 +182,9 @@ impl Build {
         }
         let builds = self.choose_builds(storage, is_stored);
         builds.keys().copied().eq(0..shard_count as u32).then_some(())?;
-        let mut manifest = Manifest::default();
+        let add_build = |sums: GramSums, build: &ShardBuild| Some(sums.add_sums(build.gram_sums.as_deref()?));
+        let gram = builds.values().try_fold(GramSums::default(), add_build).map(|sums| Arc::new(sums.compute_gram()));
+        let mut manifest = Manifest { gram, ..Manifest::default() };
         for blob in builds.into_values().flat_map(|build| build.blobs) {
             match blob {
                 BlobId::Shard { hash, .. } => manifest.shards.push(hash),
@@ -199,7 +202,7 @@ impl Build {
         if self.version == Version(0) {
             let create_build = |blob| match blob {
                 BlobId::Shard { version, index, .. } => {
-                    Some(ShardBuild { version, index, base: None, blobs: vec![blob] })
+                    Some(ShardBuild { version, index, base: None, blobs: vec![blob], gram_sums: None })
                 }
                 _ => None,
             };

@@ -19,7 +19,7 @@ fn start_builds() -> (Harness, [ShardBuild; 2]) {
     let mut builds = Vec::new();
     for (_, task) in list_builds(&harness.run_for(SETTLING_MS)) {
         let Task::Build { version, index, base } = task else { unreachable!() };
-        builds.push(ShardBuild { version, index, base, blobs: create_blobs(index, index.into(), 10) });
+        builds.push(ShardBuild { version, index, base, blobs: create_blobs(index, index.into(), 10), gram_sums: None });
     }
     builds.sort();
     (harness, builds.try_into().unwrap())
@@ -61,6 +61,23 @@ fn publish_manifest(harness: &mut Harness, manifest: Manifest) {
     let publication = harness.pair.keys.sign_publication(harness.pair.get_chain(), manifest);
     harness.pair.commit_block(BlockBody { publication, ..harness.pair.create_body() });
     harness.run_for(STEP_MS);
+}
+
+#[test]
+fn a_manifest_has_the_gram_matrix_of_all_builds_and_its_record_commits_to_it() {
+    let (mut harness, mut builds) = start_builds();
+    let rows = [std::array::from_fn(|lane| lane as i32 % 67), std::array::from_fn(|lane| 67 - lane as i32)];
+    for (build, row) in builds.iter_mut().zip(rows) {
+        build.gram_sums = Some(Arc::new(duet_model::GramSums::from_rows([row])));
+        store_build(&mut harness, 0, build);
+    }
+    let gram = Some(Arc::new(duet_model::GramSums::from_rows(rows).compute_gram()));
+    let manifest = find_manifest(&harness).unwrap();
+    assert_eq!(manifest, Manifest { gram, ..create_manifest(&builds) });
+    assert_eq!(duet_protocol::decode::<Manifest>(&duet_protocol::encode(&manifest)).unwrap(), manifest);
+    publish_manifest(&mut harness, manifest.clone());
+    let record = &harness.pair.get_chain().get_version(Version(1)).unwrap().record;
+    assert!(record.gram_hash.is_some() && manifest.matches(record) && !create_manifest(&builds).matches(record));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use duet_control::aggregation::AggregationEvent;
 use duet_control::{Event, Fault, TIMING, WorkerId};
 use duet_protocol::Round;
 use parking_lot::Mutex;
@@ -9,6 +10,8 @@ use tokio::sync::Notify;
 
 /// This many events about blobs take about 400 KB.
 const MAX_EVENTS_PER_REPORT: usize = 10_000;
+/// This many builds with their parts of a Gram matrix take about 4 MB.
+const MAX_BUILDS_PER_REPORT: usize = 256;
 
 /// Gathers a worker's events, and decides when its next report is due.
 #[derive(Default)]
@@ -43,7 +46,9 @@ impl EventQueue {
     /// Removes and returns the oldest events that fit in a report. Any others make the next report due.
     pub(super) fn take_batch(&self) -> Vec<Event> {
         let mut events = self.events.lock();
-        let count = events.len().min(MAX_EVENTS_PER_REPORT);
+        let is_build = |event: &Event| matches!(event, Event::Aggregation(AggregationEvent::Built(_)));
+        let first_excess_build = (0..events.len()).filter(|&index| is_build(&events[index])).nth(MAX_BUILDS_PER_REPORT);
+        let count = first_excess_build.unwrap_or(events.len()).min(MAX_EVENTS_PER_REPORT);
         if count < events.len() {
             self.flush();
         }
@@ -75,6 +80,19 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_report_of_builds_fits_in_a_control_message() {
+        let queue = EventQueue::default();
+        for index in 0..2_000 {
+            let (version, gram_sums) = (duet_protocol::Version(1), Some(Default::default()));
+            let build = duet_control::ShardBuild { version, index, base: None, blobs: Vec::new(), gram_sums };
+            queue.push(Event::Aggregation(AggregationEvent::Built(Box::new(build))), false);
+        }
+        let size_bytes = duet_protocol::encode(&queue.take_batch()).len();
+        assert!(size_bytes < duet_transport::MAX_CONTROL_MESSAGE_BYTES / 2, "size_bytes={size_bytes}");
+        assert_eq!(queue.take().len(), 2_000 - MAX_BUILDS_PER_REPORT);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn many_events_are_sent_in_consecutive_reports() {

@@ -99,14 +99,18 @@ fn the_ranking_rule_keeps_the_quality_of_imported_embeddings() {
     assert!(initial > 0.45 && early.min(last) > 0.95 * initial, "{initial} became {early}, and then {last}");
 }
 
-/// The rows gain the counts of an epoch, and keep their embeddings.
+/// The rows gain counts and keep their embeddings. Some genres have 16 times as many listeners as others.
 #[test]
 fn rater_counts_do_not_outweigh_imported_embeddings_under_the_rating_rule() {
     let mut plan = create_default_plan(Rule::BuiltIn, generate_likes(6_000), 1);
     import_genres(&mut plan, tempfile::tempdir().unwrap().path());
     let rows = plan.initial_rows.as_ref().unwrap();
     let mut tracks = Vec::from_iter(rows.iter().map(|row| duet_model::Track::decode(&plan.settings, row)));
-    plan.dataset.ratings.iter().flatten().for_each(|rating| tracks[rating.row as usize].rater_count += 1);
+    plan.dataset
+        .ratings
+        .iter()
+        .flatten()
+        .for_each(|rating| tracks[rating.row as usize].rater_count += 1 << (rating.row % 5));
     let counted_rows = Vec::from_iter(tracks.iter().map(|track| track.encode(&plan.settings)));
     let [initial, counted] = [rows, &counted_rows].map(|rows| measure_ndcg(&plan, rows));
     assert!(initial > 0.45 && counted > 0.95 * initial, "{initial} became {counted}");

@@ -8,7 +8,7 @@ use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
 use duet_control::{BaseShard, Event, ShardBuild};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
-use duet_model::{Findings, Guard, GuardOptions, GuardState, Settings};
+use duet_model::{Findings, GramSums, Guard, GuardOptions, GuardState, Rule, Settings};
 use duet_protocol::{Parameters, Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -91,7 +91,7 @@ impl Builder {
             let _slot = self.bulk_slots.acquire().await?;
             let generate = move |builder: &Self| builder.generate_shard(index);
             let blob = self.compute.run_with(self, Priority::Publication, generate).await;
-            return self.store_build((version, index, None), vec![blob]).await;
+            return self.store_build((version, index, None), vec![blob], None).await;
         };
         let history = self.load_history(round, index, base).await?;
         let catalog_rows = self.identity.deployment.get_parameters().catalog_rows;
@@ -106,17 +106,18 @@ impl Builder {
         let inputs = self.load_inputs(round, index, base).await?;
         let apply = move |builder: &Self| {
             let (blobs, expected) = builder.apply_changes(index, inputs, history, verifier.as_ref());
-            (Fingerprint::from_bytes(&blobs[0].1) == expected, blobs)
+            let gram_sums = (base.rule == Rule::Ranking).then(|| builder.sum_gram(index, &blobs[1].1)).transpose();
+            (Fingerprint::from_bytes(&blobs[0].1) == expected, blobs, gram_sums)
         };
-        let (is_correct, blobs) = self.compute.run_with(self, Priority::Publication, apply).await;
+        let (is_correct, blobs, gram_sums) = self.compute.run_with(self, Priority::Publication, apply).await;
         if !is_correct {
             // A build without copies is repeated on another worker, and the publication then proves this one wrong.
             tracing::error!(%version, index, "a built shard is not its base plus the verified changes");
             let blobs = blobs.into_iter().map(|(id, _)| id).collect();
-            self.report_build(ShardBuild { version, index, base: Some(base), blobs });
+            self.report_build(ShardBuild { version, index, base: Some(base), blobs, gram_sums: None });
             return Ok(());
         }
-        self.store_build((version, index, Some(base)), blobs).await
+        self.store_build((version, index, Some(base)), blobs, gram_sums?).await
     }
 
     /// Queues an event for each build of the latest version, so that a new primary need not repeat them. If
@@ -240,6 +241,13 @@ impl Builder {
         (blobs, fingerprint)
     }
 
+    /// Returns the part of the Gram matrix that the serving shard `index` contributes.
+    fn sum_gram(&self, index: u32, serving_bytes: &[u8]) -> Result<Arc<GramSums>> {
+        let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
+        let (rows, _) = split_serving_shard(serving_bytes, row_count)?;
+        Ok(Arc::new(GramSums::from_rows(rows.iter().map(|row| row.decode()))))
+    }
+
     fn report_findings(&self, findings: &Findings, first_row: u32) {
         self.metrics.guard_failed_rows.inc_by(findings.reversals.len() as u64);
         for (version, offsets) in &findings.suspects {
@@ -256,8 +264,9 @@ impl Builder {
         &self,
         (version, index, base): (Version, u32, Option<BaseShard>),
         blobs: Vec<(BlobId, Payload)>,
+        gram_sums: Option<Arc<GramSums>>,
     ) -> Result<()> {
-        let build = ShardBuild { version, index, base, blobs: blobs.iter().map(|(id, _)| *id).collect() };
+        let build = ShardBuild { version, index, base, blobs: blobs.iter().map(|(id, _)| *id).collect(), gram_sums };
         {
             let mut builds = self.builds.lock();
             builds.retain(|other| other.version == version && *other != build);
