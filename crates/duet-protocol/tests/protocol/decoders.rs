@@ -72,7 +72,9 @@ fn acks_and_lists_are_canonical() {
     for ack in Fixture::new().create_acks(Round(0), &list, list[0]) {
         fuzz_decoder(&ack.encode(), CASE_COUNT, |bytes, seed| {
             Ack::decode(bytes)
-                .inspect(|ack| assert!(ack.encode()[1..] == bytes[1..] && matches!(bytes[0], 1 | 2), "seed {seed}"))
+                .inspect(|ack| {
+                    assert!(ack.encode()[1..] == bytes[1..] && matches!(bytes[0], 1..=WIRE_VERSION), "seed {seed}")
+                })
                 .is_ok()
         });
     }

@@ -35,7 +35,8 @@ fn session_fits_the_byte_budget_at_two_million_rows() {
     let catalog = duet_dpf::Catalog::new(2_000_000, [0; 32]).unwrap();
     let sent_bytes: usize =
         [RequestKind::Fetch, RequestKind::Upload].map(|kind| Request::get_length(&catalog, kind)).iter().sum();
-    assert!(sent_bytes <= 255_000, "{sent_bytes}");
+    // The range check has a budget of 10,000 bytes.
+    assert!(sent_bytes <= 255_000 + 10_000, "{sent_bytes}");
 }
 
 #[test]
