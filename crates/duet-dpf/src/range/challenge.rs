@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use super::RangeLimits;
 use super::buckets::{ProjectionWeights, RowSecret};
-use super::limits::{ACTIVITY_TABLES, Interval, PROJECTION_COUNT};
+use super::limits::{ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, Interval, PROJECTION_COUNT};
 use crate::prg::{Cipher, context, derive_bytes};
 use crate::{Catalog, TILE_ROWS};
 
-/// The secret sample has one of each run of this many positions.
-const SAMPLE_PERIOD: usize = 32;
+/// The secret sample has one of each run of this many positions. It costs 4% of a pass.
+const SAMPLE_PERIOD: usize = 128;
 /// Zero weights detect a row with 2^31 in an even number of lanes, which all signs cancel.
 const WEIGHTS: [i32; 8] = [0, 0, 1, 1, 1, -1, -1, -1];
 
@@ -19,7 +19,7 @@ const WEIGHTS: [i32; 8] = [0, 0, 1, 1, 1, -1, -1, -1];
 pub enum CheckedRows {
     /// Every row of the catalog.
     All,
-    /// A secret sample of one row in 32, and some public rows.
+    /// A secret sample of one row in 128, and some public rows.
     Sampled {
         /// In any order. Duplicates and rows beyond the catalog are ignored.
         public_rows: Vec<u32>,
@@ -94,9 +94,10 @@ impl RangeChallenge {
         self.catalog.row_count() as usize
     }
 
-    /// Returns the bucket of each of `positions` in each table of activities.
-    pub(crate) fn list_activity_buckets(&self, positions: Range<usize>) -> Vec<[u8; ACTIVITY_TABLES]> {
-        self.cipher.read_stream(stream::ACTIVITY_BUCKETS, positions)
+    /// Returns the first bucket in each table of activities, for each run that has one of `positions`.
+    pub(crate) fn list_first_buckets(&self, positions: Range<usize>) -> Vec<[u8; ACTIVITY_TABLES]> {
+        let runs = positions.start / ACTIVITY_RUN_LENGTH..positions.end.div_ceil(ACTIVITY_RUN_LENGTH);
+        self.cipher.read_stream(stream::ACTIVITY_BUCKETS, runs)
     }
 
     /// Returns the checked ones of `positions` in ascending order, each with its secret.
@@ -111,7 +112,7 @@ impl RangeChallenge {
                     .map(|bound| public_positions.partition_point(|&position| (position as usize) < bound));
                 let mut checked_positions = Vec::from_iter(sample.filter(|position| positions.contains(position)));
                 checked_positions.extend(public_positions[start..end].iter().map(|&position| position as usize));
-                checked_positions.sort();
+                checked_positions.sort_unstable();
                 checked_positions.dedup();
                 checked_positions
             }

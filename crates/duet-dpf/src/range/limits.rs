@@ -12,6 +12,9 @@ use crate::{EMBEDDING_LANE_COUNT, Row};
 /// The activity lane of every row is summed into one bucket of each of this many tables.
 pub(crate) const ACTIVITY_TABLES: usize = 2;
 pub(crate) const ACTIVITY_BUCKETS: usize = 256;
+/// This many consecutive positions go to consecutive buckets, from a secret one, so that the kernel adds whole vectors.
+/// A run covers less than half of a table. Otherwise a periodic pattern would cancel at many offsets.
+pub(crate) const ACTIVITY_RUN_LENGTH: usize = 32;
 /// A bucket has more than `k` of `n` rows with probability at most `C(n, k + 1) / ACTIVITY_BUCKETS^(k + 1)`.
 const ACTIVITY_FACTOR: u32 = 22;
 

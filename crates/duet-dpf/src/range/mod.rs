@@ -18,7 +18,8 @@ pub(crate) use self::comparison::Comparison;
 pub use self::comparison::{RangeAnswer, RangeChoices};
 pub use self::limits::RangeLimits;
 pub(crate) use self::limits::{
-    ACTIVITY_BUCKETS, ACTIVITY_TABLES, EMBEDDING_BUCKETS, EMBEDDING_TABLES, SCALAR_BUCKETS, SCALAR_TABLES,
+    ACTIVITY_BUCKETS, ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, EMBEDDING_BUCKETS, EMBEDDING_TABLES, SCALAR_BUCKETS,
+    SCALAR_TABLES,
 };
 pub(crate) use self::transfers::{DEALT_BYTES, deal_transfers};
 

@@ -4,7 +4,7 @@ use bytemuck::Zeroable;
 use rand::{Rng, RngExt};
 
 use super::buckets::BucketSums;
-use super::{RangeChallenge, Verdict};
+use super::{ACTIVITY_RUN_LENGTH, RangeChallenge, Verdict};
 use crate::proof::DEGREE;
 use crate::{EMBEDDING_LANE_COUNT, LANE_COUNT, MAX_ROWS, Row};
 
@@ -44,8 +44,9 @@ impl RangeChallenge {
         let mut sums = BucketSums::zeroed();
         for (position, (_, lanes)) in positions.into_iter().zip(rows) {
             let (positions, lanes) = (position as usize..position as usize + 1, lanes.map(|lane| lane as u32));
-            for (table, bucket) in sums.activities.iter_mut().zip(self.list_activity_buckets(positions.clone())[0]) {
-                add_lanes(&mut table[bucket.into()..][..1], &lanes[EMBEDDING_LANE_COUNT + 2..]);
+            for (table, first_bucket) in sums.activities.iter_mut().zip(self.list_first_buckets(positions.clone())[0]) {
+                let bucket = (usize::from(first_bucket) + positions.start % ACTIVITY_RUN_LENGTH) % table.len();
+                add_lanes(&mut table[bucket..][..1], &lanes[EMBEDDING_LANE_COUNT + 2..]);
             }
             for (_, secret) in self.list_checked_positions(positions) {
                 let signed_lanes: [u32; LANE_COUNT] =

@@ -3,10 +3,11 @@
 use rayon::prelude::*;
 
 use super::UpdateKey;
+use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{
-    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, PackKeys, StartComparisons, count_bucket_blocks,
-    create_leaf_entry,
+    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys, StartComparisons,
+    count_bucket_blocks, create_leaf_entry,
 };
 use crate::pool::Pool;
 use crate::prg::Block;
@@ -49,6 +50,8 @@ struct PartialSums {
     leaf_sums: Vec<[Block; 2]>,
     /// Those of the range check, for each group.
     buckets: MappedBlocks,
+    /// A buffer for one group and one chunk.
+    activities: AlignedBlocks,
 }
 
 impl Batch<'_> {
@@ -62,14 +65,20 @@ impl Batch<'_> {
         let (bucket_blocks, partial_sums) = (count_bucket_blocks(group_size), Pool::<PartialSums>::default());
         self.evaluate_chunks(|kernel, backend| {
             let secrets = challenges.list_chunk_secrets(kernel.chunk);
-            partial_sums.lend_value(|PartialSums { leaf_sums, buckets }| {
+            partial_sums.lend_value(|PartialSums { leaf_sums, buckets, activities }| {
                 if leaf_sums.is_empty() {
                     (*leaf_sums, *buckets) = (vec![[0; 2]; group_count * group_size], buffers.buckets.take_value());
                     buckets.reserve(group_count * bucket_blocks).fill(0);
                 }
                 let weights = challenges.sparsity.get_weight_pairs();
                 let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets.as_ref(); *count]).collect();
-                let check = Some(ChunkCheck { weights, leaf_sums, secrets, buckets });
+                let check = Some(ChunkCheck {
+                    weights,
+                    leaf_sums,
+                    secrets,
+                    buckets,
+                    activities: activities.reserve(MAX_SUBTREE_LEAVES),
+                });
                 backend.run_kernel(EvaluateChunk { check, ..kernel });
             });
         });
@@ -122,12 +131,12 @@ impl Batch<'_> {
 impl BatchChallenges<'_> {
     /// Returns the length of each run of groups with one challenge, and its secrets unless it has no limits.
     fn list_chunk_secrets(&self, chunk: &Chunk) -> Vec<(usize, Option<ChunkSecrets>)> {
-        let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_counts.iter().sum::<usize>();
+        let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
         let create_leaf = |(position, secret): (usize, _)| {
             (create_leaf_entry(position - chunk.first_leaf, self.leaf_candidates[position]), secret)
         };
         let derive_secrets = |challenge: &RangeChallenge| ChunkSecrets {
-            activity_buckets: challenge.list_activity_buckets(positions.clone()),
+            first_buckets: challenge.list_first_buckets(positions.clone()),
             checked_leaves: challenge.list_checked_positions(positions.clone()).into_iter().map(create_leaf).collect(),
         };
         let runs = self.ranges.chunk_by(|a, b| std::ptr::eq(*a, *b));

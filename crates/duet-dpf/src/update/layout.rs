@@ -107,8 +107,8 @@ impl ChunkBuilder<'_> {
     /// Plans the expansion of the sorted `leaves` and of their ancestors.
     fn build_chunk(&mut self, leaves: &[u32]) -> Chunk {
         let (leaf_entries, mut entries_by_width) = (self.planner.list_leaf_entries(leaves), [const { Vec::new() }; 3]);
-        let (mut indices, mut leaf_counts) = (vec![0; leaves.len()], [0; 3]);
-        for ((width, entries), leaf_count) in Width::ALL.into_iter().zip(&mut entries_by_width).zip(&mut leaf_counts) {
+        let mut indices = vec![0; leaves.len()];
+        for (width, entries) in Width::ALL.into_iter().zip(&mut entries_by_width) {
             let mut count = 0;
             for (index, &leaf) in leaves.iter().enumerate() {
                 indices[count] = index;
@@ -120,12 +120,11 @@ impl ChunkBuilder<'_> {
                 }
                 self.byte_count += TILE_LEAVES * width.get_total_bytes();
             }
-            *leaf_count = count;
             *entries = pad_entries(indices[..count].iter().map(|&index| leaf_entries[index]).collect(), TILE_LEAVES);
         }
         let pair_masks =
             Width::ALL.map(|width| ((1 << (width as usize * PLANE_BLOCKS / 2)) - 1) | 1 << (HEAD_BLOCK / 2));
         let subtree = self.planner.plan_subtree(leaves, entries_by_width.iter().zip(pair_masks));
-        Chunk { first_leaf: leaves[0] as usize, subtree, leaves: entries_by_width, leaf_counts }
+        Chunk { first_leaf: leaves[0] as usize, subtree, leaves: entries_by_width, leaf_count: leaves.len() }
     }
 }

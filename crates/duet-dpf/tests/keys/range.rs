@@ -106,12 +106,12 @@ fn forged_embeddings_pass_at_the_documented_rates() {
 }
 
 #[test]
-fn the_sample_checks_one_row_in_32_and_agrees_with_plaintext() {
+fn the_sample_checks_one_row_in_128_and_agrees_with_plaintext() {
     let mut fixture = Fixture::new(200);
     let (evaluator, rows) = (fixture.build_fastest_evaluator(), [create_row(199, 67..68, 1)]);
     let shares = generate_update(&fixture.catalog, &rows, &mut fixture.rng).unwrap().0;
     let mut rejection_count = 0;
-    for _ in 0..1600 {
+    for _ in 0..6400 {
         let challenge = create_challenge(&mut fixture, &create_sample());
         let verdict = decide_verdict(&mut fixture, &evaluator, &challenge, &shares);
         assert_eq!(verdict, challenge.check_rows(&rows, &mut fixture.rng));

@@ -4,13 +4,13 @@ use bytemuck::{Pod, Zeroable};
 
 use super::TILE_LEAVES;
 use super::leaves::expand_full_leaf;
-use crate::kernels::Kernel;
 use crate::kernels::tree::{Entry, Source};
 use crate::kernels::vector::{MAX_WIDTH, Vector, unroll};
+use crate::kernels::{Kernel, MAX_SUBTREE_LEAVES};
 use crate::prg::{BLOCK_BYTES, Block};
 use crate::range::{
-    ACTIVITY_BUCKETS, ACTIVITY_TABLES, BucketSums, Comparison, EMBEDDING_BUCKETS, EMBEDDING_TABLES, RowSecret,
-    SCALAR_BUCKETS, SCALAR_TABLES,
+    ACTIVITY_BUCKETS, ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, BucketSums, Comparison, EMBEDDING_BUCKETS,
+    EMBEDDING_TABLES, RowSecret, SCALAR_BUCKETS, SCALAR_TABLES,
 };
 use crate::totals::CHECKSUM_WEIGHTS;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS, SCALAR_OFFSETS};
@@ -18,6 +18,7 @@ use crate::{EMBEDDING_LANE_COUNT, RangeChallenge, UpdateKey};
 
 /// Blocks with 4 lanes of an embedding each.
 const EMBEDDING_BLOCKS: usize = EMBEDDING_LANE_COUNT / 4;
+const EXTENDED_BUCKETS: usize = ACTIVITY_BUCKETS + ACTIVITY_RUN_LENGTH;
 
 /// For each result of [`RowSecret::get_signs`], all ones in the lanes that are negated.
 ///
@@ -33,8 +34,8 @@ static SIGN_MASKS: [Block; 16] = {
 
 /// What one challenge selects in one chunk.
 pub(crate) struct ChunkSecrets {
-    /// By the index of a leaf's state.
-    pub(crate) activity_buckets: Vec<[u8; ACTIVITY_TABLES]>,
+    /// For each run of the chunk's positions.
+    pub(crate) first_buckets: Vec<[u8; ACTIVITY_TABLES]>,
     pub(crate) checked_leaves: Vec<(Entry, RowSecret)>,
 }
 
@@ -42,7 +43,8 @@ pub(crate) struct ChunkSecrets {
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(super) struct GroupBuckets<V> {
-    activities: [[[u32; MAX_WIDTH]; ACTIVITY_BUCKETS]; ACTIVITY_TABLES],
+    /// One lane for each key, bucket after bucket. A run does not wrap, so the last buckets belong to the first ones.
+    activities: [[u32; MAX_WIDTH * EXTENDED_BUCKETS]; ACTIVITY_TABLES],
     embeddings: [[[V; EMBEDDING_BLOCKS]; EMBEDDING_BUCKETS]; EMBEDDING_TABLES],
     /// Lanes 64 to 67, and 4 terms of the residual.
     scalars: [[[V; 2]; SCALAR_BUCKETS]; SCALAR_TABLES],
@@ -56,44 +58,55 @@ unsafe impl<V: Pod> Pod for GroupBuckets<V> {}
 /// Returns the size in blocks of the buckets of a group of `key_count` keys, which is the width of a vector.
 pub(crate) fn count_bucket_blocks(key_count: usize) -> usize {
     let vector_count = EMBEDDING_TABLES * EMBEDDING_BUCKETS * EMBEDDING_BLOCKS + SCALAR_TABLES * SCALAR_BUCKETS * 2;
-    ACTIVITY_TABLES * ACTIVITY_BUCKETS + key_count * vector_count
+    ACTIVITY_TABLES * EXTENDED_BUCKETS + key_count * vector_count
 }
 
-impl<V: Vector> GroupBuckets<V> {
-    /// Adds the activity lanes in `heads`, which are the head blocks of the leaves of `entries` and of their padding.
+/// The activity lane of each leaf of a dense chunk, in the order of their positions, with one lane for each key.
+pub(super) struct Activities<'a>(&'a mut [u32; MAX_WIDTH * MAX_SUBTREE_LEAVES]);
+
+impl<'a> Activities<'a> {
     #[inline(always)]
-    pub(super) fn add_activities(&mut self, secrets: &ChunkSecrets, entries: &[Entry], heads: &[V; TILE_LEAVES]) {
-        let mut activities = [V::zeroed(); TILE_LEAVES / 4];
-        for (index, &[a, b, c, d]) in heads.as_chunks().0.iter().enumerate() {
+    pub(super) fn new(buffer: &'a mut [Block]) -> Self {
+        Self(bytemuck::cast_slice_mut(buffer).first_chunk_mut().expect("the buffer has a block for each leaf"))
+    }
+
+    /// `heads` are the head blocks of the leaves of `entries`.
+    #[inline(always)]
+    pub(super) fn store_tile<V: Vector>(&mut self, entries: &[Entry; TILE_LEAVES], heads: &[V; TILE_LEAVES]) {
+        for (entries, &[a, b, c, d]) in entries.as_chunks::<4>().0.iter().zip(heads.as_chunks().0) {
             let [first_pair, second_pair] = [a.interleave_integers::<4>(b)[1], c.interleave_integers::<4>(d)[1]];
-            activities[index] = first_pair.interleave_integers::<8>(second_pair)[1].transpose_lanes();
-        }
-        let activities: &[u32] = bytemuck::cast_slice(&activities);
-        for (entry, activities) in entries.iter().zip(activities.chunks_exact(V::WIDTH)) {
-            let buckets = secrets.activity_buckets[entry.get_state_index()];
-            for table in 0..ACTIVITY_TABLES {
-                let sums = &mut self.activities[table][usize::from(buckets[table])];
-                let mut results = [0; MAX_WIDTH];
-                for key in 0..V::WIDTH {
-                    results[key] = sums[key].wrapping_add(activities[key]);
-                }
-                sums[..V::WIDTH].copy_from_slice(&results[..V::WIDTH]);
+            let activities = [first_pair.interleave_integers::<8>(second_pair)[1].transpose_lanes()];
+            let activities: &[u32] = bytemuck::cast_slice(&activities);
+            for (entry, activities) in entries.iter().zip(activities.chunks_exact(V::WIDTH)) {
+                // The remainder replaces a bounds check.
+                let index = entry.get_state_index() % MAX_SUBTREE_LEAVES;
+                self.0[index * V::WIDTH..][..V::WIDTH].copy_from_slice(activities);
             }
         }
     }
 
-    /// Like [`add_activities`](Self::add_activities), for a pass that computes no totals. `entries` is padded.
+    /// Expands only the head blocks of `entries`, for a pass that computes no totals.
     #[inline(always)]
-    pub(super) fn expand_activities(
-        &mut self,
-        source: &Source<V>,
-        secrets: &ChunkSecrets,
-        entries: &[Entry],
-        leaf_count: usize,
-    ) {
-        for (tile, leaves) in entries.as_chunks::<TILE_LEAVES>().0.iter().zip(entries[..leaf_count].chunks(TILE_LEAVES))
-        {
-            self.add_activities(secrets, leaves, &source.expand_leaves(tile, [HEAD_BLOCK]));
+    pub(super) fn expand_leaves<V: Vector>(&mut self, source: &Source<V>, entries: &[Entry]) {
+        for entries in entries.as_chunks().0 {
+            self.store_tile(entries, &source.expand_leaves(entries, [HEAD_BLOCK]));
+        }
+    }
+}
+
+impl<V: Vector> GroupBuckets<V> {
+    /// Adds the first `leaf_count` of `activities`, which start a run.
+    #[inline(always)]
+    pub(super) fn add_activities(&mut self, secrets: &ChunkSecrets, activities: Activities, leaf_count: usize) {
+        let run_lanes = ACTIVITY_RUN_LENGTH * V::WIDTH;
+        activities.0[leaf_count * V::WIDTH..secrets.first_buckets.len() * run_lanes].fill(0);
+        for (first_buckets, run) in secrets.first_buckets.iter().zip(activities.0.chunks_exact(run_lanes)) {
+            for (table, &first_bucket) in self.activities.iter_mut().zip(first_buckets) {
+                let sums = &mut table[usize::from(first_bucket) * V::WIDTH..][..run_lanes];
+                for (sums, lanes) in sums.chunks_exact_mut(4 * V::WIDTH).zip(run.chunks_exact(4 * V::WIDTH)) {
+                    V::load(sums).add_integers::<4>(V::load(lanes)).store(sums);
+                }
+            }
         }
     }
 
@@ -132,8 +145,12 @@ impl<V: Vector> GroupBuckets<V> {
 
     #[inline(always)]
     fn extract_sums(&self, key: usize, sums: &mut BucketSums) {
-        for (sum, activities) in sums.activities.as_flattened_mut().iter_mut().zip(self.activities.as_flattened()) {
-            *sum = activities[key];
+        for (sums, table) in sums.activities.iter_mut().zip(&self.activities) {
+            sums.fill(0);
+            for bucket in 0..EXTENDED_BUCKETS {
+                let sum = &mut sums[bucket % ACTIVITY_BUCKETS];
+                *sum = sum.wrapping_add(table[bucket * V::WIDTH + key]);
+            }
         }
         let blocks: &[[u32; 4]] = bytemuck::cast_slice(&self.embeddings);
         let embeddings: &mut [[u32; 4]] = bytemuck::cast_slice_mut(&mut sums.embeddings);

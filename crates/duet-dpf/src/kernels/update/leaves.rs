@@ -1,6 +1,6 @@
 //! Expands the leaves of a group of keys as far as their widths need, and adds the group's sum to their totals.
 
-use super::buckets::{ChunkSecrets, GroupBuckets};
+use super::buckets::Activities;
 use super::{Chunk, TILE_LEAVES};
 use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
@@ -14,20 +14,20 @@ const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
 /// Covers the latency of main memory for the totals.
 const PREFETCH_DISTANCE_TILES: usize = 4;
 
-/// With a `range_check`, also adds each activity lane to its buckets.
+/// Also fills `activities`.
 #[inline(always)]
 pub(super) fn add_leaves<V: Vector>(
     source: &Source<V>,
     chunk: &Chunk,
     mut totals: &mut [V],
     mut prefetcher: Prefetcher<V>,
-    range_check: &mut Option<(&ChunkSecrets, &mut GroupBuckets<V>)>,
+    activities: &mut Option<Activities>,
 ) {
     let mut ends = [[V::zeroed(); TILE_LEAVES]; 2];
     unroll!(index in [0, 1, 2] {
         let width = Width::ALL[index];
         let tile_bytes = TILE_LEAVES * width.get_total_bytes();
-        for (tile_index, entries) in chunk.leaves[index].as_chunks().0.iter().enumerate() {
+        for entries in chunk.leaves[index].as_chunks().0 {
             for offset in (0..tile_bytes).step_by(CACHE_LINE_BYTES) {
                 V::prefetch(totals.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + offset));
             }
@@ -36,11 +36,8 @@ pub(super) fn add_leaves<V: Vector>(
             let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
             add_embeddings(source, width, entries, embeddings, &mut ends, &mut prefetcher);
             add_ends(width, &ends, source.get_version_2_mask(), heads);
-            if let Some((secrets, buckets)) = range_check {
-                match chunk.leaf_counts[index] - tile_index * TILE_LEAVES {
-                    TILE_LEAVES.. => buckets.add_activities(secrets, entries, &ends[0]),
-                    leaf_count => buckets.add_activities(secrets, &entries[..leaf_count], &ends[0]),
-                }
+            if let Some(activities) = activities {
+                activities.store_tile(entries, &ends[0]);
             }
         }
     });

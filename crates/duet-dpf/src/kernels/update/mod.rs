@@ -4,7 +4,7 @@ mod buckets;
 mod leaves;
 mod totals;
 
-use self::buckets::GroupBuckets;
+use self::buckets::{Activities, GroupBuckets};
 pub(crate) use self::buckets::{ChunkSecrets, StartComparisons, count_bucket_blocks};
 pub(crate) use self::totals::{Location, ReadTotals};
 use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
@@ -24,8 +24,8 @@ pub(crate) struct Chunk {
     pub(crate) subtree: Subtree,
     /// The leaves of each of [`Width::ALL`].
     pub(crate) leaves: [Vec<Entry>; 3],
-    /// Their numbers without the padding.
-    pub(crate) leaf_counts: [usize; 3],
+    /// Without the padding.
+    pub(crate) leaf_count: usize,
 }
 
 impl Chunk {
@@ -67,6 +67,8 @@ pub(crate) struct ChunkCheck<'a> {
     pub(crate) secrets: Vec<Option<&'a ChunkSecrets>>,
     /// [`count_bucket_blocks`] blocks for each group.
     pub(crate) buckets: &'a mut [Block],
+    /// A buffer with a block for each leaf.
+    pub(crate) activities: &'a mut [Block],
 }
 
 impl Kernel for EvaluateChunk<'_> {
@@ -82,8 +84,8 @@ impl Kernel for EvaluateChunk<'_> {
         for index in 0..group_count {
             let (group, level) = (format.get_group(groups, index), leaf_level - usize::from(check.is_some()));
             let (mut source, children) = states.expand_levels(format, group, subtree, level);
-            let mut range_check: Option<(&ChunkSecrets, &mut GroupBuckets<V>)> = None;
-            if let Some(ChunkCheck { weights, leaf_sums, secrets, buckets }) = &mut check {
+            let (mut range_check, mut leaf_activities) = (None, None);
+            if let Some(ChunkCheck { weights, leaf_sums, secrets, buckets, activities }) = &mut check {
                 expand_and_sum_leaves(
                     &source,
                     &subtree.levels[level],
@@ -93,21 +95,24 @@ impl Kernel for EvaluateChunk<'_> {
                 );
                 source = format.create_source(group, leaf_level, children);
                 let block_count = count_bucket_blocks(V::WIDTH);
-                let buckets = bytemuck::cast_slice_mut(&mut buckets[index * block_count..][..block_count]);
+                let buckets: &mut [GroupBuckets<V>] =
+                    bytemuck::cast_slice_mut(&mut buckets[index * block_count..][..block_count]);
                 range_check = secrets[index].zip(buckets.first_mut());
+                leaf_activities = secrets[index].map(|_| Activities::new(activities));
             }
             if let Some((_, totals)) = &mut totals {
                 let prefetcher = match index + 1 < group_count {
                     true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
                     false => Prefetcher::new(format.get_group(groups, 0), &self.next_chunk.subtree),
                 };
-                leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher, &mut range_check);
-            } else if let Some((secrets, buckets)) = &mut range_check {
-                for (entries, &leaf_count) in chunk.leaves.iter().zip(&chunk.leaf_counts) {
-                    buckets.expand_activities(&source, secrets, entries, leaf_count);
+                leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher, &mut leaf_activities);
+            } else if let Some(activities) = &mut leaf_activities {
+                for entries in &chunk.leaves {
+                    activities.expand_leaves(&source, entries);
                 }
             }
-            if let Some((secrets, buckets)) = range_check {
+            if let Some(((secrets, buckets), activities)) = range_check.zip(leaf_activities) {
+                buckets.add_activities(secrets, activities, chunk.leaf_count);
                 buckets.add_checked_leaves(&source, secrets);
             }
         }

@@ -44,9 +44,10 @@ impl Reference {
         for (row, share) in self.evaluate_update(party, public_share, secret_share).into_iter().enumerate() {
             let position = self.get_position(row);
             for (table, sums) in activities.iter_mut().enumerate() {
-                sums[read_integer(&cipher, 0, 2 * position + table, 1) as usize] += i64::from(share.lanes[66]);
+                let first_bucket = read_integer(&cipher, 0, 2 * (position / 32) + table, 1) as usize;
+                sums[(first_bucket + position % 32) % 256] += i64::from(share.lanes[66]);
             }
-            let is_sampled = read_integer(&cipher, 1, position / 32, 1) as usize % 32 == position % 32;
+            let is_sampled = read_integer(&cipher, 1, position / 128, 1) as usize % 128 == position % 128;
             if is_sampled || *checked_rows == CheckedRows::All || positions.contains(&(position as u32)) {
                 let row_secret = encrypt(&cipher, (2 << 64) + position as u128);
                 let get_byte = |index: usize| usize::from(row_secret.to_le_bytes()[index]);
