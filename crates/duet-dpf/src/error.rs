@@ -54,6 +54,9 @@ pub enum Error {
     /// The answer to a fetch is not the one that the version implies. Which test failed depends on the rows.
     #[error("the fetch answer failed verification")]
     InvalidAnswer,
+    /// An update key has changed in memory since it was generated or decoded.
+    #[error("an update key has changed in memory since it was generated or decoded")]
+    DamagedKey,
     /// The memory of a serving table has changed since it was written.
     #[error("the serving table does not match its checksums")]
     DamagedTable,

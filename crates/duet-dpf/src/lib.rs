@@ -68,7 +68,7 @@ pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};
 pub use tree::SessionTree;
 pub use update::{
     Accumulator, Evaluator, Layout, LegacyUpdateKey, UpdateKey, corrupt_update, generate_update,
-    generate_update_from_totals,
+    generate_update_from_totals, verify_update,
 };
 
 /// The most rows that one key can fetch or update.

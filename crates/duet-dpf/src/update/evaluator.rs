@@ -8,9 +8,7 @@ use super::layout::TreeIndex;
 use super::{Accumulator, Layout, UpdateKey};
 use crate::kernels::{GroupFormat, KeyKind};
 use crate::memory_pool::MemoryPool;
-use crate::{
-    Backend, Catalog, Challenge, CheckState, CheckedRows, RangeChallenge, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width,
-};
+use crate::{Backend, Catalog, Challenge, CheckState, RangeChallenge, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width};
 
 /// Evaluates update keys over the rows of one catalog. Build it once and share it between threads.
 ///
@@ -133,23 +131,6 @@ impl Evaluator {
         let mut states = Vec::from_iter(order.into_iter().zip(states));
         states.sort_by_key(|(index, _)| *index);
         states.into_iter().map(|(_, state)| state).collect()
-    }
-
-    /// Like [`check_keys`](Self::check_keys) with an accumulator, without a range check.
-    pub fn accumulate_and_check(
-        &self,
-        challenge: &Challenge,
-        keys: &[&UpdateKey],
-        accumulator: &mut Accumulator,
-    ) -> Vec<CheckState> {
-        let range_challenge = RangeChallenge::new(&self.catalog, &[0; 32], None, &CheckedRows::All);
-        self.check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), Some(accumulator))
-    }
-
-    /// Like [`check_keys`](Self::check_keys) without an accumulator, without a range check.
-    pub fn start_checks(&self, challenge: &Challenge, keys: &[&UpdateKey]) -> Vec<CheckState> {
-        let range_challenge = RangeChallenge::new(&self.catalog, &[0; 32], None, &CheckedRows::All);
-        self.check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), None)
     }
 
     /// Returns the layout of `accumulator`, or any layout with every row.

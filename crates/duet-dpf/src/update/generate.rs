@@ -10,12 +10,12 @@ use rand::{CryptoRng, RngExt};
 use super::LEAF_BLOCKS;
 use super::payload::{decode_expansion, encode_payload};
 use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
-use crate::proof::Proof;
+use crate::proof::{Proof, sum_sibling_products};
 use crate::range::deal_transfers;
 use crate::shares::HEADER_BYTES;
 use crate::slots::Placement;
 use crate::tree::{StatePair, find_placement, list_positions};
-use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree, field};
+use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree};
 
 /// Generates the key that adds each value in `rows` to its row, with their checksums and what both checks need.
 ///
@@ -95,24 +95,15 @@ fn build_update(
     }
 
     let differences: Vec<(u32, Block)> = leaves.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
-    let proof = Proof::generate(&differences, sum_sibling_products(leaves, &states, &sibling_states), rng);
+    let sibling_products =
+        sum_sibling_products(leaves.iter().map(|leaf| leaf.index).zip(states.iter().zip(&sibling_states)));
+    let proof = Proof::generate(&differences, sibling_products, rng);
     let leader_proof = proof.subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
     let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof)].concat();
     let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| find_placement(leaves, *position).is_none());
     let helper_share = [&roots[1][..], &deal_transfers(&nonce, &roots)].concat();
     let shares = KeyShares { public_share, leader_share, helper_share };
     Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
-}
-
-/// Returns [`Proof::sibling_products`]. Only pairs with one of the active `leaves` differ between the parties.
-fn sum_sibling_products(leaves: &[Placement], states: &[StatePair], sibling_states: &[StatePair]) -> [u64; 2] {
-    let pairs: HashMap<_, _> =
-        leaves.iter().map(|leaf| leaf.index / 2).zip(states.iter().zip(sibling_states)).collect();
-    [0, 64].map(|shift| {
-        let factors = pairs.values().flat_map(|&(states, siblings)| states.iter().zip(siblings));
-        factors
-            .fold(0, |sum, (state, sibling)| sum ^ field::multiply((state >> shift) as u64, (sibling >> shift) as u64))
-    })
 }
 
 /// Returns the payloads that are sent, such that the parties' shares of each of `leaves` differ by its value.

@@ -10,6 +10,7 @@ mod layout;
 mod legacy;
 mod payload;
 mod payload_slots;
+mod verify;
 
 pub use accumulator::Accumulator;
 pub use evaluator::Evaluator;
@@ -20,3 +21,4 @@ pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;
 pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, SCALAR_OFFSETS, TAIL_BLOCK};
 pub(crate) use payload_slots::PayloadHash;
+pub use verify::verify_update;

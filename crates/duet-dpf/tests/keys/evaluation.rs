@@ -219,20 +219,6 @@ mod known_issues {
         (0..).zip(totals).filter(|(_, total)| total.compute_residual() != 0).map(|(row, _)| row).collect()
     }
 
-    /// The phone flips a bit of each payload after it has computed the checksums.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the failed checksums show the upload's rows")]
-    fn a_memory_error_on_the_phone_does_not_show_its_rows() {
-        let mut fixture = Fixture::new(5000);
-        let rows = fixture.sample_rows();
-        let mut shares = fixture.generate_update(&rows).0;
-        shares.public_share.rchunks_mut(280).take(353).for_each(|payload| payload[0] ^= 4);
-        let failed_rows = list_failed_rows(&fixture, &PARTIES.map(|party| fixture.decode_update(party, &shares)));
-        let hit_count = failed_rows.iter().filter(|row| rows.contains(row)).count();
-        assert!(hit_count <= failed_rows.len() / 2, "the failed checksums show the upload's rows");
-    }
-
     /// One bit flips in the helper's copy of a payload. The leader makes the same flip in its own copy, which cancels
     /// the error in every row except the one that the upload changes.
     #[test]

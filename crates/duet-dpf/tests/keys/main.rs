@@ -4,6 +4,7 @@ mod decoding;
 mod evaluation;
 mod fetch;
 mod legacy;
+mod memory_errors;
 mod range;
 mod reference;
 mod sessions;

@@ -65,7 +65,8 @@ fn forged_uploads_are_out_of_range_in_private_and_in_plaintext() {
     let garbage = Vec::from_iter(fixture.sample_rows().into_iter().map(|row| (row, fixture.rng.random::<Row>())));
     let without_activity =
         garbage.iter().map(|&(row, lanes)| (row, std::array::from_fn(|lane| lanes[lane] * i32::from(lane != 66))));
-    let mut uploads = vec![without_activity.collect(), garbage];
+    let mut uploads = vec![Vec::from_iter(without_activity), garbage];
+    uploads[0][0].0 = PUBLIC_ROW;
     for activity in [45, 100, 65_536, 66_000, i32::MIN, -23] {
         uploads.push(vec![create_row(unchecked_row, 66..67, activity)]);
     }
@@ -252,7 +253,7 @@ fn start_checks(
     evaluator.check_keys(&sparsity_challenge, &keys.each_ref().map(|key| (key, challenge)), None).try_into().unwrap()
 }
 
-fn decide_verdict(
+pub fn decide_verdict(
     fixture: &mut Fixture,
     evaluator: &Evaluator,
     challenge: &RangeChallenge,

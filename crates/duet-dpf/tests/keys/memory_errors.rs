@@ -1,0 +1,71 @@
+//! A key that has changed in memory is detected before any result of it leaves its machine.
+
+use duet_dpf::{CheckedRows, RangeChallenge};
+use duet_dpf::{
+    Error, KeyShares, LANE_COUNT, Row, RowTotal, Verdict, generate_session, generate_update, verify_update,
+};
+use rand::RngExt;
+
+use crate::range::{LIMITS, decide_verdict};
+use crate::support::Fixture;
+
+#[test]
+fn the_phone_accepts_its_own_keys_and_no_other_rows() {
+    for row_count in [1, 2, 33, 299, 301, 22_529, 70_001, 2_000_000] {
+        let mut fixture = Fixture::new(row_count);
+        for indices in fixture.list_row_sets() {
+            let mut rows: Vec<(u32, Row)> = indices.iter().map(|&row| (row, fixture.rng.random())).collect();
+            let tree = generate_session(&fixture.catalog, &indices, &mut fixture.rng).unwrap().2;
+            let shares = tree.generate_update(&rows, &mut fixture.rng).unwrap().0;
+            assert_eq!(verify_update(&fixture.catalog, &shares, &rows), Ok(()), "row_count={row_count}");
+            if rows.pop().is_none() {
+                rows.push((0, [1; LANE_COUNT]));
+            }
+            assert_eq!(
+                verify_update(&fixture.catalog, &shares, &rows),
+                Err(Error::DamagedKey),
+                "row_count={row_count}"
+            );
+        }
+    }
+}
+
+/// The phone flips a bit of each payload after it has computed the checksums. The operators would see the checksums
+/// of its rows fail.
+#[test]
+fn a_memory_error_on_the_phone_does_not_show_its_rows() {
+    let mut fixture = Fixture::new(5000);
+    let (mut shares, rows) = generate_honest_update(&mut fixture);
+    shares.public_share.rchunks_mut(280).take(353).for_each(|payload| payload[0] ^= 4);
+    assert_eq!(verify_update(&fixture.catalog, &shares, &rows), Err(Error::DamagedKey));
+}
+
+#[test]
+fn the_phone_detects_exactly_the_bit_flips_that_the_operators_would_see() {
+    let mut fixture = Fixture::new(3001);
+    let (evaluator, (valid_shares, rows)) = (fixture.build_fastest_evaluator(), generate_honest_update(&mut fixture));
+    let challenge = RangeChallenge::new(&fixture.catalog, &[1; 32], Some(LIMITS), &CheckedRows::All);
+    let expected_table: Vec<RowTotal> = fixture.reconstruct_update(&evaluator, &valid_shares);
+    // The roots, the nonce, the triple and the sibling products are too short for random offsets.
+    let fixed_offsets = [(0, 1), (1, 0), (2, 15), (1, 7312), (1, 7320), (1, 7335), (1, 7336), (1, 7351)];
+    let mut harmless_count = 0;
+    for case in 0..600 {
+        let mut shares = valid_shares.clone();
+        let parts = [&mut shares.public_share, &mut shares.leader_share, &mut shares.helper_share];
+        let part = [0, 0, 0, 0, 1, 2][case % 6];
+        let random_offset = (part, fixture.rng.random_range(1..parts[part].len()));
+        let (part, offset) = fixed_offsets.get(case).copied().unwrap_or(random_offset);
+        parts[part][offset] ^= 1 << fixture.rng.random_range(0..8);
+        let is_harmless = decide_verdict(&mut fixture, &evaluator, &challenge, &shares) == Verdict::Valid
+            && fixture.reconstruct_update(&evaluator, &shares) == expected_table;
+        assert_eq!(verify_update(&fixture.catalog, &shares, &rows).is_ok(), is_harmless, "part={part} offset={offset}");
+        harmless_count += usize::from(is_harmless);
+    }
+    assert!((1..300).contains(&harmless_count), "harmless_count={harmless_count}");
+}
+
+fn generate_honest_update(fixture: &mut Fixture) -> (KeyShares, Vec<(u32, Row)>) {
+    let lanes = std::array::from_fn(|lane| i32::from(lane + 1 < LANE_COUNT));
+    let rows = Vec::from_iter(fixture.sample_rows().into_iter().take(200).map(|row| (row, lanes)));
+    (generate_update(&fixture.catalog, &rows, &mut fixture.rng).unwrap().0, rows)
+}
