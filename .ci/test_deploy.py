@@ -54,7 +54,9 @@ def run_job(
     mount_config(pod, operator_directory, directory / "config")
     arguments = [argument.replace("$(NODE_DOMAIN)", node_domain) for argument in pod["containers"][0]["args"]]
     variables = {"DUET_CONFIG": "config/duet.toml", "DUET_DATA_DIR": "data", "PATH": os.environ["PATH"]}
-    return subprocess.run(["duet", *arguments], cwd=directory, env=variables, capture_output=True, text=True)
+    return subprocess.run(
+        ["duet", *arguments], check=False, cwd=directory, env=variables, capture_output=True, text=True
+    )
 
 
 @pytest.mark.parametrize("job", JOBS, ids=lambda job: job["metadata"]["name"])
