@@ -292,7 +292,7 @@ impl From<Error> for DuetError {
             _ if error.requires_new_token() => Self::TokenRequired(error),
             _ if error.ends_upload() => Self::Rejected(error),
             (_, Error::Storage(_)) => Self::Storage(error),
-            (_, Error::InvalidArgument(_) | Error::Key(_)) => Self::InvalidArgument(error),
+            (_, Error::InvalidArgument(_) | Error::Key(_)) if !error.is_transient() => Self::InvalidArgument(error),
             _ => Self::Unavailable(error),
         }
     }

@@ -120,6 +120,7 @@ impl Error {
             | Self::Discovery(_)
             | Self::ExpiredSealingKey { .. }
             | Self::SendLimit { .. }
+            | Self::Key(duet_dpf::Error::DamagedKey)
             | Self::Timeout(..) => true,
             _ => false,
         }

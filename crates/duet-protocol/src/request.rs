@@ -214,7 +214,8 @@ impl Request {
         Ok(Self { bytes: bytes.into(), header, layout, message_id })
     }
 
-    fn get_public_share(&self) -> &[u8] {
+    /// Returns the part of the key that both operators read.
+    pub fn get_public_share(&self) -> &[u8] {
         &self.bytes[PREFIX_BYTES..self.layout.public_share_end]
     }
 

@@ -26,7 +26,8 @@ pub struct PreparedUpload {
 /// An update before it is sealed.
 pub(super) struct Draft {
     shares: KeyShares,
-    rows: Vec<(u32, Row)>,
+    /// `None` if the app has generated the key.
+    rows: Option<Vec<(u32, Row)>>,
     dropped_rows: Vec<u32>,
     pending: PendingUpdate,
 }
@@ -44,12 +45,21 @@ impl Draft {
             None => duet_dpf::generate_update(catalog, &rows, rng)?,
         };
         rows.retain(|(row, _)| !dropped_rows.contains(row));
-        Ok(Self { shares, rows, dropped_rows, pending })
+        Ok(Self { shares, rows: Some(rows), dropped_rows, pending })
     }
 
     /// Returns an update whose rows the phone does not know.
     pub(super) fn from_shares(shares: KeyShares) -> Self {
-        Self { shares, rows: Vec::new(), dropped_rows: Vec::new(), pending: PendingUpdate::default() }
+        Self { shares, rows: None, dropped_rows: Vec::new(), pending: PendingUpdate::default() }
+    }
+
+    /// Fails unless the shares, and their `sealed_public_share`, still add exactly the rows. After a memory error the
+    /// operators' checksums would fail in those rows only, and thus show them.
+    fn verify_shares(&self, catalog: &duet_dpf::Catalog, sealed_public_share: &[u8]) -> Result<(), duet_dpf::Error> {
+        if sealed_public_share != self.shares.public_share {
+            return Err(duet_dpf::Error::DamagedKey);
+        }
+        self.rows.as_ref().map_or(Ok(()), |rows| duet_dpf::verify_update(catalog, &self.shares, rows))
     }
 }
 
@@ -146,15 +156,18 @@ impl Phone {
             if state.outbox.is_some() {
                 return Err(Error::OutboxFull);
             }
-            let Draft { shares, rows, dropped_rows, pending } = create_draft(&state.participation, tree)?;
+            let draft = create_draft(&state.participation, tree)?;
             let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
-            let request = Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &shares, rng)?;
+            let request =
+                Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &draft.shares, rng)?;
+            draft.verify_shares(deployment.get_catalog(), request.get_public_share())?;
+            let Draft { rows, dropped_rows, pending, .. } = draft;
             let upload_id = request.get_upload_id();
             // A rejection is not signed, so an operator could apply the upload, deny it and collect the same rows again.
             let undo = state.participation.record_update(&pending);
             let request = duet_protocol::Payload(request.as_bytes().clone());
             state.outbox = Some(Outbox { upload_id, request, pending, undo, stale_unix_seconds: None });
-            Ok(PreparedUpload { upload_id, rows, dropped_rows })
+            Ok(PreparedUpload { upload_id, rows: rows.unwrap_or_default(), dropped_rows })
         });
         let upload = change.await?;
         self.tree_holder = tree_holder;
@@ -173,4 +186,21 @@ fn prepare_delivery(deployment: &Deployment, outbox: Outbox) -> Result<(OutcomeQ
     let query = outbox.get_query()?;
     let request = Request::decode(deployment, RequestKind::Upload, outbox.request.0).ok();
     Ok((query, request.filter(|request| outbox.stale_unix_seconds.is_none() && request.verify_signature().is_ok())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_that_differ_from_their_sealed_copy_or_from_the_rows_are_a_transient_error() {
+        let catalog = duet_dpf::Catalog::new(5000, [1; 32]).unwrap();
+        let mut draft = Draft::new(&catalog, None, vec![(7, [1; _])], PendingUpdate::default()).unwrap();
+        let intact_share = draft.shares.public_share.clone();
+        draft.verify_shares(&catalog, &intact_share).unwrap();
+        let damaged_share = Vec::from_iter(intact_share.iter().map(|byte| byte ^ 4));
+        assert!(Error::from(draft.verify_shares(&catalog, &damaged_share).unwrap_err()).is_transient());
+        draft.rows = Some(vec![(7, [5; _])]);
+        assert!(Error::from(draft.verify_shares(&catalog, &intact_share).unwrap_err()).is_transient());
+    }
 }

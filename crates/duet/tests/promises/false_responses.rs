@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use duet_client::{Connection, ConnectionOptions, ErrorCode, MemoryStorage, Phone, Rating};
 use duet_model::ACTIVITY_LANE;
-use duet_protocol::http::{Endpoint, FETCH_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
+use duet_protocol::http::{
+    EXPIRY_PATH, Endpoint, FETCH_PATH, LAST_LISTING_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH,
+};
 use duet_protocol::{Day, Deployment, Party, Request, RequestKind, SealingKeyId, Version};
 use duet_server::Failure;
 use duet_transport::{Role, bind_listener, serve_https};
@@ -52,6 +54,8 @@ impl DeviatingWorker {
         let router = Router::new()
             .route(SERVICE_PATH, get(async |State(worker): State<Arc<Self>>| Json(worker.service.lock().clone())))
             .route(FETCH_PATH, post(forward_fetch))
+            .route(EXPIRY_PATH, post(forward_query))
+            .route(LAST_LISTING_PATH, post(forward_query))
             .route(UPLOAD_PATH, post(apply_and_reject_upload));
         tokio::spawn(serve_https(listener, tls, router.with_state(worker.clone()), MAX_CONNECTIONS));
         (worker, phone)
@@ -65,6 +69,15 @@ fn get_token(headers: &HeaderMap) -> &str {
 async fn forward_fetch(State(worker): State<Arc<DeviatingWorker>>, headers: HeaderMap, body: Bytes) -> Response {
     *worker.fetch_count.lock() += 1;
     forward_request(&worker.cluster, FETCH_PATH, &headers, &body).await
+}
+
+async fn forward_query(
+    State(worker): State<Arc<DeviatingWorker>>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    forward_request(&worker.cluster, uri.path(), &headers, &body).await
 }
 
 async fn apply_and_reject_upload(
