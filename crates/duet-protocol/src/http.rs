@@ -17,7 +17,7 @@ pub const UPLOAD_PATH: &str = "/v2/upload";
 pub const OUTCOME_PATH: &str = "/v2/outcome";
 /// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: the helper's encoded signed expiry.
 pub const EXPIRY_PATH: &str = "/v2/expiry";
-/// `POST` an encoded listing query with a bearer token.
+/// `POST` an encoded [`ListingQuery`](crate::ListingQuery) with a bearer token: an optional [`SignedListing`](crate::SignedListing).
 pub const LAST_LISTING_PATH: &str = "/v2/last-listing";
 /// `GET` with `/N` or `/latest` appended: a [`SignedVersion`](crate::SignedVersion) in JSON.
 pub const VERSIONS_PATH: &str = "/v2/versions";

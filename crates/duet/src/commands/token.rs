@@ -28,7 +28,7 @@ enum Action {
     Issue {
         #[command(flatten)]
         issuer: KeyArgument,
-        /// The name of the device, the same in its tokens for both operators. A round holds at most one upload for each subject
+        /// The name of the device, the same in its tokens for both operators and after a reinstall. A round holds at most one upload for each subject
         #[arg(long)]
         subject: String,
         /// The device's Ed25519 public key
