@@ -127,7 +127,10 @@ class History:
             rows = values[event["offset"] :][: len(row_indices)]
             if len(rows) < len(row_indices):
                 raise ValueError(f"updates.bin ends within the rows at offset={event['offset']}")
-            flags = event["malformed"], *(event.get(key, False) for key in ("incomplete", "hostile", "restore", "forged"))
+            flags = (
+                event["malformed"],
+                *(event.get(key, False) for key in ("incomplete", "hostile", "restore", "forged")),
+            )
             self.updates.append(Update(event["upload_id"], event["phone"], row_indices, rows, *flags))
             return
         margin_us = -clock_error_us if event["type"] == "fault" else clock_error_us

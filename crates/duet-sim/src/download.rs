@@ -71,7 +71,7 @@ pub(crate) async fn collect_evidence(
     scope: Scope,
     record_directory: Option<&Path>,
 ) -> Result<Evidence> {
-    let ratings = RatingGenerator::new(scenario);
+    let ratings = RatingGenerator::new(scenario, operators.deployment.get_parameters().learning.rule);
     let mut expected_crc32s = vec![None; history.fetches.len()];
     let compute_crc32s = |version, rows: &[Row]| {
         let checksums = RowChecksums::new(rows);

@@ -1,6 +1,6 @@
 //! Generated ratings. They are a function of the seed, the phone and the round of its hits, so a checker can regenerate the fetched rows.
 
-use duet_model::{MAX_RATING_COUNT, Rating};
+use duet_model::{MAX_RANKING_RATING_COUNT, MAX_RATING_COUNT, Rating, Rule};
 use duet_protocol::Round;
 use itertools::Itertools;
 use rand::seq::{IndexedRandom, SliceRandom, index};
@@ -21,20 +21,24 @@ const MAX_DRAW_COUNT: usize = 4;
 pub(crate) struct RatingGenerator {
     seed: u64,
     settings: Ratings,
+    /// The most rated rows that one session fetches.
+    max_rating_count: usize,
     /// Every row, from the most popular to the least.
     rows_by_rank: Vec<u32>,
     ranks: Zipf<f64>,
 }
 
 impl RatingGenerator {
-    pub fn new(scenario: &Scenario) -> Self {
+    /// `rule` is the deployment's.
+    pub fn new(scenario: &Scenario, rule: Rule) -> Self {
         let settings = scenario.ratings.clone();
         let mut rows_by_rank: Vec<u32> = (0..scenario.catalog_rows).collect();
         if settings.layout != Layout::Sorted {
             rows_by_rank.shuffle(&mut create_rng(scenario.seed, Stream::Layout, 0));
         }
         let ranks = Zipf::new(scenario.catalog_rows.into(), settings.zipf_exponent).expect("the scenario is validated");
-        Self { seed: scenario.seed, settings, rows_by_rank, ranks }
+        let max_rating_count = if rule == Rule::Ranking { MAX_RANKING_RATING_COUNT } else { MAX_RATING_COUNT };
+        Self { seed: scenario.seed, settings, max_rating_count, rows_by_rank, ranks }
     }
 
     /// Returns the ratings of `phone` in the order of their rows. There are at most as many as one session uses.
@@ -69,7 +73,7 @@ impl RatingGenerator {
 
     fn list_new_hits(&self, round: Round) -> impl Iterator<Item = u32> {
         let row_count = self.rows_by_rank.len();
-        let count = row_count.min(self.settings.new_hit_count as usize);
+        let count = row_count.min(self.max_rating_count).min(self.settings.new_hit_count as usize);
         index::sample(&mut create_rng(self.seed, Stream::Hits, round.0), row_count, count)
             .into_iter()
             .map(|row| row as u32)
@@ -81,7 +85,7 @@ impl RatingGenerator {
         let row_count = self.rows_by_rank.len();
         let hits: Vec<u32> = hit_round.into_iter().flat_map(|round| self.list_new_hits(round)).collect();
         let own_count = rng.random_range(min_count..=max_count).max(hot_row_count) as usize;
-        let count = (own_count + hits.len()).min(MAX_RATING_COUNT).min(row_count);
+        let count = (own_count + hits.len()).min(self.max_rating_count).min(row_count);
         let mut popular_rows = self.rows_by_rank.iter().copied();
         let mut rows = FxHashSet::with_capacity_and_hasher(2 * count, FxBuildHasher);
         rows.extend(hits);
@@ -108,7 +112,11 @@ mod tests {
     use crate::scenario::tests::parse_tables;
 
     fn list_rows(scenario: &Scenario, phone: u32) -> Vec<u32> {
-        RatingGenerator::new(scenario).generate_ratings(PhoneId(phone), None).iter().map(|rating| rating.row).collect()
+        RatingGenerator::new(scenario, Rule::BuiltIn)
+            .generate_ratings(PhoneId(phone), None)
+            .iter()
+            .map(|rating| rating.row)
+            .collect()
     }
 
     proptest! {
@@ -127,7 +135,7 @@ mod tests {
             let rows = list_rows(&scenario, phone);
             prop_assert_eq!(rows.len() as u32, count.min(catalog_rows).min(300));
             prop_assert!(rows.is_sorted_by(|left, right| left < right) && rows.iter().all(|&row| row < catalog_rows));
-            prop_assert_eq!(rows, RatingGenerator::new(&scenario).generate_rows(PhoneId(phone), None));
+            prop_assert_eq!(rows, RatingGenerator::new(&scenario, Rule::BuiltIn).generate_rows(PhoneId(phone), None));
         }
     }
 
@@ -140,7 +148,8 @@ mod tests {
     #[test]
     fn the_hits_of_a_round_are_the_same_for_every_phone_and_new_in_the_next() {
         let tables = "[ratings]\nnew_hit_count = 5\nzipf_exponent = 0\n[updates]\nsource = 'uniform'";
-        let generator = RatingGenerator::new(&Scenario { catalog_rows: 100_000, ..parse_tables(tables).unwrap() });
+        let generator =
+            RatingGenerator::new(&Scenario { catalog_rows: 100_000, ..parse_tables(tables).unwrap() }, Rule::BuiltIn);
         let find_common_rows = |hit_round| {
             let rated_rows: Vec<_> = (0..50).map(|phone| generator.generate_rows(PhoneId(phone), hit_round)).collect();
             assert!(rated_rows.iter().all(|rows| rows.len() <= MAX_RATING_COUNT));

@@ -37,6 +37,12 @@ const UPLOADS: [(&str, HostileValues, usize); 11] = [
     ("28 times in 1 row", scale_limits(25.0, 28.0, 0.0, 0.0), 1),
 ];
 
+/// Uploads that only a check of some rows admits.
+const UNCHECKED_UPLOADS: [(&str, HostileValues, usize); 2] = [
+    ("unchecked, 120 times", scale_limits(120.0, 120.0, 0.0, 0.0), 50),
+    ("unchecked, garbage", scale_limits(1e6, 1e6, 1.0, 1.0), 50),
+];
+
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [training_path, test_path, rule, rounds_per_epoch, mode, numbers @ ..] = &arguments[..] else { bail!(USAGE) };
@@ -108,8 +114,9 @@ fn measure_forgeries(plan: &Plan, first_round: u64, round_count: u64) {
     let targets = first_ranks.map(|first_rank| select_target_rows(&plan.dataset, first_rank));
     let (mut backend, end_round) = (PlaintextBackend::new(plan), first_round + round_count);
     backend.run_rounds(0..first_round);
-    let run_device = |upload: Option<Vec<_>>| {
-        let mut backend = backend.clone();
+    let run_device = |upload: Option<Vec<_>>, checks_every_row| {
+        let options = ParameterOptions { checks_every_row: Some(checks_every_row), ..ParameterOptions::default() };
+        let mut backend = backend.clone().with_options(options);
         for round in first_round..end_round + RECOVERY_ROUND_COUNT {
             upload.iter().filter(|_| round < end_round).for_each(|rows| backend.add_upload(0, rows.clone()));
             backend.run_rounds(round..round + 1);
@@ -117,12 +124,16 @@ fn measure_forgeries(plan: &Plan, first_round: u64, round_count: u64) {
         let counts = backend.get_unlisted_counts();
         (get_rmse(plan, &backend), round_count - counts.rejected_count - counts.deferred_count)
     };
-    let (clean_rmse, _) = run_device(None);
+    let (clean_rmse, _) = run_device(None, true);
     println!("round {first_round}: excess RMSE (listed uploads) on the most popular, the next and the rarest rows");
-    for (name, values, row_count) in UPLOADS {
+    let uploads =
+        UPLOADS.map(|upload| (upload, true)).into_iter().chain(UNCHECKED_UPLOADS.map(|upload| (upload, false)));
+    for ((name, values, row_count), checks_every_row) in uploads {
         let cells = targets.each_ref().map(|indices| {
-            let (rmse, listed_count) =
-                run_device(Some(values.create_upload(plan, &indices[..row_count.min(indices.len())])));
+            let (rmse, listed_count) = run_device(
+                Some(values.create_upload(plan, &indices[..row_count.min(indices.len())])),
+                checks_every_row,
+            );
             format!("{:>8.2}% ({listed_count:>3})", 100.0 * (rmse / clean_rmse - 1.0))
         });
         println!("{name:<24}{}", cells.concat());

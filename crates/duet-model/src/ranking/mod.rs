@@ -14,4 +14,5 @@ mod update;
 
 pub(crate) use self::index::TrackIndex;
 pub use self::policy::MAX_RANKING_SIGNAL_SHARE;
+pub use self::update::MAX_RANKING_RATING_COUNT;
 pub(crate) use self::update::RankingRule;

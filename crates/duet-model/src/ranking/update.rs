@@ -20,6 +20,8 @@ use crate::settings::Settings;
 
 /// The fewest and the most cover candidates that a session fetches.
 const COVER_CANDIDATE_COUNTS: (usize, usize) = (4, 16);
+/// The most rated rows that a session of the ranking rule fetches.
+pub const MAX_RANKING_RATING_COUNT: usize = MAX_RATING_COUNT - COVER_CANDIDATE_COUNTS.0;
 /// The contributions in a round, on average over an epoch, from which few of them are alone.
 const FREQUENT_RATE: f32 = 7.0;
 /// The weight, in ratings, of the guess that a listener's ratings have no offset.
@@ -38,12 +40,12 @@ impl TrainingRule for RankingRule {
         catalog_row_count: u32,
         rng: &mut dyn Rng,
     ) -> RowSelection {
-        let (min_candidate_count, max_candidate_count) = COVER_CANDIDATE_COUNTS;
+        let (_, max_candidate_count) = COVER_CANDIDATE_COUNTS;
         let mut selected_ratings = ratings.to_vec();
-        if ratings.len() > MAX_RATING_COUNT - min_candidate_count {
+        if ratings.len() > MAX_RANKING_RATING_COUNT {
             selected_ratings.shuffle(rng);
             selected_ratings.sort_by_cached_key(|rating| Reverse(participation.get_rating_session(rating.row)));
-            selected_ratings.truncate(MAX_RATING_COUNT - min_candidate_count);
+            selected_ratings.truncate(MAX_RANKING_RATING_COUNT);
         }
         let candidate_count = max_candidate_count.min(MAX_RATING_COUNT - selected_ratings.len());
         let mut cover_indices =

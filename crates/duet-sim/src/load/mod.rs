@@ -102,7 +102,7 @@ impl Load {
             shard,
             extra_round: (shard != Shard::WHOLE).then(create_extra_round).transpose()?,
             recorder,
-            ratings: RatingGenerator::new(scenario),
+            ratings: RatingGenerator::new(scenario, target.deployment.get_parameters().learning.rule),
             connection: Connection::new(target.deployment.clone(), options)?,
             unreliable_connection: Connection::new(target.deployment.clone(), options)?,
             target,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy, TrainingInput, UpdateKeys};
+use duet_protocol::http::DEVICE_LIMIT_WINDOW;
 use duet_protocol::{Request, RequestKind, Round};
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -20,8 +21,11 @@ use crate::fingerprint::Fingerprint;
 use crate::history::{Attempt, AttemptResult, Upload, UploadKind};
 use crate::recorder::wait_until;
 
-/// Phones retry, and their tokens stay valid, for longer than any run.
-const SESSION_TIMEOUT: Duration = Duration::from_hours(30 * 24);
+/// Tokens stay valid for longer than any run.
+const TOKEN_LIFETIME: Duration = Duration::from_hours(30 * 24);
+/// Phones retry for longer than any fault lasts. The SDK does not wait for a delay of this length, so a phone that reaches
+/// its device limit returns at once.
+const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(DEVICE_LIMIT_WINDOW.start_seconds as u64);
 
 pub(super) enum SessionResult {
     Acked(IdlePhone, Round),
@@ -132,7 +136,12 @@ impl Load {
     }
 
     fn open_phone(&self, idle: &IdlePhone, interceptor: &Arc<SessionInterceptor>) -> Result<Phone> {
-        let timeout = self.scenario.phones.retry_timeout_seconds.map_or(SESSION_TIMEOUT, Duration::from_secs_f64);
+        let timeout = self
+            .scenario
+            .phones
+            .retry_timeout_seconds
+            .map_or(Duration::MAX, Duration::from_secs_f64)
+            .min(MAX_RETRY_TIMEOUT);
         // A scenario expects a verdict for each upload, however many attempts its faults cause.
         let retry = RetryPolicy { timeout, max_sent_bytes: u64::MAX, ..RetryPolicy::default() };
         let options = PhoneOptions { retry, upload_delay: Duration::ZERO..=Duration::ZERO };
@@ -140,7 +149,7 @@ impl Load {
         let mut phone = Phone::open(connection, idle.storage.clone(), options)?;
         phone.allow_any_update();
         let subject = format!("phone-{}-{}", self.scenario.seed, idle.id.0);
-        phone.set_token(self.target.token_issuer.issue_token(&subject, &phone.get_public_key(), SESSION_TIMEOUT));
+        phone.set_token(self.target.token_issuer.issue_token(&subject, &phone.get_public_key(), TOKEN_LIFETIME));
         Ok(phone)
     }
 

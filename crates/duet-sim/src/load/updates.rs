@@ -19,7 +19,7 @@ use crate::scenario::{UpdateSource, Updates};
 /// A Gaussian update has normal values in the embedding and the bias, and then two counts.
 const NORMAL_LANE_COUNT: usize = DIMENSION + 1;
 const COUNT_LANE_COUNT: usize = 2;
-/// The range check's secret sample misses this many rows 9 times in 10.
+/// The range check's secret sample nearly always misses this many rows.
 const FORGED_ROW_COUNT: usize = 3;
 /// The deviation of the bias lane in a contribution of the ranking rule that has no signal, at the default unit.
 const RANKING_BIAS_DEVIATION: f64 = 3.0;

@@ -183,7 +183,7 @@ async fn an_idle_deployment_reverses_an_implausible_upload_until_its_rule_change
         phone.flush_outbox().await
     };
     let initial_rows = download_model(&cluster, 0).await;
-    // The range check's secret sample has one row in 32.
+    // The range check's secret sample can have any row.
     let mut row_index = 0;
     while let Err(error) = upload_large_values(0, row_index).await {
         assert!(error.get_code() == Some(ErrorCode::OutOfRange) && row_index < 20, "{error}");

@@ -128,7 +128,7 @@ async fn the_model_files_omit_a_change_that_fails_in_the_last_round() {
     fs::write(directory.join("train.csv"), String::from_iter(lines)).unwrap();
     fs::write(directory.join("test.dat"), "u0::t1::3\n").unwrap();
     let row = [vec![1 << 30; 65], vec![1, 1, 0]].concat();
-    // In each mode, the check covers a given row about one time in 25.
+    // Each mode has its own secret sample, which can have any row.
     for track in 0..20 {
         let update = json!({"round": 1, "rows": {format!("t{track}"): row}});
         let results = train_with_injection(directory, "--epochs 2", update).await;
