@@ -42,6 +42,8 @@ pub struct Settings {
     pub draining_addresses: BTreeSet<String>,
     /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
     pub first_key_expiry: Day,
+    /// The height of a block that an audit has seen. No chain that ends before it is adopted or continued.
+    pub min_height: u64,
     /// The change that gave each setting its value. A drain that has ended may have no entry.
     pub(crate) revisions: BTreeMap<SettingKey, Revision>,
     /// The number of the last change of each term that this copy includes, and 1 for each superseded [`PauseId`].
@@ -87,6 +89,7 @@ impl Settings {
     /// Returns whether this copy includes every change that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
         self.first_key_expiry >= other.first_key_expiry
+            && self.min_height >= other.min_height
             && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision::new(term_id, number)))
     }
 
@@ -136,6 +139,7 @@ impl Settings {
             }
         }
         self.first_key_expiry = self.first_key_expiry.max(other.first_key_expiry);
+        self.min_height = self.min_height.max(other.min_height);
         for (&term_id, &number) in &other.version_vector {
             let own_number = self.version_vector.entry(term_id).or_default();
             *own_number = number.max(*own_number);

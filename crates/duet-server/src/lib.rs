@@ -27,7 +27,7 @@ mod stall;
 mod worker;
 
 pub use admin::{Admin, ClusterStatus, CoordinatorStatus, MissingVersionError, Restore};
-pub use coordinator::{bind_coordinator_directory, run_coordinator};
+pub use coordinator::{bind_coordinator_directory, declare_restore, run_coordinator, write_min_height};
 pub use duet_ledger::{Approval, Change, CosignedChange, Policy, RetainedModel};
 pub use failure::Failure;
 pub use monitor::Monitor;

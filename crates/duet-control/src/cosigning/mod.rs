@@ -27,7 +27,7 @@ use resolution::ResolutionState;
 pub use resolution::{Resolution, ResolutionError, UnresolvedBlock, may_be_acked};
 pub use review::Decision;
 use review::ReviewState;
-pub use status::{PeerStatus, WorkerShortage};
+pub use status::{LedgerOrigin, PeerStatus, WorkerShortage};
 
 use crate::key_schedule::derive_first_valid_expiry;
 use crate::{Conditions, KeyWindow, Scheduler, TIMING, WorkerDirectory};
@@ -237,6 +237,7 @@ impl Cosigner {
         let workers = scheduler.list_workers();
         PeerStatus {
             is_synchronized: self.is_synchronized,
+            ledger_origin: LedgerOrigin::Original,
             acked_block: None,
             open_round: ledger.get_chain().get_open_round(),
             is_paused: self.has_own_pause(ledger.get_settings()),

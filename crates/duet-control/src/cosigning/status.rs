@@ -15,6 +15,8 @@ use crate::{ApprovalSummary, ShardBuild, WorkerDirectory, WorkerStatus};
 pub struct PeerStatus {
     /// Whether this primary has co-signed a block since its election.
     pub is_synchronized: bool,
+    /// Where the sender's ledger comes from.
+    pub ledger_origin: LedgerOrigin,
     /// The block that the sender's workers record. The receiver's do so too, so that either operator's reveal its loss.
     pub acked_block: Option<AckedBlock>,
     /// The open round of the sender's chain. It has committed the seals of all earlier rounds.
@@ -59,6 +61,24 @@ pub struct PeerStatus {
     pub directory: Option<Arc<WorkerDirectory>>,
     /// The hash of the receiver's directory as the sender has it.
     pub known_directory_hash: Digest,
+}
+
+/// Where a primary's ledger comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LedgerOrigin {
+    /// It has caught up since any known restore.
+    Original,
+    /// It has no block, because the deployment is new or the ledger was lost.
+    Empty,
+    /// Its directory was copied or restored, and may lack acked blocks.
+    Copy,
+}
+
+impl LedgerOrigin {
+    /// Returns whether ledgers with this origin and with `other` may both lack an acked block.
+    pub fn needs_confirmation(self, other: Self) -> bool {
+        matches!((self, other), (Self::Copy, Self::Copy | Self::Empty) | (Self::Empty, Self::Copy))
+    }
 }
 
 /// Why an operator's workers cannot store `copy_count` copies of an upload.

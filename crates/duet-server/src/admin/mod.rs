@@ -19,8 +19,8 @@ use serde::Serialize;
 pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{
-    Configure, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus, ListModels,
-    LocateBlob, ReadBlob, RemoveWorker, ResolveBlock, SealRound,
+    Configure, ConfirmLedger, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus,
+    ListModels, LocateBlob, ReadBlob, RemoveWorker, ResolveBlock, SealRound,
 };
 
 /// For queries that are polled.
@@ -226,6 +226,11 @@ impl Admin {
     /// Ends the drain of the worker at `address` if that worker is known to have stopped, and returns whether it is.
     pub async fn remove_worker(&self, address: &str) -> Result<bool> {
         Ok(self.primary.call_with_retry(RemoveWorker { address: address.into() }, CALL_TIMEOUT).await?)
+    }
+
+    /// Leader: continues the ledgers, although both are restored or empty. It fails if a worker shows that they lack an ack.
+    pub async fn confirm_ledger(&self) -> Result<()> {
+        Ok(self.primary.call_with_retry(ConfirmLedger {}, CALL_TIMEOUT).await?)
     }
 
     /// Decides on the block `id`, which an earlier release may have acked and which this operator objects to.

@@ -19,6 +19,8 @@ define_methods! {
     Primary RemoveWorker { address: String } -> bool, callers: [ADMIN];
     /// Decides on the block `id`, which an earlier release may have acked and which this operator objects to.
     Primary ResolveBlock { id: Digest, resolution: duet_control::Resolution } -> (), callers: [ADMIN];
+    /// Leader: continues the ledgers, although both are restored or empty.
+    Primary ConfirmLedger {} -> (), callers: [ADMIN];
     /// Leader: seals `round` if it has the minimum size. It has no effect if that round is already sealed.
     Primary SealRound { round: Round } -> (), callers: [ADMIN];
     /// Replaces the simulated memory error, and returns how many bits have been flipped. Only a worker that was started for

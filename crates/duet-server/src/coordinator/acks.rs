@@ -156,8 +156,12 @@ impl PrimaryState {
                     self.record_signal.notified().await;
                 }
             };
+            let run_cosigning = async {
+                self.wait_for_confirmation().await;
+                self.run_cosigning().await
+            };
             tokio::select! {
-                () = self.run_cosigning() => {}
+                () = run_cosigning => {}
                 () = wait_for_missing_acks => {}
             }
         }

@@ -9,6 +9,7 @@ use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router};
 
 use super::Coordinator;
+use super::origin::DirectoryOrigin;
 use crate::Monitor;
 use crate::stall::StallMonitor;
 
@@ -27,6 +28,7 @@ impl EmbeddedCoordinator {
         client: Client,
         compaction_threshold_bytes: usize,
     ) -> Result<(Self, Router)> {
+        let group = (group, DirectoryOrigin::default());
         let start = Coordinator::start(party, deployment, policy, secret, group, client, compaction_threshold_bytes);
         start.await.map(|(coordinator, router)| (Self(coordinator), router))
     }

@@ -12,7 +12,9 @@ mod gate;
 mod gateways;
 mod leadership;
 mod listings;
+mod min_height;
 mod monitoring;
+mod origin;
 mod outcomes;
 mod ownership;
 mod peer;
@@ -43,6 +45,9 @@ use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
 use leadership::LeadershipMonitor;
 use listings::Listings;
+pub use min_height::write_min_height;
+use origin::DirectoryOrigin;
+pub use origin::declare_restore;
 pub use ownership::bind_coordinator_directory;
 use parking_lot::Mutex;
 use quorum::wait_for_term_end;
@@ -68,13 +73,15 @@ pub async fn run_coordinator(
         "the operator secret does not belong to the profile of the {party:?}"
     );
     bind_coordinator_directory(&data_directory, &deployment, party, &policy, &secret)?;
+    let origin = DirectoryOrigin::open(&data_directory)?;
     let listener = bind_listener(listen)?;
     monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
     let addresses = deployment.get_profile(party).coordinators.clone();
     let group = duet_consensus::Options { directory: data_directory, address, addresses };
     let (coordinator, router) =
-        Coordinator::start(party, deployment, policy, secret, group, client, COMPACTION_THRESHOLD_BYTES).await?;
+        Coordinator::start(party, deployment, policy, secret, (group, origin), client, COMPACTION_THRESHOLD_BYTES)
+            .await?;
     let stall_monitor = StallMonitor::start()?;
     tokio::select! {
         result = serve_rpc(listener, tls, router) => result,
@@ -96,6 +103,7 @@ struct Coordinator {
     /// Every coordinator measures, so that the result outlasts an election.
     epoch_meter: Mutex<EpochMeter>,
     approval_copy: ApprovalCopy,
+    origin: DirectoryOrigin,
     /// Set while this coordinator is the primary.
     term: watch::Sender<Option<Arc<PrimaryState>>>,
 }
@@ -106,7 +114,7 @@ impl Coordinator {
         deployment: Deployment,
         policy: Policy,
         secret: OperatorSecret,
-        group: duet_consensus::Options,
+        (group, origin): (duet_consensus::Options, DirectoryOrigin),
         client: Client,
         compaction_threshold_bytes: usize,
     ) -> Result<(Arc<Self>, Router)> {
@@ -139,6 +147,7 @@ impl Coordinator {
             peer,
             epoch_meter: Mutex::default(),
             approval_copy: ApprovalCopy::new(),
+            origin,
             term,
         });
         let router = coordinator.create_router().merge(raft_router);
@@ -149,6 +158,7 @@ impl Coordinator {
         tokio::select! {
             error = self.replica.wait_for_failure() => Err(error),
             result = self.run_terms() => result,
+            result = self.run_origin_update() => result,
             result = Box::pin(self.listings.run(&self.client, self.list_other_coordinators())) => result,
             result = self.leadership.run(stall_monitor) => result,
             never = self.run_device_count_recovery() => match never {},
@@ -198,6 +208,7 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_set_approval))
             .merge(self.route_ungated(PrimaryState::handle_remove_worker))
             .merge(self.route_ungated(PrimaryState::handle_resolve_block))
+            .merge(self.route_ungated(PrimaryState::handle_confirm_ledger))
             .merge(self.route(PrimaryState::handle_list_record_pages))
             .merge(self.route(PrimaryState::handle_get_record_page))
             .merge(match self.party {
@@ -261,7 +272,7 @@ impl Coordinator {
                 result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_batch_interval) => result?,
                 () = self.leadership.handover_signal.notified() => {}
                 // Without the box, the layout of this future exceeds the compiler's recursion limit.
-                () = Box::pin(term.run()) => {}
+                _ = futures::future::join(term.record_min_height(), Box::pin(term.run())) => {}
                 () = Box::pin(term.run_approval_replication()) => {}
                 () = term.run_backfill() => {}
             }

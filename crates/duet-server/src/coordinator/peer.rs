@@ -61,11 +61,11 @@ impl PrimaryState {
     }
 
     fn create_peer_status(&self) -> PeerStatus {
-        let acked_block = self.sample_acked_block();
+        let (acked_block, ledger_origin) = (self.sample_acked_block(), self.coordinator.get_ledger_origin());
         let (key, scheduler, cosigner) = (self.update_sealing_keys().0, self.scheduler.lock(), self.cosigner.lock());
         let status =
             self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key));
-        PeerStatus { acked_block, ..status }
+        PeerStatus { acked_block, ledger_origin, ..status }
     }
 
     fn record_peer_status(&self, status: PeerStatus) {

@@ -11,6 +11,7 @@ use duet_transport::Side;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
+use super::origin::CONFIRMATION_REQUEST;
 use super::refusal::{HiddenState, find_refusal};
 use super::term::PrimaryState;
 use crate::api::{
@@ -161,6 +162,7 @@ impl PrimaryState {
         let (sealing_key, key_window) = self.update_sealing_keys();
         let (is_synchronized, missing_acks) =
             (self.is_synchronized() && self.is_approval_known(), self.find_missing_acks());
+        let confirmation_request = (self.needs_confirmation() == Some(true)).then(|| CONFIRMATION_REQUEST.to_owned());
         let scheduler = self.scheduler.lock();
         let (cosigner, now) = (self.cosigner.lock(), self.get_time());
         let peer = cosigner.get_peer_status(now).map(
@@ -206,7 +208,7 @@ impl PrimaryState {
         });
         let hidden = HiddenState {
             pause,
-            missing_acks: missing_acks.map(|missing| missing.to_string()),
+            missing_acks: missing_acks.map(|missing| missing.to_string()).or(confirmation_request),
             peer_outage: cosigner.find_outage(now),
             scheduler_refusal: scheduler.get_status().and_then(|status| Some(status.refusal.as_ref()?.1.as_str())),
             phone_fault: match self.coordinator.party {

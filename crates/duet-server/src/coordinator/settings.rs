@@ -62,7 +62,7 @@ impl PrimaryState {
     }
 
     /// Commits what `update` changes in the ledger's settings, and returns whether it has changed anything.
-    async fn update_settings(&self, update: impl Fn(&mut Settings)) -> Result<bool> {
+    pub(super) async fn update_settings(&self, update: impl Fn(&mut Settings)) -> Result<bool> {
         let find_update = || {
             self.coordinator.read_ledger(|ledger| {
                 let mut settings = ledger.get_settings().clone();

@@ -50,6 +50,8 @@ pub(super) struct PrimaryState {
     pub(super) has_registration: AtomicBool,
     /// Whether the coordinators' copies of the approval have been read.
     pub(super) is_approval_known: AtomicBool,
+    /// Whether an administrator has confirmed two ledgers that are restored or empty.
+    pub(super) is_ledger_confirmed: AtomicBool,
 }
 
 impl PrimaryState {
@@ -83,6 +85,7 @@ impl PrimaryState {
             record_signal: Notify::new(),
             has_registration: AtomicBool::new(false),
             is_approval_known: AtomicBool::new(false),
+            is_ledger_confirmed: AtomicBool::new(false),
             coordinator,
         }
     }

@@ -108,7 +108,7 @@ impl NodeController {
         self.add_action(&mut self.actions.lock(), &[id], Action::Kill)?;
         let node = self.cluster.get_node(id)?;
         let mut command = Command::new(&self.program);
-        command.arg("recover").arg("--config").arg(self.cluster.get_config_path(id.party));
+        command.args(["recover", "--trust-peer", "--config"]).arg(self.cluster.get_config_path(id.party));
         command.arg("--data-dir").arg(&node.data_directory).arg(format!("--address={}", node.rpc.advertised));
         let output = command.output().context("cannot run duet recover")?;
         ensure!(output.status.success(), "duet recover failed on {id}: {}", String::from_utf8_lossy(&output.stderr));

@@ -98,7 +98,7 @@ fn read_ack(path: &Path) -> Result<Ack> {
     read().with_context(|| format!("cannot read the ack in {}", path.display()))
 }
 
-fn read_checkpoint(path: &Path) -> Result<SignedVersion> {
+pub(super) fn read_checkpoint(path: &Path) -> Result<SignedVersion> {
     let Checkpoint { format_version, head } = files::read_json(path)?;
     files::check_format_version(format_version, CHECKPOINT_VERSION).with_context(|| path.display().to_string())?;
     Ok(head)

@@ -5,6 +5,7 @@ mod bench;
 mod bench_ledger;
 mod check;
 mod completions;
+mod confirm_ledger;
 mod coordinator;
 mod demo;
 mod drain;
@@ -66,6 +67,12 @@ pub enum Command {
     Rotate(rotate::Arguments),
     Revoke(revoke::Arguments),
     Recover(recover::Arguments),
+    /// Continue after both operators' coordinators were restored, if `duet status` asks for that
+    ///
+    /// Run it at the leader. First start every worker of both operators whose disk is left, because only the workers know
+    /// of acks that the restored ledgers lack. If all workers with such a record are stopped, those uploads are lost.
+    #[command(after_help = "Example:\n  duet confirm-ledger --config leader/duet.toml")]
+    ConfirmLedger(ConfigArgument),
     Resolve(resolve::Arguments),
     Model(model::Arguments),
     Parameters(parameters::Arguments),
@@ -105,6 +112,7 @@ impl Command {
             Self::Rotate(arguments) => rotate::run(arguments),
             Self::Revoke(arguments) => revoke::run(arguments),
             Self::Recover(arguments) => recover::run(arguments),
+            Self::ConfirmLedger(config) => confirm_ledger::run(&config),
             Self::Resolve(arguments) => resolve::run(arguments),
             Self::Model(arguments) => model::run(arguments),
             Self::Parameters(arguments) => parameters::run(arguments),

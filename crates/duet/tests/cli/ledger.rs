@@ -90,7 +90,7 @@ pub async fn recover_ledger(directory: &TempDir, cluster: &LocalCluster, party: 
     let config = format!("--config {}/duet.toml", get_party_name(party));
     run_duet(
         directory.path(),
-        &format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id),
+        &format!("recover --trust-peer {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id),
     )
     .await;
 }

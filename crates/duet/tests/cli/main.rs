@@ -3,6 +3,7 @@
 mod approvals;
 mod changes;
 mod compatibility;
+mod confirmations;
 mod coordinators;
 mod earlier_blocks;
 mod interruption;
@@ -16,6 +17,7 @@ mod node;
 mod old_ledgers;
 mod ownership;
 mod parameters;
+mod ranking;
 mod record_pages;
 mod retention;
 mod setup;

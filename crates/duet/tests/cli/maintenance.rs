@@ -15,6 +15,7 @@ use futures::future::join_all;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::old_ledgers::confirm_ledgers;
 use crate::old_ledgers::{RECORD_DELAY, read_record};
 use crate::support::phones::Phones;
 use crate::support::{
@@ -218,7 +219,7 @@ async fn each_operator_recovers_its_ledger_from_the_other() {
         cluster.kill(first.id).unwrap();
         run_duet(
             directory,
-            &format!("recover {config} --address {} --data-dir data/{}", first.rpc.advertised, first.id),
+            &format!("recover --trust-peer {config} --address {} --data-dir data/{}", first.rpc.advertised, first.id),
         )
         .await;
         cluster.start(first.id).unwrap();
@@ -236,7 +237,7 @@ async fn recovery_is_refused_unless_the_other_operator_has_the_ledger() {
         PARTIES.map(|party| cluster.get_node(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap());
     let build_arguments = |node: &Node| {
         let config = format!("--config {}/duet.toml", get_party_name(node.id.party));
-        format!("recover {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id)
+        format!("recover --trust-peer {config} --address {} --data-dir data/{}", node.rpc.advertised, node.id)
     };
     cluster.kill(helper.id).unwrap();
     fs::remove_dir_all(&helper.data_directory).unwrap();
@@ -251,6 +252,7 @@ async fn recovery_is_refused_unless_the_other_operator_has_the_ledger() {
     // A recovery at the only intact ledger is accepted, and must keep that ledger.
     run_duet(directory, &build_arguments(leader)).await;
     cluster.start(leader.id).unwrap();
+    confirm_ledgers(&cluster).await;
     assert_applied_once(directory, &phones, &acks).await;
 }
 

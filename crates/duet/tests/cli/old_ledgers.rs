@@ -27,7 +27,7 @@ const NOT_STORED: &str = "may not outlast a restore of the coordinators";
 pub const RECORD_DELAY: Duration = Duration::from_secs(5);
 
 /// Starts a cluster that seals a round at `round_size` uploads, and no earlier.
-async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, LocalCluster) {
+pub async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, LocalCluster) {
     start_cluster_with(|options| {
         (options.coordinators_per_operator, options.round_size) = (coordinator_count, round_size);
         options.round_deadline = 10 * TEST_TIMEOUT;
@@ -36,7 +36,7 @@ async fn start_cluster(coordinator_count: usize, round_size: u32) -> (TempDir, L
 }
 
 /// One call must outlast the restart of the coordinators, during which an upload can fail after it was sent whole.
-fn open_phones(directory: &Path) -> Phones {
+pub fn open_phones(directory: &Path) -> Phones {
     Phones::open(directory).remove_send_limit()
 }
 
@@ -53,7 +53,7 @@ pub fn start_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
 }
 
 /// Copies the directories of the stopped `nodes` to the backup `name`.
-fn back_up_nodes(nodes: &[&Node], name: &str) {
+pub fn back_up_nodes(nodes: &[&Node], name: &str) {
     for Node { data_directory, .. } in nodes {
         let backup = data_directory.with_added_extension(name);
         assert!(Command::new("cp").arg("-r").args([data_directory, &backup]).status().unwrap().success());
@@ -68,14 +68,14 @@ pub fn restore_nodes(nodes: &[&Node], name: &str) {
     }
 }
 
-fn wipe_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
+pub fn wipe_nodes(cluster: &LocalCluster, nodes: &[&Node]) {
     kill_nodes(cluster, nodes);
     nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
 }
 
-fn format_recovery(node: &Node) -> String {
+pub fn format_recovery(node: &Node) -> String {
     let (party, address) = (get_party_name(node.id.party), &node.rpc.advertised);
-    format!("recover --config {party}/duet.toml --address {address} --data-dir data/{}", node.id)
+    format!("recover --trust-peer --config {party}/duet.toml --address {address} --data-dir data/{}", node.id)
 }
 
 pub async fn wait_for_status(
@@ -86,6 +86,17 @@ pub async fn wait_for_status(
 ) {
     let admin = cluster.get_admin(party).unwrap();
     wait_until(description, async || admin.get_ledger_status().await.is_ok_and(|status| condition(&status))).await;
+}
+
+/// Waits until the leader asks for the confirmation of two restored ledgers, and gives it.
+pub async fn confirm_ledgers(cluster: &LocalCluster) {
+    wait_for_status(cluster, Party::Leader, "the leader asks for a confirmation", requests_confirmation).await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    wait_until("the ledgers are confirmed", async || admin.confirm_ledger().await.is_ok()).await;
+}
+
+pub fn requests_confirmation(status: &LedgerStatus) -> bool {
+    !status.is_synchronized && status.refusal.as_ref().is_some_and(|refusal| refusal.contains("duet confirm-ledger"))
 }
 
 pub fn read_record(worker: &Node) -> LedgerRecord {
@@ -243,6 +254,7 @@ async fn two_restored_ledgers_sign_nothing_until_one_has_every_acked_block() {
     kill_nodes(&cluster, &helper);
     restore_nodes(&helper, "intact");
     start_nodes(&cluster, &helper);
+    confirm_ledgers(&cluster).await;
     acks.push(phones.upload().await.unwrap());
     assert_applied_once(directory, &phones, &acks).await;
 }
@@ -604,7 +616,11 @@ async fn a_pause_voids_no_released_seal_if_workers_without_its_record_start_firs
 
 /// Has half of the workers of `parties` miss an ack, and then restores all coordinators to a time before it. Returns the
 /// other half, which are the only nodes that are not started again.
-async fn restore_without_witnesses<'a>(cluster: &'a LocalCluster, phones: &Phones, parties: &[Party]) -> Vec<&'a Node> {
+pub async fn restore_without_witnesses<'a>(
+    cluster: &'a LocalCluster,
+    phones: &Phones,
+    parties: &[Party],
+) -> Vec<&'a Node> {
     let coordinators = list_nodes(cluster, &PARTIES, NodeRole::Coordinator);
     let (witnesses, stale): (Vec<_>, Vec<_>) =
         list_nodes(cluster, parties, NodeRole::Worker).into_iter().partition(|node| node.id.index < 2);
@@ -632,7 +648,7 @@ pub async fn start_cluster_with_four_workers() -> (TempDir, LocalCluster) {
     .await
 }
 
-fn reports_missing_acks(status: &LedgerStatus) -> bool {
+pub fn reports_missing_acks(status: &LedgerStatus) -> bool {
     !status.is_synchronized && status.refusal.as_ref().is_some_and(|refusal| refusal.contains("has acked uploads"))
 }
 
@@ -642,6 +658,7 @@ async fn a_late_worker_stops_a_fork_that_has_passed_the_height_of_its_ack() {
     let (admin, phones) = (cluster.get_admin(Party::Leader).unwrap(), open_phones(directory.path()));
     let later_phones = futures::future::join_all((0..10).map(|_| phones.prepare_upload())).await;
     let witnesses = restore_without_witnesses(&cluster, &phones, &PARTIES).await;
+    confirm_ledgers(&cluster).await;
     // Each upload takes a block, and fewer blocks were lost.
     for mut phone in later_phones {
         phone.flush_outbox().await.unwrap().unwrap();
@@ -739,6 +756,7 @@ async fn restore_helper_to_longer_branch(cluster: &LocalCluster, phones: &Phones
     back_up_nodes(&helper, "late");
     restore_nodes(&coordinators, "early");
     start_nodes(cluster, &coordinators);
+    confirm_ledgers(cluster).await;
     let ack = phones.upload().await.unwrap();
 
     kill_nodes(cluster, &coordinators);

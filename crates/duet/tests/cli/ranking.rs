@@ -36,7 +36,8 @@ fn write_ratings() -> TempDir {
 
 /// Trains into the directory `name`, and returns the rows.
 async fn train_rows(directory: &Path, name: &str, options: &str) -> Vec<Row> {
-    run_duet(directory, &format!("train train.csv --test test.csv --objective ranking --output-dir {name} {options}")).await;
+    run_duet(directory, &format!("train train.csv --test test.csv --objective ranking --output-dir {name} {options}"))
+        .await;
     read_rows(&directory.join(name).join("model.npy")).unwrap()
 }
 
@@ -65,7 +66,8 @@ async fn recommend_prints_the_lists_that_the_report_has_scored() {
         let [training, test] = ["train.csv", "test.csv"].map(|name| fs::read_to_string(directory.join(name)).unwrap());
         let mean = report["settings"]["rating_mean"].as_f64().unwrap();
         let likes = test.lines().skip(1).filter_map(|line| line.rsplit_once(','));
-        let likes = Vec::from_iter(likes.filter(|(_, value)| value.parse::<f64>().unwrap() >= mean).map(|(pair, _)| pair));
+        let likes =
+            Vec::from_iter(likes.filter(|(_, value)| value.parse::<f64>().unwrap() >= mean).map(|(pair, _)| pair));
         let (header, lines) = output.split_once('\n').unwrap();
         assert_eq!(header, "user,track,score");
         let lines = Vec::from_iter(lines.lines().map(|line| line.rsplit_once(',').unwrap()));
@@ -89,7 +91,9 @@ async fn recommend_prints_the_lists_that_the_report_has_scored() {
 async fn a_listening_log_trains_and_recommends_for_new_listeners() {
     let directory = TempDir::new().unwrap();
     let directory = directory.path();
-    let create_plays = |user: u32| (0..12).map(move |play| format!("u{user},\"{}, take {}\"\n", user % 2, (user / 2 + play * play) % 17));
+    let create_plays = |user: u32| {
+        (0..12).map(move |play| format!("u{user},\"{}, take {}\"\n", user % 2, (user / 2 + play * play) % 17))
+    };
     let log = String::from_iter((0..400).flat_map(create_plays));
     fs::write(directory.join("log.csv"), format!("user,track\n{log}")).unwrap();
     run_duet(directory, "train log.csv --objective ranking --plaintext --log-transform").await;

@@ -13,7 +13,7 @@ use duet_transport::{Role, Side};
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
 
-use crate::old_ledgers::{back_up_running_node, kill_nodes, list_nodes, restore_nodes, start_nodes};
+use crate::old_ledgers::{back_up_running_node, confirm_ledgers, kill_nodes, list_nodes, restore_nodes, start_nodes};
 use crate::support::phones::Phones;
 use crate::support::{TEST_TIMEOUT, start_cluster_with, wait_until};
 
@@ -85,6 +85,7 @@ async fn old_records_outlast_the_restore_of_each_operator_before_a_backfill() {
     let (directory, cluster) = start_cluster(2).await;
     let records = publish_after_backup(&directory, &cluster).await;
     restore_each_operator(&cluster).await;
+    confirm_ledgers(&cluster).await;
     assert_records_return(&cluster, &records).await;
 }
 
@@ -109,6 +110,7 @@ async fn damaged_pages_are_repaired_from_the_ledger_and_skipped_after_a_restore(
     damage_pages();
     restore_each_operator(&cluster).await;
     start_nodes(&cluster, &workers);
+    confirm_ledgers(&cluster).await;
     assert_records_return(&cluster, &records).await;
 }
 
@@ -125,6 +127,7 @@ async fn the_records_of_workers_that_are_down_since_consecutive_restores_are_not
     kill_nodes(&cluster, &holders);
     restore_each_operator(&cluster).await;
     start_nodes(&cluster, &others);
+    confirm_ledgers(&cluster).await;
     for party in PARTIES {
         let admin = cluster.get_admin(party).unwrap();
         let get_epoch = async || {

@@ -96,7 +96,10 @@ async fn a_recovered_leader_refuses_the_ledger_of_a_helper_that_has_rolled_back(
         }
         cluster.nodes.start(worker.id).unwrap();
     }
-    assert!(recover_leader(&cluster, REFUSAL).await.refusal.is_some());
+    let admin = cluster.nodes.get_admin(Party::Leader).unwrap();
+    let (status, ()) =
+        tokio::join!(recover_leader(&cluster, REFUSAL), wait_until_ok(async || admin.confirm_ledger().await));
+    assert!(status.refusal.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -105,6 +108,37 @@ async fn a_recovered_leader_refuses_a_ledger_that_lacks_the_acks_that_its_worker
     let status = recover_leader(&cluster, "the helper's ledger ends at block").await;
     assert!(status.refusal.as_ref().is_some_and(|text| text.contains("a worker has acked uploads")), "{status:?}");
     assert!(!status.is_synchronized && status.height == 0, "{status:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_helper_that_has_lost_every_disk_accepts_no_ledger_from_before_its_audit_checkpoint() {
+    let (mut leader, uploads) = DeviatingLeader::start().await;
+    let old_checkpoint = leader.ledger.get_chain().get_checkpoint().clone();
+    leader.commit_block(list_submissions(&uploads[..3])).await.unwrap();
+    leader.assert_total(&uploads[..3]).await;
+
+    leader.cluster.lose_disks(Party::Helper, &[NodeRole::Coordinator, NodeRole::Worker]);
+    let ([_, helper], nodes) = (get_coordinators(&leader.cluster), &leader.cluster.nodes);
+    nodes.kill(helper.id).unwrap();
+    duet_server::write_min_height(&helper.data_directory, leader.ledger.get_chain().get_height()).unwrap();
+    let admin = nodes.get_admin(Party::Helper).unwrap();
+    for has_file in [true, false] {
+        nodes.start(helper.id).unwrap();
+        wait_until_ok(async || {
+            ensure!(admin.get_ledger_status().await?.workers.len() == 2, "a worker is missing");
+            Ok(())
+        })
+        .await;
+        let request = PutCheckpoint { checkpoint: old_checkpoint.clone(), pending: None };
+        assert_failure(leader.call_primary(request).await, "the audit checkpoint");
+        // Another coordinator has the height only in its ledger.
+        if has_file {
+            nodes.kill(helper.id).unwrap();
+            duet_server::write_min_height(&helper.data_directory, 0).unwrap();
+        }
+    }
+    let checkpoint = leader.ledger.get_chain().get_checkpoint().clone();
+    leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await.unwrap();
 }
 
 mod known_issues {
