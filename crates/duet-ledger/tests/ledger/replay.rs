@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{
-    BlockBody, Change, CheckedUpload, Command, Ledger, LedgerError, LogEntry, Policy, ProposalGuard, Rules, TermId,
-    Verdict,
+    AckedBlocks, BlockBody, Change, CheckedUpload, Command, Format3Settings, Ledger, LedgerError, LogEntry, Policy,
+    ProposalGuard, Rules, TermId, Verdict,
 };
 use duet_protocol::{CosignedHeader, Deployment, Parameters, Party, Round, Version};
 use rand::rngs::ChaCha8Rng;
@@ -37,9 +37,13 @@ fn read_recording(rules: Rules) -> Recording {
     borsh::from_slice(&std::fs::read(get_recording_path(rules)).unwrap()).unwrap()
 }
 
+fn read_format_3_recording() -> Recording {
+    borsh::from_slice(include_bytes!("../recordings/format-3.bin")).unwrap()
+}
+
 fn list_recordings() -> impl Iterator<Item = Recording> {
-    let commands = borsh::from_slice(include_bytes!("../recordings/format-3.bin")).unwrap();
-    [Rules::V1, Rules::V2, Rules::V3].into_iter().map(read_recording).chain([commands])
+    let recordings = (1..=Rules::LATEST as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()));
+    recordings.chain([read_format_3_recording()])
 }
 
 /// Returns parameters that do not depend on today's defaults.
@@ -115,6 +119,17 @@ fn recorded_snapshots_lead_to_the_same_state_as_the_logs() {
             assert_eq!(ledger.get_settings(), expected.get_settings());
         }
     }
+}
+
+/// The log has approvals and a confirmed withdrawal between its other changes, whose revisions must stay the same.
+#[test]
+fn a_log_of_format_3_gives_the_settings_that_its_workers_have_recorded() {
+    let mut bytes = &include_bytes!("../recordings/ledger-record-v1")[..];
+    let (_, recorded) = <(AckedBlocks, Format3Settings)>::deserialize(&mut bytes).unwrap();
+    let pair = replay_recording(&read_format_3_recording());
+    let settings = pair.leader.get_settings();
+    assert!(settings.is_paused && settings.draining_addresses.contains("a"), "{settings:?}");
+    assert_eq!(*settings, recorded.into());
 }
 
 #[test]
