@@ -71,6 +71,7 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("InvalidProof answer", 24),
     ("OutOfRange answer", 100),
     ("DeviceLimit answer", 100),
+    ("copied the device counts", 400),
     ("Malformed answer", 24),
     ("DeviceBusy answer", 24),
     ("ListsDeleted answer", 400),

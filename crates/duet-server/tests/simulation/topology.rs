@@ -73,7 +73,7 @@ impl Topology {
         let mut parameters = Parameters::new(choose(&[1100, 2048, 2300]), rand::random_range(1..=2), 100);
         parameters.learning.rule = choose(&[Rule::BuiltIn, Rule::AppSupplied, Rule::AppSupplied]);
         // The guard reverses unusual values in the rows that the range check leaves out.
-        parameters.options.checks_every_row = choose(&[None, Some(false), Some(false)]);
+        parameters.options.checks_every_row = choose(&[None, Some(false), Some(false), Some(false)]);
         parameters.options.max_device_listings = choose(&[None, Some(0), Some(2)]);
         parameters.options.max_device_failures = choose(&[None, Some(0), Some(0)]);
         parameters.seed = rand::random();

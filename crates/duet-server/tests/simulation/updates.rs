@@ -26,13 +26,15 @@ pub enum UpdateKind {
     BorderlineActivity,
     /// The activity lane of one row counts 100 phones.
     ForgedActivity,
+    /// A random row has a huge embedding. The guard reverses it, unless the range check covers that row.
+    ForgedRareRow,
     /// All phones make the same change to one row in every round, and it exceeds 8 bits.
     PopularRow,
 }
 
 impl UpdateKind {
-    /// Returns the kinds that one run draws from. A third of the runs have only small updates.
-    pub fn draw_mix() -> Vec<Self> {
+    /// Returns the kinds that one run draws from. A third of the runs without a guard have only small updates.
+    pub fn draw_mix(has_guard: bool) -> Vec<Self> {
         let unusual = [
             Self::Boundary,
             Self::ModulusMultiple,
@@ -43,7 +45,9 @@ impl UpdateKind {
             Self::ForgedActivity,
         ];
         let probability = choose(&[0.0, 0.3, 0.8]);
-        unusual.into_iter().filter(|_| rand::random_bool(probability)).chain([Self::Small; 3]).collect()
+        let usual =
+            [Self::Small; 3].into_iter().chain(has_guard.then_some([Self::ForgedRareRow; 2]).into_iter().flatten());
+        unusual.into_iter().filter(|_| rand::random_bool(probability)).chain(usual).collect()
     }
 
     /// With `limits`, only the lanes that make an update of this kind unusual can exceed them.
@@ -71,6 +75,9 @@ impl UpdateKind {
             Self::Huge => row[choose(&[0, LANE_COUNT - 1])] = choose(&[i32::MAX, i32::MIN]),
             Self::BorderlineActivity => row[ACTIVITY_LANE] = rand::random_range(23..45),
             Self::ForgedActivity => row[ACTIVITY_LANE] = 100,
+            Self::ForgedRareRow => {
+                _ = rows.insert(rand::random_range(0..catalog_rows), set_counts([1 << 20; LANE_COUNT]))
+            }
             Self::PopularRow => _ = rows.insert(0, [200; LANE_COUNT]),
             Self::SuddenHit => {
                 _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, set_counts([100; LANE_COUNT]))

@@ -150,8 +150,9 @@ impl World {
             self.nodes.get_mut(&id).unwrap().start_process(Arc::default(), admin.map(Ok).boxed());
         }
         let id = NodeId::new(Party::Leader, Role::Admin, 0);
+        let has_guard = self.topology.deployment.get_parameters().get_range_limits().is_some();
         let update_kinds =
-            if self.faults.has_only_stuck_bit() { vec![UpdateKind::Small] } else { UpdateKind::draw_mix() };
+            if self.faults.has_only_stuck_bit() { vec![UpdateKind::Small] } else { UpdateKind::draw_mix(has_guard) };
         let upload_interval = Duration::from_millis(choose(&[1, 1000]));
         for index in 0..self.topology.phone_count {
             let phone = Phone {
