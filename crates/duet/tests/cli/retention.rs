@@ -267,6 +267,22 @@ async fn files_that_neither_operator_stores_are_unavailable_until_their_retentio
     wait_until_healthy(directory, &cluster, &[3, 4, 5, 6, 7]).await;
 }
 
+#[tokio::test]
+async fn a_new_deployment_takes_its_retention_only_from_the_shared_parameters() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    let issuer_key = run_duet(directory, "token generate-key").await;
+    let sample = include_str!("../../../../docs/samples/minimal.toml");
+    let sample = sample.replace("REPLACE_WITH_THE_PUBLIC_KEY_OF_THE_ACCOUNT_SERVICE", issuer_key.trim());
+    let write_config =
+        |table| fs::write(directory.join("duet.toml"), format!("{sample}\n[{table}]\nretained_models = 9\n")).unwrap();
+    write_config("policy");
+    assert_failure(directory, "init", "from [policy] to [parameters.options]: retained_models=9").await;
+    write_config("parameters.options");
+    run_duet(directory, "init").await;
+    assert!(fs::read_to_string(directory.join("profile.json")).unwrap().contains("\"retained_models\": 9"));
+}
+
 /// Release 0.3.0 logged no retention, so the configurations show what each operator retained.
 #[cfg(target_os = "linux")]
 #[tokio::test]
